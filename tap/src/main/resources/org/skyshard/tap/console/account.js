@@ -13,7 +13,8 @@ const secret = getElement("secret", HTMLInputElement);
 export function showAccount(user) {
   getElement("show-running", HTMLButtonElement).hidden = !user.operator;
   button.hidden = user.anonymous && user.operator;
-  button.textContent = user.anonymous ? "Sign in" : `Sign out ${user.name}`;
+  const label = user.anonymous ? "Sign in" : `Sign out ${user.name}`;
+  if (button.textContent !== label) button.textContent = label;
   button.onclick = () => {
     if (user.anonymous) return dialog.showModal();
     sessionStorage.clear();

@@ -14,10 +14,13 @@
  * @typedef {{id: string, phase: string, query: string, abbreviated: boolean, release: string, creation_time: string, end_time: ?string,
  *   row_count: number, error: ?string, progress: ?Progress}} Job
  * @typedef {{name: string, unit: string, numeric: boolean}} Field
- * @typedef {{release: string, overflow: boolean, fields: Field[], rows: (string | null)[][]}} Result
+ * @typedef {{release: string, overflow: boolean, fields: Field[], rowCount: number,
+ *   readCells: (rowIndex: number, firstColumn: number, endColumn: number) => (string | null)[]}} Result
  */
 
 const AUTHORIZATION_KEY = "skyshard.authorization";
+/** The last user who signed in, to whom the rows and queries of this tab belong. */
+const OWNER_KEY = "skyshard.owner";
 const STATUS_TIMEOUT_MILLIS = 5000;
 
 export class RequestError extends Error {
@@ -36,13 +39,18 @@ export const clearCredentials = () => sessionStorage.removeItem(AUTHORIZATION_KE
 
 /**
  * Keeps credentials until the tab closes, if the server accepts them. An empty `user` makes `secret` a bearer token.
+ * Starts with an empty page if another user has signed in before.
  * @type {(user: string, secret: string) => Promise<void>}
  */
 export async function storeCredentials(user, secret) {
   const basic = btoa(String.fromCharCode(...new TextEncoder().encode(`${user}:${secret}`)));
   const authorization = user ? `Basic ${basic}` : `Bearer ${encodeURI(secret.trim())}`;
-  await sendRequest("api/status", {}, authorization);
+  const { name } = /** @type {Status} */ (await (await sendRequest("api/status", {}, authorization)).json()).user;
+  const isOtherUser = (sessionStorage.getItem(OWNER_KEY) ?? name) !== name;
+  if (isOtherUser) sessionStorage.clear();
+  sessionStorage.setItem(OWNER_KEY, name);
   sessionStorage.setItem(AUTHORIZATION_KEY, authorization);
+  if (isOtherUser) location.reload();
 }
 
 /** @type {(path: string, options?: RequestInit, authorization?: ?string) => Promise<Response>} */
@@ -70,7 +78,10 @@ export const parseXml = text => new DOMParser().parseFromString(text, "text/xml"
 /** @type {(path: string, fileName: string) => Promise<void>} */
 export async function downloadFile(path, fileName) {
   // A plain link streams to disk and can resume, but cannot carry an Authorization header.
-  const href = hasCredentials() ? URL.createObjectURL(await (await sendRequest(path)).blob()) : path;
+  // It also reports no error to the page, so a request that is cancelled after its headers precedes it.
+  const response = await sendRequest(path);
+  const href = hasCredentials() ? URL.createObjectURL(await response.blob()) : path;
+  if (href === path) await response.body?.cancel();
   Object.assign(document.createElement("a"), { href, download: fileName }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }

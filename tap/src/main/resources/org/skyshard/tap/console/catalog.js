@@ -8,11 +8,13 @@ import { getQuery, loadQuery } from "./editor.js";
 import { showSchemas } from "./schema.js";
 import { showRelease } from "./sky-map.js";
 
+const STORAGE_KEY = "skyshard.release";
+
 const releaseMenu = getElement("release", HTMLSelectElement);
 const exampleMenu = getElement("examples", HTMLSelectElement);
 
 /** Empty for the current release. */
-let chosenRelease = "";
+let chosenRelease = sessionStorage.getItem(STORAGE_KEY) ?? "";
 let loadedState = "";
 let tableChangeCount = 0;
 
@@ -23,6 +25,7 @@ export const getChosenRelease = () => chosenRelease;
 export function setReleaseListener(listener) {
   releaseMenu.onchange = () => {
     chosenRelease = releaseMenu.selectedOptions[0].defaultSelected ? "" : releaseMenu.value;
+    sessionStorage.setItem(STORAGE_KEY, chosenRelease);
     listener();
   };
 }
@@ -34,19 +37,20 @@ export function invalidateCatalog(query) {
 
 /** Loads the catalog if the user, the published or personal tables or the choice changed. @type {(status: Status) => Promise<void>} */
 export async function refreshCatalog({ user, releases, current_release, manifest_hashes }) {
-  if (!releases.includes(chosenRelease)) chosenRelease = "";
+  showAccount(user);
   const requestedRelease = chosenRelease;
   const state = JSON.stringify([user, manifest_hashes, current_release, requestedRelease, tableChangeCount]);
   if (state === loadedState) return;
   const selected = requestedRelease || current_release;
-  showAccount(user);
   releaseMenu.replaceChildren(...releases.map(name =>
     new Option(name === current_release ? `${name} (current)` : name, name, name === current_release, name === selected)));
+  // A choice outlasts its release, so that no query is answered from another one without notice.
+  if (selected && !releases.includes(selected)) releaseMenu.append(new Option(`${selected} (not published)`, selected));
   releaseMenu.value = selected ?? "";
   const catalog = /** @type {Catalog} */ (await fetchJson(`api/catalog?RELEASE=${requestedRelease}`));
   showSchemas(catalog.schemas);
   showExamples(catalog);
-  await showRelease(selected);
+  await showRelease(selected && releases.includes(selected) ? selected : current_release);
   loadedState = state;
 }
 

@@ -5,7 +5,7 @@ import { downloadFile, sendRequest } from "./api.js";
 import { invalidateCatalog } from "./catalog.js";
 import { createClickHandler, createElement, createSpan, formatCount, formatDuration } from "./dom.js";
 import { loadQuery } from "./editor.js";
-import { MAX_PREVIEW_ROWS, clearResult, showError, showResult } from "./result.js";
+import { MAX_PREVIEW_ROWS, claimResultPanel, clearResult, showError, showResult } from "./result.js";
 import { readResult } from "./votable.js";
 
 const FORMATS = { VOTable: "votable", CSV: "csv", TSV: "tsv", FITS: "fits", Parquet: "parquet" };
@@ -30,9 +30,16 @@ function describeJob({ phase, progress, row_count, creation_time, end_time }) {
 async function previewResult(job) {
   const partCount = Math.max(1, Math.ceil(job.row_count / MAX_PREVIEW_ROWS));
   const name = partCount === 1 ? "result" : `parts/part-00001-of-${String(partCount).padStart(5, "0")}.vot`;
-  clearResult("Loading…");
-  const result = await readResult(await sendRequest(`tap/async/${job.id}/results/${name}?RESPONSEFORMAT=votable/b2`));
-  showResult({ ...result, overflow: false }, `job ${job.id}` + (partCount > 1 ? `, the start of ${formatCount(job.row_count, "row")}` : ""));
+  const origin = `job ${job.id}` + (partCount > 1 ? `, the start of ${formatCount(job.row_count, "row")}` : "");
+  const ownsPanel = claimResultPanel("Loading…");
+  try {
+    const result = await readResult(await sendRequest(`tap/async/${job.id}/results/${name}?RESPONSEFORMAT=votable/b2`));
+    if (ownsPanel()) showResult({ ...result, overflow: false }, origin);
+  } catch (error) {
+    if (!ownsPanel()) return;
+    clearResult(`The result of job ${job.id} could not be read.`);
+    showError(error);
+  }
 }
 
 /** @type {(label: string, action: () => Promise<unknown>) => HTMLElement} */

@@ -7,13 +7,15 @@ import { getChosenRelease, invalidateCatalog, refreshCatalog, setReleaseListener
 import { createClickHandler, formatDuration, getElement } from "./dom.js";
 import { getQuery } from "./editor.js";
 import { hasActiveJob, refreshJobs, rememberJob, setJobListener } from "./jobs.js";
-import { MAX_PREVIEW_ROWS, clearResult, showError, showResult } from "./result.js";
+import { MAX_PREVIEW_ROWS, claimResultPanel, clearResult, showError, showResult } from "./result.js";
 import "./running.js";
 import { refreshHealth } from "./sky-map.js";
 import { readResult } from "./votable.js";
 
 const ACTIVE_POLL_MILLIS = 700;
 const IDLE_POLL_MILLIS = 5000;
+const COMMENT = /--.*|\/\*[^]*?\*\//g;
+const TABLE_CHANGE = /^\s*(CREATE|DROP)\b/i;
 
 const runButton = getElement("run", HTMLButtonElement);
 const uploadButton = getElement("upload", HTMLButtonElement);
@@ -38,23 +40,33 @@ function createForm(parameters) {
   return form;
 }
 
+/** Only a status below 500 shows that a request had no effect. @type {(error: unknown) => boolean} */
+const isRefusal = error => error instanceof RequestError && error.status < 500;
+
 /** Runs the query, or cancels the one that is running. @returns {Promise<void>} */
 async function toggleQuery() {
   if (runningQuery) return runningQuery.abort();
   const { signal } = (runningQuery = new AbortController());
   const startMillis = performance.now();
   runButton.textContent = "Cancel";
-  clearResult("Running…");
+  const query = getQuery();
+  const ownsPanel = claimResultPanel("Running…");
   try {
     const body = createForm({ RESPONSEFORMAT: "votable/b2", MAXREC: String(MAX_PREVIEW_ROWS) });
     const response = await sendRequest("tap/sync", { method: "POST", body, signal });
     const duration = formatDuration(performance.now() - startMillis);
-    showResult(await readResult(response), duration);
-    invalidateCatalog(String(body.get("QUERY")));
+    const result = await readResult(response);
+    if (ownsPanel()) showResult(result, duration);
   } catch (error) {
-    clearResult(signal.aborted ? "Cancelled." : "The query failed.");
-    if (!signal.aborted) showError(error);
+    const changesTable = TABLE_CHANGE.test(query.replace(COMMENT, " "));
+    if (changesTable && !isRefusal(error)) {
+      clearResult("The outcome is unknown: the statement may have taken effect. Check mydb in the schema before you repeat it.");
+    } else if (ownsPanel()) {
+      clearResult(signal.aborted ? "Cancelled." : "The query failed.");
+    }
+    if (!signal.aborted && (changesTable || ownsPanel())) showError(error);
   } finally {
+    invalidateCatalog(query);
     runningQuery = null;
     runButton.textContent = "Run";
   }
@@ -62,10 +74,16 @@ async function toggleQuery() {
 
 /** @returns {Promise<void>} */
 async function submitJob() {
-  const response = await sendRequest("tap/async", { method: "POST", body: createForm({ PHASE: "RUN" }) });
-  const id = parseXml(await response.text()).getElementsByTagName("uws:jobId")[0].textContent ?? "";
-  rememberJob(id);
-  if (!runningQuery) clearResult(`Submitted job ${id}.`);
+  const ownsPanel = runningQuery ? () => false : claimResultPanel("Submitting…");
+  try {
+    const response = await sendRequest("tap/async", { method: "POST", body: createForm({ PHASE: "RUN" }) });
+    const id = parseXml(await response.text()).getElementsByTagName("uws:jobId")[0].textContent ?? "";
+    rememberJob(id);
+    if (ownsPanel()) clearResult(`Submitted job ${id}.`);
+  } catch (error) {
+    if (ownsPanel()) clearResult(isRefusal(error) ? "The job was refused." : "The outcome is unknown: the job may have been created.");
+    showError(error);
+  }
   requestPoll();
 }
 
@@ -116,9 +134,13 @@ setSignInListener(requestPoll);
 setReleaseListener(requestPoll);
 setJobListener(requestPoll);
 runButton.addEventListener("click", event => event.detail > 1 || toggleQuery());
-getElement("submit", HTMLButtonElement).onclick = createClickHandler(() => submitJob().catch(showError));
+getElement("submit", HTMLButtonElement).onclick = createClickHandler(submitJob);
 getElement("sql", HTMLTextAreaElement).onkeydown = event => {
-  if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !runningQuery) void toggleQuery();
+  if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat && !runningQuery) void toggleQuery();
+};
+// A held Enter key would click the focused button again and again.
+document.onkeydown = event => {
+  if (event.key === "Enter" && event.repeat && event.target instanceof HTMLButtonElement) event.preventDefault();
 };
 uploadButton.onclick = () => {
   if (!uploadInput.value) return uploadInput.click();

@@ -1,27 +1,29 @@
 // @ts-check
 // A scatter plot of two numeric columns, or a histogram of one.
-/** @import {Field} from "./api.js" */
+/** @import {Field, Result} from "./api.js" */
 /** @typedef {{minimum: number, maximum: number, logarithmic: boolean, toPixel: (value: number) => number}} Axis */
-import { getElement } from "./dom.js";
+import { formatCount, getElement } from "./dom.js";
 
 const BIN_COUNT = 60;
-const MARGIN = { left: 76, right: 24, top: 12, bottom: 48 };
+const MARGIN = { label: 34, right: 24, top: 12, bottom: 48 };
+const FONT = "12px system-ui, sans-serif";
 const COLORS = { data: "#5ec8f8", grid: "#273350", text: "#93a1bf" };
 
 const canvas = getElement("plot-canvas", HTMLCanvasElement);
 const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
 const xColumn = getElement("plot-x", HTMLSelectElement);
 const yColumn = getElement("plot-y", HTMLSelectElement);
+const note = getElement("plot-note", HTMLElement);
 /** @type {Field[]} */
 let fields = [];
-/** @type {(string | null)[][]} */
-let rows = [];
+/** @type {?Result} */
+let result = null;
 
-/** Keeps the chosen axes if the new result has the same columns. @type {(newFields: Field[], newRows: (string | null)[][]) => void} */
-export function setPlotData(newFields, newRows) {
-  rows = newRows;
-  if (newFields.length > 0 && JSON.stringify(newFields) !== JSON.stringify(fields)) {
-    fields = newFields;
+/** Keeps the chosen axes if the new result has the same columns. @type {(newResult: ?Result) => void} */
+export function setPlotData(newResult) {
+  result = newResult;
+  if (result && JSON.stringify(result.fields) !== JSON.stringify(fields)) {
+    fields = result.fields;
     const indexes = fields.flatMap((field, index) => (field.numeric ? [index] : []));
     const createOptions = () => indexes.map(index => new Option(fields[index].name, String(index)));
     xColumn.replaceChildren(...createOptions());
@@ -36,8 +38,9 @@ export function setPlotData(newFields, newRows) {
 /** @type {(id: string) => boolean} */
 const isChecked = id => getElement(id, HTMLInputElement).checked;
 
-/** Returns NaN for NULL. @type {(column: HTMLSelectElement) => number[]} */
-const readValues = column => rows.map(row => parseFloat(row[Number(column.value)] ?? ""));
+/** Returns NaN for NULL. @type {(source: Result, column: number) => number[]} */
+const readValues = ({ rowCount, readCells }, column) =>
+  Array.from({ length: rowCount }, (_, rowIndex) => parseFloat(readCells(rowIndex, column, column + 1)[0] ?? ""));
 
 /** @type {(values: number[], name: string) => number[]} */
 const applyScale = (values, name) => (isChecked(`log-${name}`) ? values.map(value => Math.log10(value)) : values);
@@ -74,57 +77,80 @@ function createTicks({ minimum, maximum, logarithmic, toPixel }) {
     });
 }
 
-/** @type {(xAxis: Axis, yAxis: Axis, right: number, bottom: number) => void} */
-function drawAxes(xAxis, yAxis, right, bottom) {
-  Object.assign(context, { font: "12px system-ui, sans-serif", fillStyle: COLORS.text, strokeStyle: COLORS.grid });
-  Object.assign(context, { textAlign: "right", textBaseline: "middle" });
-  context.strokeRect(MARGIN.left, MARGIN.top, right - MARGIN.left, bottom - MARGIN.top);
+/** @type {(label: string) => number} */
+const measureLabel = label => context.measureText(label).width;
+
+/** @type {(xAxis: Axis, yAxis: Axis, left: number, right: number, bottom: number) => void} */
+function drawAxes(xAxis, yAxis, left, right, bottom) {
+  Object.assign(context, { fillStyle: COLORS.text, strokeStyle: COLORS.grid, textAlign: "right", textBaseline: "middle" });
+  context.strokeRect(left, MARGIN.top, right - left, bottom - MARGIN.top);
   for (const { pixel, label } of createTicks(yAxis)) {
-    context.strokeRect(MARGIN.left, pixel, right - MARGIN.left, 0);
-    context.fillText(label, MARGIN.left - 6, pixel);
+    context.strokeRect(left, pixel, right - left, 0);
+    context.fillText(label, left - 6, pixel);
   }
   context.textAlign = "center";
-  for (const { pixel, label } of createTicks(xAxis)) {
+  let freePixel = 0;
+  for (const { pixel, label } of createTicks(xAxis).sort((first, second) => first.pixel - second.pixel)) {
     context.strokeRect(pixel, MARGIN.top, 0, bottom - MARGIN.top);
+    const halfWidth = measureLabel(label) / 2;
+    // A label that would overlap its neighbour or be cut is omitted.
+    if (pixel - halfWidth < freePixel || pixel + halfWidth > canvas.clientWidth) continue;
     context.fillText(label, pixel, bottom + 13);
+    freePixel = pixel + halfWidth + 8;
   }
-  context.fillText(getLabel(xColumn), (MARGIN.left + right) / 2, bottom + 34);
+  context.fillText(getLabel(xColumn), (left + right) / 2, bottom + 34);
   context.save();
   context.rotate(-Math.PI / 2);
   context.fillText(getLabel(yColumn), -(MARGIN.top + bottom) / 2, 16);
   context.restore();
 }
 
-/** @type {(values: number[], axis: Axis) => number[]} */
-function countBins(values, { minimum, maximum }) {
-  const counts = new Array(BIN_COUNT).fill(0);
-  values.filter(Number.isFinite).forEach(value => counts[Math.floor(((value - minimum) / (maximum - minimum)) * BIN_COUNT)]++);
-  return counts;
+/**
+ * A bin spans a whole number of the smallest gaps between values. Otherwise some bins would hold one more integer than others.
+ * @type {(values: number[]) => {start: number, width: number, counts: number[]}}
+ */
+function countBins(values) {
+  const finiteValues = values.filter(Number.isFinite);
+  const distinctValues = [...new Set(finiteValues)].sort((first, second) => first - second);
+  const low = distinctValues[0] ?? 0;
+  const range = (distinctValues.at(-1) ?? 0) - low;
+  const gaps = distinctValues.slice(1).map((value, index) => value - distinctValues[index]);
+  const gap = range ? Math.max(Math.min(...gaps), range * 1e-9) : Math.max(1, Math.abs(low) * 1e-9);
+  const width = gap * Math.ceil((Math.round(range / gap) + 1) / BIN_COUNT);
+  /** @type {(offset: number) => number} */
+  const findBin = offset => Math.floor((offset + gap / 2) / width);
+  const counts = new Array(findBin(range) + 1).fill(0);
+  finiteValues.forEach(value => counts[findBin(value - low)]++);
+  return { start: low - gap / 2, width, counts };
 }
 
 /** @returns {void} */
 function drawPlot() {
   canvas.width = canvas.clientWidth * devicePixelRatio;
   canvas.height = canvas.clientHeight * devicePixelRatio;
-  if (rows.length === 0 || xColumn.value === "") return;
+  note.textContent = "";
+  if (!result?.rowCount || xColumn.value === "") return;
   context.scale(devicePixelRatio, devicePixelRatio);
+  context.font = FONT;
   const [right, bottom] = [canvas.clientWidth - MARGIN.right, canvas.clientHeight - MARGIN.bottom];
-  const isHistogram = yColumn.value === "";
-  const xValues = applyScale(readValues(xColumn), "x");
-  const xAxis = createAxis(xValues, "x", MARGIN.left, right);
-  const yValues = applyScale(isHistogram ? countBins(xValues, xAxis) : readValues(yColumn), "y");
+  const xValues = applyScale(readValues(result, Number(xColumn.value)), "x");
+  const bins = yColumn.value === "" ? countBins(xValues) : null;
+  const yValues = applyScale(bins?.counts ?? readValues(result, Number(yColumn.value)), "y");
+  const omittedCount = xValues.filter((value, index) => !Number.isFinite(value) || !(bins || Number.isFinite(yValues[index]))).length;
+  if (omittedCount) note.textContent = `${formatCount(omittedCount, "row")} not plotted: NULL, not finite, or not above 0 on a log axis`;
   const baseline = isChecked("log-y") ? -0.3 : 0;
-  const yAxis = createAxis(isHistogram ? [baseline, ...yValues] : yValues, "y", bottom, MARGIN.top);
-  drawAxes(xAxis, yAxis, right, bottom);
-  Object.assign(context, { fillStyle: COLORS.data, globalAlpha: isHistogram || rows.length < 3000 ? 0.8 : 0.45 });
-  const size = rows.length < 300 ? 5 : 2;
-  const binWidth = (xAxis.maximum - xAxis.minimum) / BIN_COUNT;
+  const yAxis = createAxis(bins ? [baseline, ...yValues] : yValues, "y", bottom, MARGIN.top);
+  const left = MARGIN.label + Math.max(0, ...createTicks(yAxis).map(tick => measureLabel(tick.label)));
+  const xAxis = createAxis(bins ? [bins.start, bins.start + bins.width * bins.counts.length] : xValues, "x", left, right);
+  drawAxes(xAxis, yAxis, left, right, bottom);
+  Object.assign(context, { fillStyle: COLORS.data, globalAlpha: bins || result.rowCount < 3000 ? 0.8 : 0.45 });
+  const size = result.rowCount < 300 ? 5 : 2;
   // The canvas ignores rectangles with NaN or infinite coordinates, which omits NULLs.
   yValues.forEach((value, index) => {
     const y = yAxis.toPixel(value);
-    if (isHistogram) {
-      const x = xAxis.toPixel(xAxis.minimum + index * binWidth);
-      context.fillRect(x, y, xAxis.toPixel(xAxis.minimum + (index + 0.9) * binWidth) - x, yAxis.toPixel(baseline) - y);
+    if (bins) {
+      const x = xAxis.toPixel(bins.start + index * bins.width);
+      context.fillRect(x, y, xAxis.toPixel(bins.start + (index + 0.9) * bins.width) - x, yAxis.toPixel(baseline) - y);
     } else {
       context.fillRect(xAxis.toPixel(xValues[index]) - size / 2, y - size / 2, size, size);
     }

@@ -7,10 +7,16 @@ import { setPlotData } from "./plot.js";
 /** The rows that the console fetches for its table and plot. */
 export const MAX_PREVIEW_ROWS = 20_000;
 const MAX_TABLE_ROWS = 500;
+/** A browser lays out this many cells in a fraction of a second. Further rows are added when the last one is in view. */
+const MAX_BLOCK_CELL_COUNT = 25_000;
 
 const status = getElement("result-status", HTMLElement);
 const errorBox = getElement("error", HTMLPreElement);
 const tableBox = getElement("table", HTMLDivElement);
+
+let claimCount = 0;
+/** @type {?IntersectionObserver} */
+let lastRowObserver = null;
 
 createTabs("result-tabs", value => {
   tableBox.hidden = value !== "table";
@@ -22,7 +28,15 @@ export function clearResult(message) {
   status.replaceChildren(message);
   errorBox.hidden = true;
   tableBox.replaceChildren();
-  setPlotData([], []);
+  lastRowObserver?.disconnect();
+  setPlotData(null);
+}
+
+/** Clears the panel for a request. The returned function is true until a later request does so. @type {(message: string) => () => boolean} */
+export function claimResultPanel(message) {
+  const claimNumber = ++claimCount;
+  clearResult(message);
+  return () => claimNumber === claimCount;
 }
 
 /** @param {unknown} error @returns {void} */
@@ -32,16 +46,26 @@ export function showError(error) {
 }
 
 /** @param {Result} result @param {string} origin how the result was obtained @returns {void} */
-export function showResult({ fields, rows, release, overflow }, origin) {
-  const shown = rows.length > MAX_TABLE_ROWS ? ` · the table shows ${MAX_TABLE_ROWS}` : "";
-  clearResult(`${formatCount(rows.length, "row")} · release ${release} · ${origin}${shown}`);
+export function showResult(result, origin) {
+  const { fields, rowCount, readCells, release, overflow } = result;
+  const shown = rowCount > MAX_TABLE_ROWS ? ` · the table shows ${MAX_TABLE_ROWS}` : "";
+  clearResult(`${formatCount(rowCount, "row")} · release ${release} · ${origin}${shown}`);
   if (overflow) status.append(createSpan("warning", " · truncated: submit a job for all rows"));
   const classNames = fields.map(field => (field.numeric ? "number" : ""));
   const header = fields.map((field, index) =>
     createElement("th", { className: classNames[index] }, field.name, createSpan("muted", field.unit)));
-  const body = rows.slice(0, MAX_TABLE_ROWS).map(row => createElement("tr", {}, ...row.map((value, index) =>
-    createElement("td", { className: classNames[index] }, value ?? createSpan("null", "NULL")))));
-  tableBox.append(createElement(
-    "table", {}, createElement("thead", {}, createElement("tr", {}, ...header)), createElement("tbody", {}, ...body)));
-  setPlotData(fields, rows);
+  const body = createElement("tbody", {});
+  const appendRows = () => {
+    const remainingCount = Math.min(rowCount, MAX_TABLE_ROWS) - body.rows.length;
+    const length = Math.min(remainingCount, Math.ceil(MAX_BLOCK_CELL_COUNT / fields.length));
+    const rows = Array.from({ length }, (_, index) => readCells(body.rows.length + index, 0, fields.length));
+    body.append(...rows.map(row => createElement("tr", {}, ...row.map((value, index) =>
+      createElement("td", { className: classNames[index] }, value ?? createSpan("null", "NULL"))))));
+    lastRowObserver?.disconnect();
+    if (length < remainingCount) lastRowObserver?.observe(body.rows[body.rows.length - 1]);
+  };
+  lastRowObserver = new IntersectionObserver(entries => entries.some(entry => entry.isIntersecting) && appendRows());
+  appendRows();
+  tableBox.append(createElement("table", {}, createElement("thead", {}, createElement("tr", {}, ...header)), body));
+  setPlotData(result);
 }

@@ -22,42 +22,65 @@ function formatFloat(value) {
   return String(Number(value.toPrecision(digitCount)));
 }
 
-/** @type {(bytes: Uint8Array, types: string[], arraySizes: (string | null)[]) => (string | null)[][]} */
-function decodeRows(bytes, types, arraySizes) {
+/**
+ * Finds the rows, but decodes a value only when it is requested: a wide result has millions.
+ * @type {(bytes: Uint8Array, types: string[], arraySizes: (string | null)[]) => Pick<Result, "rowCount" | "readCells">}
+ */
+function indexRows(bytes, types, arraySizes) {
   const data = new DataView(bytes.buffer);
-  const rows = [];
-  let offset = 0;
-  /** @type {(type: string) => string} */
-  const readValue = type => {
-    const start = offset;
-    if (type in FIXED_TYPES) {
-      const [byteCount, formatValue] = FIXED_TYPES[type];
-      offset += byteCount;
-      return formatValue(data, start);
+  const flagByteCount = Math.ceil(types.length / 8);
+  const elementSizes = types.map(type => (type in FIXED_TYPES ? FIXED_TYPES[type][0] : type === "char" ? 1 : 2));
+  /** 0 for a cell that starts with its length. */
+  const lengths = types.map((type, index) => (type in FIXED_TYPES && arraySizes[index] !== "*" ? Number(arraySizes[index] ?? 1) : 0));
+  /** @type {(offset: number, firstColumn: number, endColumn: number) => number} */
+  const skipCells = (offset, firstColumn, endColumn) => {
+    for (let column = firstColumn; column < endColumn; column++) {
+      offset += lengths[column] ? lengths[column] * elementSizes[column] : 4 + data.getInt32(offset) * elementSizes[column];
     }
-    offset += 4 + data.getInt32(start) * (type === "char" ? 1 : 2);
-    return (type === "char" ? UTF_8 : UTF_16).decode(bytes.subarray(start + 4, offset));
+    return offset;
   };
-  /** A numeric array, which is a geometry, becomes its elements separated by spaces. @type {(type: string, index: number) => string} */
-  const readCell = (type, index) => {
-    if (!arraySizes[index] || !(type in FIXED_TYPES)) return readValue(type);
-    const length = Number(arraySizes[index] === "*" ? readValue("int") : arraySizes[index]);
-    return Array.from({ length }, () => readValue(type)).join(" ");
+  /** A numeric array, which is a geometry, becomes its elements separated by spaces. @type {(column: number, start: number, end: number) => string} */
+  const formatCell = (column, start, end) => {
+    const type = types[column];
+    if (!(type in FIXED_TYPES)) return (type === "char" ? UTF_8 : UTF_16).decode(bytes.subarray(start, end));
+    const [byteCount, formatValue] = FIXED_TYPES[type];
+    return Array.from({ length: (end - start) / byteCount }, (_, index) => formatValue(data, start + index * byteCount)).join(" ");
   };
-  while (offset < bytes.length) {
-    const nullFlags = bytes.subarray(offset, (offset += Math.ceil(types.length / 8)));
-    rows.push(types.map(readCell).map((value, index) => (nullFlags[index >> 3] & (0x80 >> (index & 7)) ? null : value)));
-  }
-  return rows;
+  /** @type {number[]} */
+  const rowOffsets = [];
+  for (let offset = 0; offset < bytes.length; offset = skipCells(offset + flagByteCount, 0, types.length)) rowOffsets.push(offset);
+  return {
+    rowCount: rowOffsets.length,
+    readCells: (rowIndex, firstColumn, endColumn) => {
+      let offset = skipCells(rowOffsets[rowIndex] + flagByteCount, 0, firstColumn);
+      return Array.from({ length: endColumn - firstColumn }, (_, index) => {
+        const column = firstColumn + index;
+        const start = offset + (lengths[column] ? 0 : 4);
+        offset = skipCells(offset, column, column + 1);
+        return bytes[rowOffsets[rowIndex] + (column >> 3)] & (0x80 >> (column & 7)) ? null : formatCell(column, start, offset);
+      });
+    },
+  };
+}
+
+/** @type {(text: string) => Uint8Array} */
+function decodeBase64(text) {
+  const characters = atob(text);
+  const bytes = new Uint8Array(characters.length);
+  for (let index = 0; index < bytes.length; index++) bytes[index] = characters.charCodeAt(index);
+  return bytes;
 }
 
 /** Values become text, so 64-bit IDs keep all their digits. @type {(response: Response) => Promise<Result>} */
 export async function readResult(response) {
-  const table = parseXml(await response.text());
+  const text = await response.text();
+  // The XML parser takes seconds for a long stream.
+  const [streamStart, streamEnd] = [text.indexOf(">", text.indexOf("<STREAM")) + 1, text.lastIndexOf("</STREAM>")];
+  if (streamEnd < 0) throw new Error("the response is not a BINARY2 VOTable");
+  const table = parseXml(text.slice(0, streamStart) + text.slice(streamEnd));
   const fields = [...table.querySelectorAll("FIELD")];
   const types = fields.map(field => field.getAttribute("datatype") ?? "");
   const arraySizes = fields.map(field => field.getAttribute("arraysize"));
-  const stream = atob(table.querySelector("STREAM")?.textContent ?? "");
   return {
     release: response.headers.get("Skyshard-Release") ?? "",
     overflow: response.headers.has("Skyshard-Overflow"),
@@ -66,6 +89,6 @@ export async function readResult(response) {
       unit: field.getAttribute("unit") ?? "",
       numeric: types[index] in FIXED_TYPES && types[index] !== "boolean" && !arraySizes[index],
     })),
-    rows: decodeRows(new Uint8Array(stream.length).map((_, index) => stream.charCodeAt(index)), types, arraySizes),
+    ...indexRows(decodeBase64(text.slice(streamStart, streamEnd)), types, arraySizes),
   };
 }

@@ -88,6 +88,34 @@ final class Browser implements AutoCloseable {
                 .until(() -> findElement(selector).getText(), text -> text.contains(expectedText));
     }
 
+    /** Returns the script's value, after it has settled if it is a promise. */
+    Object runScript(String script, Object... arguments) {
+        return driver.executeScript(script, arguments);
+    }
+
+    /** Sends one key-down event of Enter, as a keyboard does repeatedly while the key is held. */
+    void holdEnter(boolean withControl, boolean isRepeat) {
+        driver.executeCdpCommand(
+                "Input.dispatchKeyEvent",
+                Map.of(
+                        "type",
+                        "keyDown",
+                        "key",
+                        "Enter",
+                        "windowsVirtualKeyCode",
+                        13,
+                        "text",
+                        withControl ? "" : "\r",
+                        "modifiers",
+                        withControl ? 2 : 0,
+                        "autoRepeat",
+                        isRepeat));
+    }
+
+    void reloadPage() {
+        driver.navigate().refresh();
+    }
+
     /** Returns the number of different pixel values in a canvas. */
     long countColors(String selector) {
         return (Long) driver.executeScript("""

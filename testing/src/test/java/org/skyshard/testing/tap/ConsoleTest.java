@@ -6,7 +6,10 @@ import static org.awaitility.Awaitility.await;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -15,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.skyshard.common.client.Credentials;
@@ -29,6 +33,7 @@ class ConsoleTest {
 
     private static ProcessCluster cluster;
     private static String operatorToken;
+    private static String userToken;
     private static String url;
 
     private final Browser browser = new Browser(url, directory);
@@ -38,8 +43,11 @@ class ConsoleTest {
     static void startCluster() throws Exception {
         ProcessCluster.CommandResult account = ProcessCluster.runCommand("user", "admin", "--operator");
         operatorToken = account.errorOutput().strip().replaceFirst("(?s).*token: ", "");
+        ProcessCluster.CommandResult user = ProcessCluster.runCommand("user", "alice");
+        userToken = user.errorOutput().strip().replaceFirst("(?s).*token: ", "");
         Path file = Files.writeString(
-                directory.resolve("http.yaml"), "allow_anonymous: true\nusers:\n" + account.getSuccessfulOutput());
+                directory.resolve("http.yaml"),
+                "allow_anonymous: true\nusers:\n" + account.getSuccessfulOutput() + user.getSuccessfulOutput());
         cluster = ProcessCluster.startCluster(
                 directory.resolve("cluster"), 1, 2, 2, Map.of("http.configuration", file.toString()));
         url = cluster.getUrl(0);
@@ -116,6 +124,8 @@ class ConsoleTest {
         browser.waitForText("#schema summary", "labels");
         browser.clickElement("#release [value=dr1]");
         browser.waitForText("#schema summary", "dr1");
+        browser.reloadPage();
+        browser.waitForText("#schema summary", "dr1");
         runQuery("SELECT TOP 1 ra FROM object");
         browser.waitForText("#result-status", "release dr1");
         browser.typeText("#sql", "SELECT ra FROM object UNION ALL SELECT dec FROM object");
@@ -168,6 +178,175 @@ class ConsoleTest {
             cluster.resumeNode(nodeId);
         }
         await().atMost(Browser.TIMEOUT).until(() -> !warning.isDisplayed());
+    }
+
+    @Test
+    void keepsThePageOnlyForTheSameUserAfterRefusedCredentials() {
+        signIn(userToken);
+        browser.waitForText("#account", "Sign out alice");
+        runQuery("SELECT 'private' AS note");
+        browser.waitForText("#table", "private");
+        signInAfterRefusal(userToken);
+        browser.waitForText("#account", "Sign out alice");
+        assertThat(browser.findElement("#table").getText()).contains("private");
+
+        signInAfterRefusal(operatorToken);
+        browser.waitForText("#account", "Sign out admin");
+        await().atMost(Browser.TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() -> assertThat(
+                                (String)
+                                        browser.runScript(
+                                                "return document.body.textContent + document.querySelector('#sql').value + JSON.stringify(sessionStorage)"))
+                        .doesNotContain("private"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsAnUnknownOutcomeIfATableChangeGetsNoResponse(boolean cancels) {
+        signIn(userToken);
+        browser.waitForText("#account", "Sign out alice");
+        delayResponses("tap/sync");
+        runQuery("/* a */ CREATE TABLE mydb.lost_" + cancels + " AS SELECT 1 AS n");
+        waitForDelayedResponse();
+        if (cancels) {
+            browser.clickElement("#run");
+        } else {
+            browser.runScript("delayed.reject(new TypeError('connection reset'))");
+        }
+        browser.waitForText("#result-status", "The outcome is unknown");
+        await().atMost(Browser.TIMEOUT)
+                .until(() -> browser.findElement("#schema")
+                        .getDomProperty("textContent")
+                        .contains("lost_" + cancels));
+    }
+
+    @Test
+    void keepsANewerResultWhenAPreviewArrivesLate() {
+        browser.typeText("#sql", "SELECT 'older'");
+        browser.clickElement("#submit");
+        delayResponses("/results/");
+        browser.clickElement(".job .view");
+        waitForDelayedResponse();
+        runQuery("SELECT 'newer'");
+        browser.waitForText("#table tbody", "newer");
+        // The page handles a response whose text is available in microtasks, which precede the timer.
+        browser.runScript("delayed.resolve(); return new Promise(resolve => setTimeout(resolve))");
+        assertThat(browser.findElement("#table tbody").getText()).isEqualTo("newer");
+    }
+
+    @Test
+    void reportsAFailedAnonymousDownload() {
+        browser.typeText("#sql", "SELECT 1");
+        browser.clickElement("#submit");
+        browser.waitForText(".job", "COMPLETED");
+        try (TapClient anonymous = new TapClient(url, Credentials.NONE)) {
+            anonymous.deleteJob(browser.findElement(".job .details").getText().split(" ")[0]);
+        }
+        browser.clickElement(".job .download");
+        browser.waitForText("#error", "there is no job");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"#sql, 1 row", "#run, 1 row", "#submit, Submitted job"})
+    void sendsOneRequestWhileEnterIsHeld(String selector, String expectedStatus) {
+        browser.typeText("#sql", "SELECT 1");
+        browser.runScript("""
+                const send = fetch;
+                window.postCount = 0;
+                window.fetch = (path, options) => ((postCount += options.method === 'POST'), send(path, options));
+                document.querySelector(arguments[0]).focus();
+                """, selector);
+        for (int index = 0; index < 3; index++) {
+            browser.holdEnter(selector.equals("#sql"), index > 0);
+            browser.waitForText("#result-status", expectedStatus);
+        }
+        assertThat(browser.runScript("return postCount")).isEqualTo(1L);
+    }
+
+    @Test
+    void addsTheRowsOfAWideResultWhileScrolling() {
+        String columns =
+                IntStream.range(0, 1000).mapToObj(index -> "ra AS c" + index).collect(Collectors.joining(", "));
+        browser.runScript(
+                "document.querySelector('#sql').value = arguments[0]", "SELECT TOP 60 " + columns + " FROM dr1.object");
+        browser.clickElement("#run");
+        browser.waitForText("#result-status", "60 rows");
+        assertThat(browser.countElements("#table tbody tr")).isEqualTo(25);
+        await().atMost(Browser.TIMEOUT).until(() -> {
+            browser.runScript("document.querySelector('#table').scrollTop = 1e6");
+            return browser.countElements("#table tbody tr") == 60;
+        });
+    }
+
+    @Test
+    void countsTheRowsThatThePlotOmits() {
+        runQuery("SELECT * FROM (VALUES (1, 1), (2, NULL), (NULL, 3), (4, 0), (-5, 5)) AS t (x, y)");
+        browser.clickElement("#result-tabs [value=plot]");
+        browser.waitForText("#plot", "2 rows not plotted");
+        browser.clickElement("#log-y");
+        browser.waitForText("#plot", "3 rows not plotted");
+        browser.clickElement("#plot-y [value='']");
+        browser.waitForText("#plot", "1 row not plotted");
+    }
+
+    @Test
+    void drawsWholeTickLabels() {
+        List<String> overflowingLabels = recordDrawing(
+                "SELECT * FROM (VALUES (60000.12451, -272.1234567), (60000.12459, -272.1234561)) AS t (x, y)",
+                "fillText",
+                "this.getTransform().b ? 'title' : x - this.measureText(value).actualBoundingBoxLeft < 24"
+                        + " || x + this.measureText(value).actualBoundingBoxRight > this.canvas.clientWidth ? value : 'fits'");
+        assertThat(overflowingLabels).hasSizeGreaterThan(8).containsOnly("title", "fits");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "0.1"})
+    void drawsAFlatHistogramOfEvenlySpacedValues(String step) {
+        List<String> barTops = recordDrawing(
+                "SELECT MOD(ROW_NUMBER() OVER (ORDER BY ra), 80) * " + step + " AS x FROM dr1.object", "fillRect", "x");
+        assertThat(barTops).hasSize(40).containsOnly(barTops.getFirst());
+    }
+
+    /** Plots a query, and returns an expression's value for each call of a canvas method, whose arguments are {@code value, x}. */
+    private List<String> recordDrawing(String sql, String method, String expression) {
+        runQuery(sql);
+        browser.waitForText("#result-status", "release");
+        browser.clickElement("#result-tabs [value=plot]");
+        return ((List<?>) browser.runScript("""
+                const calls = [];
+                document.querySelector('#plot-canvas').getContext('2d').%s = function (value, x) { calls.push(%s); };
+                document.querySelector('#plot').dispatchEvent(new Event('change'));
+                return calls;
+                """.formatted(method, expression)))
+                .stream().map(String::valueOf).toList();
+    }
+
+    /** The server handles the request, but the page gets the response only after {@code delayed.resolve()}. */
+    private void delayResponses(String pathPart) {
+        browser.runScript("""
+                const [send, pathPart] = [fetch, arguments[0]];
+                window.fetch = async (path, options) => {
+                  const response = await send(path, options);
+                  if (!path.includes(pathPart)) return response;
+                  const text = await response.text();
+                  window.delayed = Promise.withResolvers();
+                  options.signal?.addEventListener('abort', () => delayed.reject(options.signal.reason));
+                  await delayed.promise;
+                  return Object.assign(response, {text: async () => text});
+                };
+                """, pathPart);
+    }
+
+    private void waitForDelayedResponse() {
+        await().atMost(Browser.TIMEOUT).until(() -> (Boolean) browser.runScript("return 'delayed' in window"));
+    }
+
+    private void signInAfterRefusal(String token) {
+        browser.runScript("sessionStorage.setItem('skyshard.authorization', 'Bearer revoked')");
+        browser.waitForText("#sign-in-error", "invalid bearer token");
+        browser.typeText("#secret", token);
+        browser.clickElement("#sign-in .primary");
     }
 
     private void runQuery(String sql) {
