@@ -81,7 +81,7 @@ class PersonalTableTest(ReferenceTestCase):
             self.check_error(OTHER, sql, "unknown table mydb.x; available: none")
             self.check_error(connect_user("admin"), sql, "unknown table mydb.x")
         self.check_error(pyvo.dal.TAPService(os.environ["SKYSHARD_URL"] + "/tap"),
-                         "CREATE TABLE mydb.x AS SELECT * FROM visit", "anonymous users have no personal tables|403")
+                         "CREATE TABLE mydb.x AS SELECT * FROM visit", "anonymous users have no personal tables|401")
 
     def test_name_is_free_only_after_a_drop(self):
         OWNER.run_sync("CREATE TABLE mydb.x AS SELECT * FROM visit")

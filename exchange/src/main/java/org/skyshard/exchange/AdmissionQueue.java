@@ -46,9 +46,9 @@ public final class AdmissionQueue {
         private final String user;
         private final UserRequests requests;
         private final long sequence;
-        private final int weight;
         private final Consumer<Ticket> admissionListener;
         private final CountDownLatch admission = new CountDownLatch(1);
+        private int weight;
         private long admissionNanos;
         private boolean closed;
 
@@ -71,6 +71,17 @@ public final class AdmissionQueue {
 
         public boolean isAdmitted() {
             return admission.getCount() == 0;
+        }
+
+        /** Gives up the slots of an admitted request beyond {@code maximumWeight}, which is at least 1. */
+        public void reduceWeight(int maximumWeight) {
+            synchronized (AdmissionQueue.this) {
+                int releasedCount = closed ? 0 : Math.max(0, weight - maximumWeight);
+                weight -= releasedCount;
+                requests.usedSlotCount -= releasedCount;
+                usedSlotCount -= releasedCount;
+                admitRequests();
+            }
         }
 
         /** Returns the position from 1 if the waiting users take turns, or 0 once admitted. */
@@ -206,6 +217,10 @@ public final class AdmissionQueue {
             users.remove(ticket.user);
         }
         admitRequests();
+    }
+
+    public synchronized int getUsedSlotCount() {
+        return usedSlotCount;
     }
 
     public synchronized int getRunningCount() {

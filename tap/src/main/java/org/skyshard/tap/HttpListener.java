@@ -24,6 +24,7 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.tap.http.HttpCall;
 
 /** The Jetty server: platform threads select, and each request runs on a virtual thread. */
 final class HttpListener implements AutoCloseable {
@@ -42,6 +43,8 @@ final class HttpListener implements AutoCloseable {
         HttpConfiguration http = new HttpConfiguration();
         http.setSendServerVersion(false);
         http.setRequestHeaderSize(MAX_REQUEST_HEADER_BYTES);
+        // A redirect repeats the request's query string.
+        http.setMaxResponseHeaderSize(HttpCall.MAX_REPEATED_QUERY_LENGTH + http.getResponseHeaderSize());
         // The cache of parsed header fields takes 100 kB for each connection.
         http.setHeaderCacheSize(0);
         SslContextFactory.Server tls = null;

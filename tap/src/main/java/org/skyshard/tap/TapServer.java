@@ -115,9 +115,11 @@ public final class TapServer implements AutoCloseable {
         new JvmMemoryMetrics().bindTo(registry);
         new JvmThreadMetrics().bindTo(registry);
         long maxUploadBytes = configuration.getUploadByteLimit();
+        DisconnectMonitor disconnectMonitor = addResource(new DisconnectMonitor());
         ProtocolContext context = new ProtocolContext(
                 addResource(new UploadReader(
                         new BufferBudget(Runtime.getRuntime().maxMemory() / 4),
+                        disconnectMonitor,
                         maxUploadBytes,
                         configuration.getUploadRowLimit())),
                 new ResultSender(streamer, backend.getJobService()),
@@ -133,16 +135,19 @@ public final class TapServer implements AutoCloseable {
                         configuration.publicUrl(),
                         uploadDirectory,
                         new BufferBudget(Runtime.getRuntime().maxMemory() / 16),
+                        new BufferBudget(Runtime.getRuntime().maxMemory() / 8),
                         maxUploadBytes),
                 new ErrorDocuments(),
                 context.recorder()::countResponse);
         List.of(
-                        new SyncRoutes(backend.getQueryService(), addResource(new DisconnectMonitor()), context),
+                        new SyncRoutes(backend.getQueryService(), disconnectMonitor, context),
                         new JobReadRoutes(backend.getJobService()),
                         new ResultRoutes(backend, context),
                         new JobWriteRoutes(backend.getJobService(), context),
                         new VosiRoutes(
-                                backend, new CapabilitiesDocument(listSecurityMethods(authenticator), maxUploadBytes)),
+                                backend,
+                                new CapabilitiesDocument(listSecurityMethods(authenticator), maxUploadBytes),
+                                authenticator.allowsAnonymous()),
                         new MonitoringRoutes(backend, registry),
                         new ConsoleRoutes(backend))
                 .forEach(routes -> routes.addRoutes(router));

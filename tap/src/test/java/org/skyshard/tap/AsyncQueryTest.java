@@ -30,6 +30,8 @@ class AsyncQueryTest extends ServerFixture {
         assertThat(sendGet(JOB + "/phase").body()).isEqualTo("PENDING");
         assertThat(sendGet(JOB + "/results/result").statusCode()).isEqualTo(404);
         assertRedirect(sendPost(JOB + "/parameters", "query=one&FORMAT=csv"), JOB);
+        assertRedirect(sendPost(JOB + "/executionduration", "EXECUTIONDURATION=0.25"), JOB);
+        assertThat(sendGet(JOB + "/executionduration").body()).isEqualTo("1");
         assertRedirect(sendPost(JOB + "/executionduration", "EXECUTIONDURATION=60.0"), JOB);
         assertRedirect(sendPost(JOB + "/destruction", "DESTRUCTION=2030-01-03T01:00:00%2B01:00"), JOB);
         assertThat(sendGet(JOB + "/executionduration").body()).isEqualTo("60");
@@ -123,5 +125,14 @@ class AsyncQueryTest extends ServerFixture {
     private void assertRedirect(HttpResponse<String> response, String expectedPath) {
         assertThat(response.statusCode()).as(response.body()).isEqualTo(303);
         assertThat(response.headers().firstValue("Location")).hasValue(server.getUrl() + expectedPath);
+    }
+
+    @Test
+    void refusesTheResultOfAJobThatAnotherCoordinatorDeleted() throws Exception {
+        String jobId = client.submitJob(new TapQuery("one", "csv"));
+        String path = "/tap/async/" + jobId + "/results/result";
+        assertThat(sendGet(path).statusCode()).isEqualTo(200);
+        ((FakeJobService) backend.getJobService()).deleteJobRemotely(jobId);
+        assertThat(sendGet(path).statusCode()).isEqualTo(404);
     }
 }

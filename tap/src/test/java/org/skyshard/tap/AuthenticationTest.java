@@ -17,6 +17,8 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -120,6 +122,57 @@ class AuthenticationTest extends ServerFixture {
         assertFailure(ErrorCode.FORBIDDEN, () -> signIn("first").getText("/metrics"));
         signIn("admin").sendJson("POST", "/admin/jobs/" + jobId + "/abort", "");
         assertThat(client.getJob(jobId).phase()).isEqualTo("ABORTED");
+    }
+
+    @Test
+    void challengesAnAnonymousCallerWhoNeedsAnAccount() throws Exception {
+        startServer(USERS + "allow_anonymous: true\n");
+        String jobId = signIn("first").submitJob(new TapQuery("one", "csv"));
+        for (HttpResponse<String> response : List.of(
+                sendGet("/tap/async/" + jobId),
+                sendGet("/auth/tap/capabilities"),
+                sendPost("/auth/tap/sync", "QUERY=one"),
+                sendPost("/tap/async", "QUERY=SELECT * FROM object, \"MyDB\" . targets"),
+                sendPost("/tap/async", "QUERY=DROP TABLE mydb.targets"))) {
+            assertThat(response.statusCode()).isEqualTo(401);
+            assertThat(response.headers().firstValue("WWW-Authenticate")).isPresent();
+        }
+        assertThat(sendPost("/auth/tap/async", "QUERY=one", "Authorization", "Bearer first-token")
+                        .headers()
+                        .firstValue("Location"))
+                .hasValueSatisfying(location -> assertThat(location).startsWith(server.getUrl() + "/auth/tap/async/"));
+        for (String query : List.of("SELECT 'mydb.x' -- mydb.y", "SELECT mydb.ra FROM object AS mydb")) {
+            assertThat(sendPost("/tap/async", "QUERY=" + query).statusCode()).isEqualTo(303);
+        }
+    }
+
+    @Test
+    void listsAllColumnsIfASecondRequestWouldNeedCredentials() throws Exception {
+        startServer(USERS);
+        assertThat(signIn("first").getText("/tap/tables?detail=min")).contains("<name>RAJ2000</name>");
+    }
+
+    @Test
+    void countsNoQueryWhoseResponseIsComplete() throws Exception {
+        startServer("quota: {max_sync_queries: 1}");
+        CompletableFuture<Void> closing = new CompletableFuture<>();
+        FakeResult sample = SampleResults.createRandom(10_000, 1);
+        try {
+            for (String version : List.of("1.1", "1.0")) {
+                backend.queuedResults.add(
+                        new FakeResult(sample.columns(), sample.batches(), false, false, closing::join));
+                try (Socket socket =
+                        openSocket("GET /tap/sync?QUERY=one HTTP/" + version + "\r\nHost: localhost\r\n\r\n")) {
+                    BufferedReader response = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+                    assertThat(response.readLine()).contains("200");
+                    String lastLine = version.equals("1.1") ? "0" : "</VOTABLE>";
+                    assertThat(response.lines().anyMatch(lastLine::equals)).isTrue();
+                    assertThat(client.fetchRows("one")).hasSize(1);
+                }
+            }
+        } finally {
+            closing.complete(null);
+        }
     }
 
     @Test

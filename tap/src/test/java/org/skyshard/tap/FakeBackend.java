@@ -24,6 +24,7 @@ import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.coordinator.api.RedirectException;
 import org.skyshard.tap.backend.PublishedReleases;
 import org.skyshard.tap.backend.TapBackend;
 
@@ -70,6 +71,7 @@ final class FakeBackend implements TapBackend, QueryService {
     final AtomicInteger blockedCount = new AtomicInteger();
     final CountDownLatch unblockLatch = new CountDownLatch(1);
     volatile boolean overloaded;
+    volatile String redirectUrl;
     /** Every job's result on a peer; null unless this coordinator is cut off. */
     volatile QueryResult peerResult;
 
@@ -85,6 +87,14 @@ final class FakeBackend implements TapBackend, QueryService {
     @Override
     public boolean admitQuery(String user) {
         return !overloaded;
+    }
+
+    @Override
+    public QueryResult executeOrRedirect(QueryRequest request) {
+        if (redirectUrl != null) {
+            throw new RedirectException(redirectUrl);
+        }
+        return executeQuery(request);
     }
 
     @Override

@@ -52,6 +52,8 @@ final class FakeJobService implements JobService {
     private final LinkedHashMap<String, Job> jobs = new LinkedHashMap<>();
     private int createdCount;
 
+    private String remotelyDeletedId;
+
     FakeJobService(QueryService queryService) {
         this.queryService = queryService;
     }
@@ -110,6 +112,19 @@ final class FakeJobService implements JobService {
 
     @Override
     public synchronized JobStatus getJob(String id) {
+        if (id.equals(remotelyDeletedId)) {
+            jobs.remove(id);
+        }
+        return getRecentJob(id);
+    }
+
+    /** Only {@link #getJob} notices the deletion. */
+    synchronized void deleteJobRemotely(String id) {
+        remotelyDeletedId = id;
+    }
+
+    @Override
+    public synchronized JobStatus getRecentJob(String id) {
         Job job = findJob(id);
         return new JobStatus(
                 id,

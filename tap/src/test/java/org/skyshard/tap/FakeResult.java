@@ -11,8 +11,13 @@ import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.coordinator.api.QueryResult;
 
 /** A result in memory. Reading it fails after the last batch if {@code failing} is true. */
-record FakeResult(List<ColumnSchema> columns, List<Batch> batches, boolean overflow, boolean failing)
+record FakeResult(
+        List<ColumnSchema> columns, List<Batch> batches, boolean overflow, boolean failing, Runnable closeListener)
         implements QueryResult {
+    FakeResult(List<ColumnSchema> columns, List<Batch> batches, boolean overflow, boolean failing) {
+        this(columns, batches, overflow, failing, () -> {});
+    }
+
     FakeResult(List<ColumnSchema> columns, List<Batch> batches) {
         this(columns, batches, false, false);
     }
@@ -53,5 +58,7 @@ record FakeResult(List<ColumnSchema> columns, List<Batch> batches, boolean overf
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        closeListener.run();
+    }
 }

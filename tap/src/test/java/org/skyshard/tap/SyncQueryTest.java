@@ -160,6 +160,33 @@ class SyncQueryTest extends ServerFixture {
     }
 
     @Test
+    void reportsTheErrorOfAQueryThatOutlastsTheIdleTimeout() throws Exception {
+        server.close();
+        startServer("idle_timeout_seconds: 1");
+        backend.results.put("one", new FakeResult(backend.results.get("one").getColumns(), List.of(), false, true));
+        CompletableFuture<List<List<String>>> rows = CompletableFuture.supplyAsync(() -> client.fetchRows("block"));
+        await().until(() -> backend.blockedCount.get() == 1);
+        for (int round = 0; round < 2; round++) {
+            try (Socket idle = openSocket("")) {
+                assertThat(idle.getInputStream().read()).isEqualTo(-1);
+            }
+        }
+        backend.unblockLatch.countDown();
+        assertThatThrownBy(rows::get).hasRootCauseMessage("result part 7 is unreachable");
+    }
+
+    @Test
+    void redirectsALongUrlUnlessClientsWouldRefuseTheHeader() throws Exception {
+        backend.redirectUrl = "http://peer.invalid";
+        String path = "/tap/sync?QUERY=" + "x".repeat(50_000);
+        HttpResponse<String> response = sendGet(path);
+        assertThat(response.statusCode()).isEqualTo(307);
+        assertThat(response.headers().firstValue("Location")).hasValue(backend.redirectUrl + path + "&redirected=true");
+        assertThat(sendGet("/tap/sync?QUERY=one&unknown=" + "x".repeat(200_000)).statusCode())
+                .isEqualTo(200);
+    }
+
+    @Test
     void endsAStalledDownloadWhoseMemoryAnotherNeeds() throws Exception {
         server.close();
         startServer("download_memory_bytes: 1\nidle_timeout_seconds: 80");

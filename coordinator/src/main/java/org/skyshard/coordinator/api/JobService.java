@@ -29,7 +29,7 @@ public interface JobService {
 
     /**
      * Like {@link #getJob} without its quorum write, so the status may lack the latest changes made through other
-     * coordinators. It suffices for what never changes: the user, and the result of a COMPLETED job.
+     * coordinators. It suffices for what never changes, such as the user.
      */
     default JobStatus getRecentJob(String jobId) {
         return getJob(jobId);

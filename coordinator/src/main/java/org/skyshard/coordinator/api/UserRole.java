@@ -16,10 +16,11 @@ public enum UserRole {
         return name.isEmpty() ? ANONYMOUS : valueOf(name);
     }
 
+    /** Fails with UNAUTHENTICATED, because STILTS and TOPCAT send credentials only after a challenge. */
     public void checkPersonalTables() {
         if (this == ANONYMOUS) {
             throw new SkyshardException(
-                    ErrorCode.FORBIDDEN, "anonymous users have no personal tables; send credentials");
+                    ErrorCode.UNAUTHENTICATED, "anonymous users have no personal tables; send credentials");
         }
     }
 }

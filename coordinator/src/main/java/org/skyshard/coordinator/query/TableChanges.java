@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.planner.api.TableChange;
 import org.skyshard.planner.syntax.QueryText;
 import org.skyshard.planner.syntax.SqlErrors;
@@ -14,6 +15,8 @@ public final class TableChanges {
     /** Spares a query a second run of the lexer, unless it starts with no word, as with a comment, and has a keyword. */
     private static final Pattern POSSIBLE_CHANGE =
             Pattern.compile("\\s*+(?:[^a-z].*?)?(?:CREATE|DROP)\\b", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
+    private static final Pattern SCHEMA_NAME = Pattern.compile(SchemaNames.MYDB, Pattern.CASE_INSENSITIVE);
 
     private TableChanges() {}
 
@@ -30,6 +33,15 @@ public final class TableChanges {
                 throw e;
             }
             return Optional.empty();
+        }
+    }
+
+    /** Returns false for a statement whose syntax error planning reports. */
+    public static boolean namesPersonalTable(String sql) {
+        try {
+            return SCHEMA_NAME.matcher(sql).find() && TableStatement.namesPersonalTable(new QueryText(sql));
+        } catch (SkyshardException _) {
+            return false;
         }
     }
 }

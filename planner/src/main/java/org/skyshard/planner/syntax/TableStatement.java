@@ -29,6 +29,20 @@ public final class TableStatement {
         return statement.acceptWord("DROP") ? statement.parseDrop() : null;
     }
 
+    /** Returns true if {@code mydb} qualifies a name, and is not also a name by itself, as a table alias would be. */
+    public static boolean namesPersonalTable(QueryText text) {
+        boolean qualifiesName = false;
+        for (TableStatement statement = new TableStatement(text); statement.getToken().kind != EOF; ) {
+            boolean isSchemaName = statement.getIdentifier().equalsIgnoreCase(SchemaNames.MYDB);
+            statement.tokenNumber++;
+            if (isSchemaName && !statement.acceptWord(".")) {
+                return false;
+            }
+            qualifiesName |= isSchemaName;
+        }
+        return qualifiesName;
+    }
+
     private TableChange parseCreate() {
         expectWord("TABLE");
         String name = parseTableName();

@@ -15,7 +15,7 @@ final class BackgroundWriter implements AutoCloseable {
         void run() throws IOException;
     }
 
-    private final BufferBudget memory;
+    private final BufferBudget.Reservation reservation;
     private final Duration stallTimeout;
 
     /** One for each write, oldest first. Each waits for its predecessor. */
@@ -23,8 +23,8 @@ final class BackgroundWriter implements AutoCloseable {
 
     private volatile @Nullable Throwable failure;
 
-    BackgroundWriter(BufferBudget memory, Duration stallTimeout) {
-        this.memory = memory;
+    BackgroundWriter(BufferBudget.Reservation reservation, Duration stallTimeout) {
+        this.reservation = reservation;
         this.stallTimeout = stallTimeout;
     }
 
@@ -62,7 +62,7 @@ final class BackgroundWriter implements AutoCloseable {
             Uninterruptibles.joinUninterruptibly(thread, stallTimeout);
             if (!thread.isAlive()) {
                 threads.remove();
-            } else if (memory.hasQueuedRequests()) {
+            } else if (reservation.isContended()) {
                 thread.interrupt();
             }
         }

@@ -6,15 +6,21 @@ package org.skyshard.tap.format;
  * @param segmentBytes the size of a segment before encoding; in Parquet, a segment is a row group
  * @param sectionRowCount see {@link org.skyshard.exchange.partial.SegmentReader}
  * @param tasksPerSegment each task encodes a range of a segment's columns
- * @param taskBytes the heap of one task between reading and writing; 0 for a result that needs no reservation
+ * @param taskBytes the heap of one task between reading and writing
  * @param sharedBytes the heap that does not depend on the number of tasks in progress
+ * @param interactive whether the result is small enough not to queue behind downloads
  */
-record EncodingPlan(int segmentBytes, long sectionRowCount, int tasksPerSegment, long taskBytes, long sharedBytes) {
+record EncodingPlan(
+        int segmentBytes,
+        long sectionRowCount,
+        int tasksPerSegment,
+        long taskBytes,
+        long sharedBytes,
+        boolean interactive) {
     /** The tasks between reading and writing. A download gets more only while memory is plentiful. */
     static final int MIN_TASK_COUNT = 2;
 
-    /** Results of interactive size never queue behind downloads. */
-    private static final long MAX_UNRESERVED_VALUE_COUNT = 512 << 10;
+    private static final long MAX_INTERACTIVE_VALUE_COUNT = 512 << 10;
 
     private static final int ROW_SEGMENT_BYTES = 512 << 10;
 
@@ -38,11 +44,11 @@ record EncodingPlan(int segmentBytes, long sectionRowCount, int tasksPerSegment,
 
     static EncodingPlan createPlan(long rowCount, int columnCount, ResultFormat format) {
         long valueCount = rowCount * columnCount;
-        boolean reserves = valueCount > MAX_UNRESERVED_VALUE_COUNT;
+        boolean interactive = valueCount <= MAX_INTERACTIVE_VALUE_COUNT;
         if (format != ResultFormat.PARQUET) {
-            return new EncodingPlan(ROW_SEGMENT_BYTES, Long.MAX_VALUE, 1, reserves ? ROW_TASK_BYTES : 0, 0);
-        } else if (!reserves) {
-            return new EncodingPlan(MIN_ROW_GROUP_BYTES, Long.MAX_VALUE, 1, 0, 0);
+            return new EncodingPlan(ROW_SEGMENT_BYTES, Long.MAX_VALUE, 1, ROW_TASK_BYTES, 0, interactive);
+        } else if (interactive) {
+            return new EncodingPlan(MIN_ROW_GROUP_BYTES, Long.MAX_VALUE, 1, ROW_TASK_BYTES, 0, true);
         }
         long estimatedBytes = valueCount * Float.BYTES;
         int rowGroupBytes = Math.clamp(
@@ -58,7 +64,8 @@ record EncodingPlan(int segmentBytes, long sectionRowCount, int tasksPerSegment,
                 Math.ceilDiv((long) MIN_ROW_GROUPS_PER_SECTION * rowGroupBytes, (long) Float.BYTES * columnCount),
                 taskCount,
                 (long) COLUMN_TASK_BUFFER_RATIO * rowGroupBytes / taskCount,
-                rowBytes + footerBytes);
+                rowBytes + footerBytes,
+                false);
     }
 
     /** Includes one more task, for the rows that are being read and the bytes that are being written. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.protocol.ResultLayout;
@@ -23,6 +24,9 @@ public final class ResultStreamer implements AutoCloseable {
     /** About 4 ms of encoding in the slowest format, which is less than the wait behind a download's segment. */
     private static final long MAX_INLINE_VALUE_COUNT = 64 << 10;
 
+    /** A value in its batch and as text. */
+    private static final int INLINE_BYTES_PER_VALUE = 48;
+
     /** A socket write first copies all of its bytes, however few of them the socket accepts. */
     private static final int MAX_WRITE_BYTES = 512 << 10;
 
@@ -36,10 +40,12 @@ public final class ResultStreamer implements AutoCloseable {
 
     private final SegmentPipeline pipeline;
     private final BufferBudget memory;
+    private final Duration stallTimeout;
 
     /** {@code stallTimeout} limits the write of one segment, but only while other downloads wait for memory. */
     public ResultStreamer(int threadCount, BufferBudget memory, Duration stallTimeout) {
         this.memory = memory;
+        this.stallTimeout = stallTimeout;
         pipeline = new SegmentPipeline(threadCount, memory, stallTimeout);
     }
 
@@ -54,23 +60,30 @@ public final class ResultStreamer implements AutoCloseable {
     }
 
     /** Blocks until the memory for encoding the result is reserved. */
-    public Closeable reserveMemory(QueryResult result, ResultFormat format) {
-        return pipeline.reserveRun(createPlan(result, format))::close;
+    public Closeable reserveMemory(String user, QueryResult result, ResultFormat format) {
+        return pipeline.reserveRun(user, createPlan(result, format))::close;
     }
 
     /** Writes the whole result, and returns its layout. */
-    public ResultLayout streamResult(QueryResult result, ResultFormat format, Output output) throws IOException {
-        try (SegmentPipeline.Run run = pipeline.reserveRun(createPlan(result, format))) {
-            OutputBuffer buffer = new OutputBuffer();
-            ResultEncoder encoder = format.createEncoder(result, List.of(), buffer);
-            return result.getRowCount() * result.getColumns().size() <= MAX_INLINE_VALUE_COUNT
-                    ? streamInline(result, encoder, buffer, output)
-                    : streamSegments(result, run, encoder, buffer, output);
+    public ResultLayout streamResult(String user, QueryResult result, ResultFormat format, Output output)
+            throws IOException {
+        ResultLayout layout = hasFewValues(result) ? tryStreamInline(user, result, format, output) : null;
+        if (layout != null) {
+            return layout;
         }
+        try (SegmentPipeline.Run run = pipeline.reserveRun(user, createPlan(result, format))) {
+            OutputBuffer buffer = new OutputBuffer();
+            return streamSegments(result, run, format.createEncoder(result, List.of(), buffer), buffer, output);
+        }
+    }
+
+    public static boolean hasFewValues(QueryResult result) {
+        return result.getRowCount() * result.getColumns().size() <= MAX_INLINE_VALUE_COUNT;
     }
 
     /** Writes the bytes {@code [firstOffset, endOffset)}, and reads only the rows between the seek points around them. */
     public void streamRange(
+            String user,
             QueryResult result,
             ResultFormat format,
             ResultLayout layout,
@@ -81,7 +94,7 @@ public final class ResultStreamer implements AutoCloseable {
         RangeWriter range =
                 new RangeWriter(layout, firstOffset, endOffset, (bytes, last) -> writeSlices(bytes, output, last));
         if (range.getRowCount() > 0) {
-            try (SegmentPipeline.Run run = pipeline.reserveRun(createPlan(result, format))) {
+            try (SegmentPipeline.Run run = pipeline.reserveRun(user, createPlan(result, format))) {
                 OutputBuffer buffer = new OutputBuffer();
                 ResultEncoder encoder = format.createEncoder(result, layout.getColumnsList(), buffer);
                 buffer.clear();
@@ -98,22 +111,50 @@ public final class ResultStreamer implements AutoCloseable {
         range.finishRange();
     }
 
-    /** The layout has all bytes in its header. */
-    private static ResultLayout streamInline(
-            QueryResult result, ResultEncoder encoder, OutputBuffer buffer, Output output) throws IOException {
-        try (BatchSource source = result.openRows()) {
-            SegmentEncoder segmentEncoder = encoder.createSegmentEncoder();
-            segmentEncoder.encodeRows(
-                    new SegmentReader(source, 0, result.getRowCount(), Long.MAX_VALUE, Long.MAX_VALUE)
-                            .readSegment()
-                            .batches(),
-                    0,
-                    result.getColumns().size());
-            segmentEncoder.appendRows();
+    /** Writes nothing, and returns null, if the values are too long for one segment. */
+    private @Nullable ResultLayout tryStreamInline(String user, QueryResult result, ResultFormat format, Output output)
+            throws IOException {
+        long maxBytes = Math.max(
+                BufferBudget.MAX_UNRESERVED_BYTES,
+                INLINE_BYTES_PER_VALUE
+                        * result.getRowCount()
+                        * result.getColumns().size());
+        try (BufferBudget.Reservation reservation = pipeline.reserveInline(user, maxBytes)) {
+            ByteBuffer bytes = tryEncodeInline(result, format, maxBytes / 2);
+            if (bytes == null) {
+                return null;
+            } else if (maxBytes == BufferBudget.MAX_UNRESERVED_BYTES) {
+                writeSlices(bytes, output, true);
+            } else {
+                try (BackgroundWriter writer = new BackgroundWriter(reservation, stallTimeout)) {
+                    writer.startWrite(() -> writeSlices(bytes, output, true));
+                    writer.waitForWrites(0);
+                }
+            }
+            return createInlineLayout(bytes);
         }
+    }
+
+    private static @Nullable ByteBuffer tryEncodeInline(QueryResult result, ResultFormat format, long segmentBytes)
+            throws IOException {
+        SegmentReader.Segment segment;
+        try (BatchSource source = result.openRows()) {
+            segment = new SegmentReader(source, 0, result.getRowCount(), segmentBytes, Long.MAX_VALUE).readSegment();
+        }
+        if (!segment.last()) {
+            return null;
+        }
+        OutputBuffer buffer = new OutputBuffer();
+        ResultEncoder encoder = format.createEncoder(result, List.of(), buffer);
+        SegmentEncoder segmentEncoder = encoder.createSegmentEncoder();
+        segmentEncoder.encodeRows(segment.batches(), 0, result.getColumns().size());
+        segmentEncoder.appendRows();
         encoder.encodeTrailer().writeTo(buffer);
-        ByteBuffer bytes = buffer.drainBytes();
-        writeSlices(bytes, output, true);
+        return buffer.drainBytes();
+    }
+
+    /** The layout has all bytes in its header. */
+    private static ResultLayout createInlineLayout(ByteBuffer bytes) {
         return ResultLayout.newBuilder()
                 .setHeader(UnsafeByteOperations.unsafeWrap(bytes))
                 .addSeekPoints(SeekPoint.newBuilder().setByteOffset(bytes.remaining()))

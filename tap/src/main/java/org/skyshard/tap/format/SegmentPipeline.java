@@ -42,11 +42,13 @@ final class SegmentPipeline implements AutoCloseable {
     private final ExecutorService encoderPool;
     private final int maxTaskCount;
     private final BufferBudget memory;
+    private final BufferBudget interactiveMemory;
     private final Duration stallTimeout;
 
     SegmentPipeline(int threadCount, BufferBudget memory, Duration stallTimeout) {
         this.stallTimeout = stallTimeout;
         this.memory = memory;
+        interactiveMemory = new BufferBudget(memory.getTotalBytes() / 2);
         maxTaskCount = Math.clamp(threadCount + 1, EncodingPlan.MIN_TASK_COUNT, MAX_TASK_COUNT);
         encoderPool = Executors.newFixedThreadPool(
                 threadCount,
@@ -57,14 +59,14 @@ final class SegmentPipeline implements AutoCloseable {
      * Blocks until the plan's memory is free. A plan with enlarged row groups is refused instead if it could exhaust the heap,
      * or would keep all later downloads queued for the hours that another such download takes.
      */
-    Run reserveRun(EncodingPlan plan) {
+    Run reserveRun(String user, EncodingPlan plan) {
         long requiredBytes = plan.getRequiredBytes();
         if (!plan.hasEnlargedRowGroups()) {
-            return new Run(plan, memory.reserveBytes(requiredBytes));
+            return new Run(plan, (plan.interactive() ? interactiveMemory : memory).reserveBytes(user, requiredBytes));
         }
         boolean fits = requiredBytes <= memory.getTotalBytes();
         BufferBudget.Reservation reservation =
-                fits ? memory.tryReserveBytes(requiredBytes, stallTimeout.multipliedBy(2)) : null;
+                fits ? memory.tryReserveBytes(user, requiredBytes, stallTimeout.multipliedBy(2)) : null;
         if (reservation == null) {
             throw new SkyshardException(
                     fits ? ErrorCode.RESOURCE_EXHAUSTED : ErrorCode.LIMIT_EXCEEDED,
@@ -73,6 +75,11 @@ final class SegmentPipeline implements AutoCloseable {
                             + memory.getTotalBytes() + ": download the files that the job's results/parts lists");
         }
         return new Run(plan, reservation);
+    }
+
+    /** Blocks until the memory for a result that is encoded in one piece is free. */
+    BufferBudget.Reservation reserveInline(String user, long byteCount) {
+        return interactiveMemory.reserveBytes(user, byteCount);
     }
 
     /** The memory of one download, for one thread. */
@@ -88,7 +95,7 @@ final class SegmentPipeline implements AutoCloseable {
         private Run(EncodingPlan plan, BufferBudget.Reservation reservation) {
             this.plan = plan;
             this.reservation = reservation;
-            while (plan.taskBytes() > 0 && taskCount < maxTaskCount && reservation.tryGrowBy(plan.taskBytes())) {
+            while (!plan.interactive() && taskCount < maxTaskCount && reservation.tryGrowBy(plan.taskBytes())) {
                 taskCount++;
             }
         }
@@ -96,7 +103,7 @@ final class SegmentPipeline implements AutoCloseable {
         void encodeRows(QueryResult result, long firstRow, long rowCount, ResultEncoder encoder, Listener listener)
                 throws IOException {
             try (BatchSource source = result.openRows(firstRow, rowCount);
-                    BackgroundWriter writer = new BackgroundWriter(memory, stallTimeout)) {
+                    BackgroundWriter writer = new BackgroundWriter(reservation, stallTimeout)) {
                 SegmentReader reader =
                         new SegmentReader(source, firstRow, rowCount, plan.segmentBytes(), plan.sectionRowCount());
                 for (boolean last = false; !last; ) {

@@ -1,87 +1,107 @@
 package org.skyshard.tap.http;
 
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.AdmissionQueue;
 
-/** Bounds the heap that large transfers hold. Further transfers queue in order of arrival. Thread-safe. */
+/**
+ * Bounds the heap that transfers hold, and shares it fairly between users. Small transfers have a queue of their own, with an
+ * additional eighth of the total, so that they never wait behind a large one. Thread-safe.
+ */
 public final class BufferBudget {
-    private final int totalMebibytes;
-    private final Semaphore freeMebibytes;
+    /** Any connection may hold as much in its request headers. */
+    public static final int MAX_UNRESERVED_BYTES = 256 << 10;
+
+    private static final int MAX_SMALL_BYTES = 4 << 20;
+    private static final int SLOT_BYTES = 64 << 10;
+
+    private final int slotCount;
+    private final AdmissionQueue largeQueue;
+    private final AdmissionQueue smallQueue;
 
     public BufferBudget(long totalBytes) {
-        totalMebibytes = Math.clamp(totalBytes >> 20, 1, Integer.MAX_VALUE);
-        freeMebibytes = new Semaphore(totalMebibytes, true);
+        slotCount = Math.clamp(totalBytes / SLOT_BYTES, 16, Integer.MAX_VALUE / 2);
+        largeQueue = new AdmissionQueue(() -> slotCount, Integer.MAX_VALUE);
+        smallQueue = new AdmissionQueue(() -> slotCount / 8, Integer.MAX_VALUE);
     }
 
     public long getTotalBytes() {
-        return (long) totalMebibytes << 20;
+        return (long) slotCount * SLOT_BYTES;
     }
 
-    /** Blocks until the memory is free. A request below 1 MiB never queues, and one beyond the total runs alone. */
-    public Reservation reserveBytes(long byteCount) {
-        int mebibytes = Math.clamp(byteCount >> 20, 0, totalMebibytes);
-        try {
-            if (mebibytes > 0) {
-                freeMebibytes.acquire(mebibytes);
-            }
-        } catch (InterruptedException e) {
-            throw SkyshardException.classify(e);
-        }
-        return new Reservation(mebibytes);
+    /** Blocks until the memory is free. A request beyond the total runs alone. */
+    public Reservation reserveBytes(String user, long byteCount) {
+        return Objects.requireNonNull(
+                tryReserveBytes(user, byteCount, ChronoUnit.CENTURIES.getDuration()), "no timeout");
     }
 
     /** As {@link #reserveBytes}, but leaves the queue and returns null after {@code timeout}. */
-    public @Nullable Reservation tryReserveBytes(long byteCount, Duration timeout) {
-        int mebibytes = Math.clamp(byteCount >> 20, 0, totalMebibytes);
-        try {
-            return freeMebibytes.tryAcquire(mebibytes, timeout.toNanos(), TimeUnit.NANOSECONDS)
-                    ? new Reservation(mebibytes)
-                    : null;
-        } catch (InterruptedException e) {
-            throw SkyshardException.classify(e);
-        }
+    public @Nullable Reservation tryReserveBytes(String user, long byteCount, Duration timeout) {
+        Reservation reservation = new Reservation(user, byteCount <= MAX_SMALL_BYTES ? smallQueue : largeQueue);
+        return byteCount <= MAX_UNRESERVED_BYTES || reservation.tryAddTicket(byteCount, timeout) ? reservation : null;
     }
 
+    /** Returns true if a large transfer leaves memory for the next one. */
     public boolean hasFreeBytes(long byteCount) {
-        return !hasQueuedRequests() && freeMebibytes.availablePermits() >= byteCount >> 20;
+        return largeQueue.getWaitingCount() == 0 && largeQueue.getUsedSlotCount() + countSlots(byteCount) <= slotCount;
     }
 
-    public boolean hasQueuedRequests() {
-        return freeMebibytes.hasQueuedThreads();
+    private int countSlots(long byteCount) {
+        return Math.clamp(Math.ceilDiv(byteCount, SLOT_BYTES), 0, slotCount);
     }
 
     /** Reserved memory, for one thread. */
     public final class Reservation implements AutoCloseable {
-        private int mebibytes;
+        private final String user;
+        private final AdmissionQueue queue;
+        private final List<AdmissionQueue.Ticket> tickets = new ArrayList<>(0);
 
-        private Reservation(int mebibytes) {
-            this.mebibytes = mebibytes;
+        private Reservation(String user, AdmissionQueue queue) {
+            this.user = user;
+            this.queue = queue;
+        }
+
+        private boolean tryAddTicket(long byteCount, Duration timeout) {
+            AdmissionQueue.Ticket ticket = queue.enqueueWeighted(user, countSlots(byteCount));
+            try {
+                if (ticket.awaitAdmission(timeout)) {
+                    return tickets.add(ticket);
+                }
+            } catch (InterruptedException e) {
+                ticket.close();
+                throw SkyshardException.classify(e);
+            }
+            ticket.close();
+            return false;
+        }
+
+        /** Returns true if another transfer waits for the memory that this one holds. */
+        public boolean isContended() {
+            return !tickets.isEmpty() && queue.getWaitingCount() > 0;
         }
 
         /** Reserves more if nobody is queued and half of the budget remains free, which keeps room for later transfers. */
         public boolean tryGrowBy(long byteCount) {
-            int added = Math.clamp(byteCount >> 20, 0, totalMebibytes);
-            boolean grown = !hasQueuedRequests()
-                    && freeMebibytes.availablePermits() - added >= totalMebibytes / 2
-                    && freeMebibytes.tryAcquire(added);
-            mebibytes += grown ? added : 0;
-            return grown;
+            return hasFreeBytes(byteCount + getTotalBytes() / 2) && tryAddTicket(byteCount, Duration.ZERO);
         }
 
+        /** For a reservation that has not grown. */
         public void shrinkTo(long byteCount) {
-            int released = mebibytes - Math.clamp(byteCount >> 20, 0, mebibytes);
-            if (released > 0) {
-                mebibytes -= released;
-                freeMebibytes.release(released);
+            if (byteCount <= MAX_UNRESERVED_BYTES) {
+                close();
             }
+            tickets.forEach(ticket -> ticket.reduceWeight(countSlots(byteCount)));
         }
 
         @Override
         public void close() {
-            shrinkTo(0);
+            tickets.forEach(AdmissionQueue.Ticket::close);
+            tickets.clear();
         }
     }
 }

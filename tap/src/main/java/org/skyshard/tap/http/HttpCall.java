@@ -33,8 +33,14 @@ import org.skyshard.tap.security.User;
 public final class HttpCall {
     private static final long MAX_DISCARDED_BYTES = 1L << 30;
 
+    /** Python's HTTP client refuses a header line above 64 KiB. */
+    public static final int MAX_REPEATED_QUERY_LENGTH = 60_000;
+
     private static final int MAX_REDIRECT_QUERY_LENGTH = 6000;
     private static final String REDIRECT_MARKER = "redirected=true";
+
+    /** Under this prefix, every TAP route challenges a caller without credentials. STILTS and TOPCAT send them only then. */
+    private static final String AUTHENTICATED_PREFIX = "/auth";
 
     private final Request request;
     private final Response response;
@@ -44,6 +50,7 @@ public final class HttpCall {
     private @Nullable RequestParameters parameters;
     private @Nullable User user;
     private volatile boolean bodyStarted;
+    private volatile Runnable lastWriteListener = () -> {};
 
     HttpCall(Request request, Response response, RequestSettings settings) {
         this.request = request;
@@ -56,15 +63,24 @@ public final class HttpCall {
     }
 
     public String getPath() {
-        return Request.getPathInContext(request);
+        return Request.getPathInContext(request).substring(getPathPrefix().length());
+    }
+
+    boolean requiresCredentials() {
+        return !getPathPrefix().isEmpty();
+    }
+
+    private String getPathPrefix() {
+        return Request.getPathInContext(request).startsWith(AUTHENTICATED_PREFIX + "/tap/") ? AUTHENTICATED_PREFIX : "";
     }
 
     /** Returns the URL, without a final slash, under which the client reaches this server. */
     public String getBaseUrl() {
-        return settings.publicUrl() != null
+        String serverUrl = settings.publicUrl() != null
                 ? settings.publicUrl().toString().replaceFirst("/+$", "")
                 : request.getHttpURI().getScheme() + "://"
                         + request.getHttpURI().getAuthority();
+        return serverUrl + getPathPrefix();
     }
 
     public String getClientAddress() {
@@ -91,7 +107,7 @@ public final class HttpCall {
 
     public RequestParameters getParameters() {
         if (parameters == null) {
-            parameters = new RequestParameters(request, settings);
+            parameters = new RequestParameters(request, settings, user == null ? User.ANONYMOUS_NAME : user.name());
         }
         return parameters;
     }
@@ -166,10 +182,12 @@ public final class HttpCall {
      * request is redirected once at most.
      */
     public boolean canRedirectToServer() {
+        String query = Strings.nullToEmpty(request.getHttpURI().getQuery());
         return settings.publicUrl() == null
                 && getHeader("Authorization") == null
                 && getHeader("Origin") == null
-                && !Strings.nullToEmpty(request.getHttpURI().getQuery()).endsWith(REDIRECT_MARKER);
+                && query.length() <= MAX_REPEATED_QUERY_LENGTH
+                && !query.endsWith(REDIRECT_MARKER);
     }
 
     /**
@@ -203,7 +221,16 @@ public final class HttpCall {
             // and a truncated body would look complete.
             response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
         }
+        long contentLength = response.getHeaders().getLongField(HttpHeader.CONTENT_LENGTH);
+        if (last || Response.getContentBytesWritten(response) + bytes.remaining() == contentLength) {
+            lastWriteListener.run();
+        }
         Content.Sink.write(response, last, bytes);
+    }
+
+    /** The listener runs, on any thread and possibly twice, before the write after which the client has the whole response. */
+    public void setLastWriteListener(Runnable listener) {
+        lastWriteListener = listener;
     }
 
     /** Returns false for HTTP/1.0, whose clients detect a truncated body only by its Content-Length. */
@@ -248,9 +275,14 @@ public final class HttpCall {
     }
 
     /** Reads the rest of the request: most clients do not read an early error response before they finish sending. */
-    public void discardBody() throws IOException {
-        if (request.getLength() > 0 && request.getLength() <= MAX_DISCARDED_BYTES && getHeader("Expect") == null) {
-            Content.Source.consumeAll(request);
+    public void discardBody() {
+        if (request.getLength() != 0 && request.getLength() <= MAX_DISCARDED_BYTES && getHeader("Expect") == null) {
+            try {
+                ByteStreams.exhaust(ByteStreams.limit(openBody(), MAX_DISCARDED_BYTES + 1));
+            } catch (IOException | RuntimeException _) {
+                // A broken or abandoned body must not replace the error that the caller reports.
+                response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
+            }
         }
     }
 

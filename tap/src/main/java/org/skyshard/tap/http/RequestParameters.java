@@ -2,18 +2,32 @@ package org.skyshard.tap.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.MultiPart;
 import org.eclipse.jetty.http.MultiPartConfig;
 import org.eclipse.jetty.http.MultiPartFormData;
+import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.FormFields;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.Fields;
@@ -30,11 +44,24 @@ public final class RequestParameters {
     private static final int MAX_FIELD_COUNT = 256;
     private static final int MAX_MEMORY_PART_BYTES = 256 << 10;
 
-    private final Map<String, List<String>> values = new LinkedHashMap<>();
-    private MultiPartFormData.@Nullable Parts parts;
-    private BufferBudget.@Nullable Reservation bodyReservation;
+    /** For a body that is larger or of unknown length, each of whose parts may have this size. */
+    private static final int MAX_MEMORY_PART_BYTES_IN_LARGE_BODY = 16 << 10;
 
-    RequestParameters(Request request, RequestSettings settings) {
+    /** A parameter is held in the parser's growing buffer, and then as a string. */
+    private static final int TEXT_COPY_COUNT = 3;
+
+    private static final Pattern UPLOAD_PART_NAME = Pattern.compile(",\\s*param:([^;]*)");
+
+    private final Map<String, List<String>> values = new LinkedHashMap<>();
+
+    /** Multipart parameters are decoded on first use, because an unknown one may be any file. */
+    private final ListMultimap<String, MultiPart.Part> undecodedParts = ArrayListMultimap.create();
+
+    private final List<BufferBudget.Reservation> reservations = new ArrayList<>(0);
+    private MultiPartFormData.@Nullable Parts parts;
+    private long decodedPartBytes;
+
+    RequestParameters(Request request, RequestSettings settings, String user) {
         String contentType = String.valueOf(request.getHeaders().get(HttpHeader.CONTENT_TYPE));
         boolean isMultipart = contentType.regionMatches(true, 0, "multipart/form-data", 0, 19);
         long maxBytes = isMultipart ? settings.maxUploadBytes() : MAX_TEXT_BYTES;
@@ -45,13 +72,17 @@ public final class RequestParameters {
                             + (isMultipart ? "uploads (max_upload_bytes)" : "forms") + " is " + maxBytes);
         }
         try {
+            // Jetty refuses an invalid percent-encoded byte, but replaces an invalid raw one.
+            if (Strings.nullToEmpty(request.getHttpURI().getQuery()).contains("\ufffd")) {
+                throw new IllegalArgumentException("the URL has bytes that are not UTF-8");
+            }
             addFields(Request.extractQueryParameters(request));
             if (isMultipart) {
-                readParts(request, contentType, settings);
+                readParts(request, contentType, settings, user);
             } else {
-                addFields(FormFields.getFields(request, MAX_FIELD_COUNT, MAX_TEXT_BYTES));
+                readForm(request, settings, user);
             }
-        } catch (RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             releaseParts();
             checkDiskSpace(e);
             throw new SkyshardException(
@@ -83,7 +114,30 @@ public final class RequestParameters {
     }
 
     public List<String> getValues(String upperCaseName) {
+        for (MultiPart.Part part : undecodedParts.removeAll(upperCaseName)) {
+            addValue(upperCaseName, decodePart(part));
+        }
         return values.getOrDefault(upperCaseName, List.of());
+    }
+
+    private String decodePart(MultiPart.Part part) {
+        decodedPartBytes += part.getLength();
+        if (decodedPartBytes > MAX_TEXT_BYTES) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "with " + part.getName() + ", the parameters have " + decodedPartBytes + " bytes; the limit is "
+                            + MAX_TEXT_BYTES);
+        }
+        try {
+            return UTF_8.newDecoder()
+                    .decode(Content.Source.asByteBuffer(part.createContentSource()))
+                    .toString();
+        } catch (CharacterCodingException e) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "parameter " + part.getName() + " is not valid UTF-8", e);
+        } catch (IOException e) {
+            throw SkyshardException.classify(e);
+        }
     }
 
     /** Returns the multipart part with exactly this name. It is valid until the route handler returns. */
@@ -102,39 +156,80 @@ public final class RequestParameters {
         if (parts != null) {
             parts.close();
         }
-        if (bodyReservation != null) {
-            bodyReservation.close();
-        }
+        reservations.forEach(BufferBudget.Reservation::close);
     }
 
-    private void readParts(Request request, String contentType, RequestSettings settings) {
+    private void readForm(Request request, RequestSettings settings, String user) throws IOException {
+        Charset charset = FormFields.getFormEncodedCharset(request);
+        if (charset == null) {
+            return;
+        }
+        Content.Source body = request;
         long length = request.getLength();
+        if (length < 0) {
+            // The first bytes show whether a form of unknown length needs a reservation.
+            InputStream stream = Content.Source.asInputStream(request);
+            int maxUnreservedLength = BufferBudget.MAX_UNRESERVED_BYTES / TEXT_COPY_COUNT;
+            byte[] start = stream.readNBytes(maxUnreservedLength);
+            length = start.length < maxUnreservedLength ? start.length : MAX_TEXT_BYTES;
+            body = Content.Source.from(new SequenceInputStream(new ByteArrayInputStream(start), stream));
+        }
+        BufferBudget.Reservation reservation = settings.textMemory().reserveBytes(user, TEXT_COPY_COUNT * length);
+        reservations.add(reservation);
+        addFields(FormFields.getFields(body, request, charset, MAX_FIELD_COUNT, MAX_TEXT_BYTES));
+        reservation.shrinkTo(Character.BYTES * Request.getContentBytesRead(request));
+    }
+
+    private void readParts(Request request, String contentType, RequestSettings settings, String user)
+            throws IOException {
+        long length = request.getLength();
+        boolean inMemory = length >= 0 && length <= MAX_MEMORY_PART_BYTES;
         if (length > MAX_MEMORY_PART_BYTES
                 && length <= settings.bodyMemory().getTotalBytes()
                 && settings.temporaryDirectory().toFile().getUsableSpace() < 2 * length) {
-            bodyReservation = settings.bodyMemory().reserveBytes(length);
+            reservations.add(settings.bodyMemory().reserveBytes(user, length));
+            inMemory = true;
         }
         MultiPartConfig config = new MultiPartConfig.Builder()
                 .location(settings.temporaryDirectory())
                 .maxParts(MAX_FIELD_COUNT)
                 .maxSize(settings.maxUploadBytes())
                 .maxPartSize(settings.maxUploadBytes())
-                .maxMemoryPartSize(bodyReservation == null ? MAX_MEMORY_PART_BYTES : length)
+                .maxMemoryPartSize(inMemory ? length : MAX_MEMORY_PART_BYTES_IN_LARGE_BODY)
                 .useFilesForPartsWithoutFileName(true)
                 .build();
         // astroquery's boundary contains equals signs, which Jetty accepts only in quotes.
         String quotedType = contentType.replaceFirst("(?i)boundary=([^\";\\s]+)", "boundary=\"$1\"");
         parts = MultiPartFormData.getParts(request, request, quotedType, config);
+        Set<MultiPart.Part> tableParts = findTableParts(parts);
+        long textBytes = 0;
         for (MultiPart.Part part : parts) {
             // Beside the result's FORMAT, astroquery sends the format of an uploaded table as "format".
             boolean isUploadFormat = "format".equals(part.getName()) && getPart("FORMAT") != null;
-            if (!isUploadFormat
-                    && part.getName() != null
-                    && part.getFileName() == null
-                    && part.getLength() <= MAX_TEXT_BYTES) {
-                addValue(part.getName(), part.getContentAsString(UTF_8));
+            // Python's requests gives a file name to every field in its argument "files".
+            if (!isUploadFormat && part.getName() != null && !tableParts.contains(part)) {
+                undecodedParts.put(part.getName().toUpperCase(Locale.ROOT), part);
+                textBytes += part.getLength();
             }
         }
+        reservations.add(
+                settings.textMemory().reserveBytes(user, TEXT_COPY_COUNT * Math.min(textBytes, MAX_TEXT_BYTES)));
+    }
+
+    /** Returns the parts that UPLOAD refers to. A table's part may itself be named "upload", and may be binary. */
+    private Set<MultiPart.Part> findTableParts(MultiPartFormData.Parts allParts) throws IOException {
+        List<String> uploads = new ArrayList<>(getValues("UPLOAD"));
+        for (MultiPart.Part part : allParts) {
+            if ("UPLOAD".equalsIgnoreCase(part.getName()) && part.getLength() <= MAX_MEMORY_PART_BYTES_IN_LARGE_BODY) {
+                uploads.add(UTF_8.decode(Content.Source.asByteBuffer(part.createContentSource()))
+                        .toString());
+            }
+        }
+        return uploads.stream()
+                .flatMap(upload -> UPLOAD_PART_NAME.matcher(upload).results())
+                .map(match -> allParts.getFirst(match.group(1).strip()))
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
     }
 
     private void addFields(Fields fields) {

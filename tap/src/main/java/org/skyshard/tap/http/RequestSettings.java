@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param publicUrl the base URL that clients use; if absent, each request's own scheme and Host header
  * @param temporaryDirectory holds the uploaded files of running requests
  * @param bodyMemory bounds the multipart bodies that stay in memory because the disk has no space for them
+ * @param textMemory bounds the parameters in request bodies
  */
 public record RequestSettings(
-        @Nullable URI publicUrl, Path temporaryDirectory, BufferBudget bodyMemory, long maxUploadBytes) {}
+        @Nullable URI publicUrl,
+        Path temporaryDirectory,
+        BufferBudget bodyMemory,
+        BufferBudget textMemory,
+        long maxUploadBytes) {}

@@ -60,6 +60,8 @@ public final class Router extends Handler.Abstract {
     public boolean handle(Request request, Response response, Callback callback) {
         HttpCall call = new HttpCall(request, response, settings);
         response.getHeaders().add(COMMON_HEADERS);
+        // The idle timeout still fails a stalled read or write, but not a handler that waits for a query.
+        request.addIdleTimeoutListener(_ -> false);
         Throwable abortCause = null;
         try {
             dispatchCall(call, request, response);
@@ -118,11 +120,11 @@ public final class Router extends Handler.Abstract {
     }
 
     private void checkAccess(HttpCall call, Access access) {
-        if (access == Access.PUBLIC) {
+        if (access == Access.PUBLIC && !call.requiresCredentials()) {
             return;
         }
         BrowserGuard.checkRequest(call, authenticator.hasCredentials());
-        call.setUser(authenticator.authenticateUser(call.getHeader("Authorization")));
+        call.setUser(authenticator.authenticateUser(call.getHeader("Authorization"), call.requiresCredentials()));
         if (access == Access.OPERATOR && !call.getUser().operator()) {
             throw new SkyshardException(
                     call.getUser().isAnonymous() ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN,

@@ -9,6 +9,7 @@ import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobProgress;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.tap.http.HttpCall;
 
 /** Reads jobs on behalf of a caller, who sees only their own. */
@@ -29,7 +30,9 @@ public record JobAccess(JobService jobService) {
 
     private static JobStatus checkOwner(HttpCall call, JobStatus job) {
         if (!job.user().equals(call.getUser().name())) {
-            throw new SkyshardException(ErrorCode.FORBIDDEN, "job " + job.id() + " belongs to another user");
+            throw new SkyshardException(
+                    call.getUserRole() == UserRole.ANONYMOUS ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN,
+                    "job " + job.id() + " belongs to another user");
         }
         return job;
     }

@@ -13,6 +13,8 @@ import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.TapParameters;
+import org.skyshard.coordinator.api.UserRole;
+import org.skyshard.coordinator.query.TableChanges;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.HttpCall;
 import org.skyshard.tap.http.RequestParameters;
@@ -83,6 +85,7 @@ public final class JobWriteRoutes implements Routes {
         RequestParameters request = call.getParameters();
         Map<String, String> parameters = QueryParameters.selectParameters(request);
         event.setParameters(parameters);
+        checkPersonalTables(call, parameters);
         boolean run = "RUN".equalsIgnoreCase(request.getValue("PHASE"));
         String destruction = request.getValue("DESTRUCTION");
         String duration = request.getValue("EXECUTIONDURATION");
@@ -106,6 +109,14 @@ public final class JobWriteRoutes implements Routes {
             startJob(call, job);
         }
         call.sendRedirect(UwsDocuments.getJobPath(job));
+    }
+
+    /** A job is planned after the response, when it is too late to ask an anonymous client for credentials. */
+    private static void checkPersonalTables(HttpCall call, Map<String, String> parameters) {
+        if (call.getUserRole() == UserRole.ANONYMOUS
+                && TableChanges.namesPersonalTable(parameters.getOrDefault("QUERY", ""))) {
+            call.getUserRole().checkPersonalTables();
+        }
     }
 
     private void updateJob(HttpCall call, JobStatus job) throws IOException {
@@ -178,10 +189,11 @@ public final class JobWriteRoutes implements Routes {
         call.sendRedirect("/tap/async");
     }
 
-    /** pyvo sends whole seconds with a decimal point. UWS publishes the value as a 32-bit integer. */
+    /** pyvo sends a float. UWS publishes the value as a 32-bit integer, so a fraction is rounded up: 0 means no limit. */
     private static Duration parseDuration(String text) {
-        long seconds = TapParameters.parseInteger("EXECUTIONDURATION", text.replaceFirst("\\.0*$", ""), 0);
-        return Duration.ofSeconds(Math.min(seconds, Integer.MAX_VALUE));
+        long seconds = TapParameters.parseInteger("EXECUTIONDURATION", text.replaceFirst("^(\\d+)\\.\\d*$", "$1"), 0);
+        int fractionSeconds = text.matches("\\d+\\.0*[1-9]\\d*") ? 1 : 0;
+        return Duration.ofSeconds(Math.min(seconds, Integer.MAX_VALUE - fractionSeconds) + fractionSeconds);
     }
 
     private static @Nullable String findParameterError(Map<String, String> parameters) {

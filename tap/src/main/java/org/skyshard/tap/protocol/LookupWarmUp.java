@@ -28,6 +28,7 @@ import org.skyshard.tap.backend.PublishedReleases;
 import org.skyshard.tap.backend.TapBackend;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.format.ResultStreamer;
+import org.skyshard.tap.security.User;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,7 +133,8 @@ public final class LookupWarmUp implements AutoCloseable {
 
     private void runQuery(String sql) throws IOException {
         try (QueryResult result = executeQuery(sql)) {
-            var _ = streamer.streamResult(result, FORMATS.get(random.nextInt(FORMATS.size())), (_, _) -> {});
+            var _ = streamer.streamResult(
+                    User.ANONYMOUS_NAME, result, FORMATS.get(random.nextInt(FORMATS.size())), (_, _) -> {});
         }
     }
 

@@ -61,19 +61,19 @@ final class ResultLayouts {
     }
 
     /** Concurrent callers share one measurement, which continues if they are interrupted. */
-    ResultLayout getLayout(ResultFile file) {
+    ResultLayout getLayout(String user, ResultFile file) {
         try {
-            return startLoad(file).get();
+            return startLoad(user, file).get();
         } catch (InterruptedException | ExecutionException e) {
             throw SkyshardException.classify(e);
         }
     }
 
     /** Starts to obtain the layout. Returns false, and does nothing, while it is obtaining another. */
-    boolean tryPrefetchLayout(ResultFile file) {
+    boolean tryPrefetchLayout(String user, ResultFile file) {
         boolean acquired = backgroundPermit.tryAcquire();
         if (acquired) {
-            var _ = startLoad(file).whenComplete((_, _) -> backgroundPermit.release());
+            var _ = startLoad(user, file).whenComplete((_, _) -> backgroundPermit.release());
         }
         return acquired;
     }
@@ -86,9 +86,10 @@ final class ResultLayouts {
         }
     }
 
-    private CompletableFuture<ResultLayout> startLoad(ResultFile file) {
+    private CompletableFuture<ResultLayout> startLoad(String user, ResultFile file) {
         return layoutsByKey.get(
-                file.getKey(), _ -> readStoredLayout(file).orElseGet(() -> storeLayout(file, measureLayout(file))));
+                file.getKey(),
+                _ -> readStoredLayout(file).orElseGet(() -> storeLayout(file, measureLayout(user, file))));
     }
 
     private Optional<ResultLayout> readStoredLayout(ResultFile file) {
@@ -101,22 +102,22 @@ final class ResultLayouts {
         });
     }
 
-    private ResultLayout measureLayout(ResultFile file) {
+    private ResultLayout measureLayout(String user, ResultFile file) {
         QueryResult jobResult = file.jobResult().get();
         try (QueryResult result = file.part().selectRows(jobResult)) {
             Optional<ResultLayout> layout = file.format() == ResultFormat.PARQUET
-                    ? measureOnWorkers(file, file.part().getFirstRow(jobResult.getRowCount()), result)
+                    ? measureOnWorkers(user, file, file.part().getFirstRow(jobResult.getRowCount()), result)
                     : Optional.empty();
-            return layout.isPresent() ? layout.get() : streamer.streamResult(result, file.format(), (_, _) -> {});
+            return layout.isPresent() ? layout.get() : streamer.streamResult(user, result, file.format(), (_, _) -> {});
         } catch (IOException e) {
             throw SkyshardException.classify(e);
         }
     }
 
     /** Reserves the memory of a download, which covers the footer. */
-    private Optional<ResultLayout> measureOnWorkers(ResultFile file, long firstRow, QueryResult result)
+    private Optional<ResultLayout> measureOnWorkers(String user, ResultFile file, long firstRow, QueryResult result)
             throws IOException {
-        try (Closeable _ = streamer.reserveMemory(result, file.format())) {
+        try (Closeable _ = streamer.reserveMemory(user, result, file.format())) {
             return ParquetLayouts.measureOnWorkers(jobService, file.jobId(), firstRow, result);
         } catch (SkyshardException e) {
             if (!e.getCode().isRetryable()) {

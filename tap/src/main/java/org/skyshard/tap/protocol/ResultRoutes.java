@@ -161,8 +161,7 @@ public final class ResultRoutes implements Routes {
     }
 
     private JobStatus getCompletedJob(HttpCall call) {
-        JobStatus recent = jobs.getRecentOwnJob(call);
-        JobStatus job = recent.phase() == JobPhase.COMPLETED ? recent : jobs.getOwnJob(call);
+        JobStatus job = jobs.getOwnJob(call);
         if (job.phase() != JobPhase.COMPLETED) {
             throw new SkyshardException(
                     ErrorCode.NOT_FOUND,

@@ -38,31 +38,35 @@ public final class ResultSender {
         if (!call.supportsChunks()) {
             call.setHeader(
                     "Content-Length",
-                    Long.toString(ResultStreamer.getLength(streamer.streamResult(result, format, (_, _) -> {}))));
+                    Long.toString(ResultStreamer.getLength(
+                            streamer.streamResult(call.getUser().name(), result, format, (_, _) -> {}))));
         }
-        return ResultStreamer.getLength(streamer.streamResult(result, format, new ResultStreamer.Output() {
-            @Override
-            public void writeBytes(ByteBuffer bytes, boolean last) throws IOException {
-                call.writeBody(bytes, last);
-            }
+        return ResultStreamer.getLength(
+                streamer.streamResult(call.getUser().name(), result, format, new ResultStreamer.Output() {
+                    @Override
+                    public void writeBytes(ByteBuffer bytes, boolean last) throws IOException {
+                        call.writeBody(bytes, last);
+                    }
 
-            @Override
-            public void writeErrorMarker(ByteBuffer bytes) throws IOException {
-                call.writeBody(bytes, false);
-            }
-        }));
+                    @Override
+                    public void writeErrorMarker(ByteBuffer bytes) throws IOException {
+                        call.writeBody(bytes, false);
+                    }
+                }));
     }
 
     /** Sends a file or the requested range of it, and returns the bytes sent. {@code result} has the file's rows. */
     long sendFile(HttpCall call, ResultFile file, QueryResult result) throws IOException {
-        String entityTag = "\"" + file.getKey() + "\"";
+        // Earlier versions wrote few values as one row group, however long they were.
+        String revision = file.format() == ResultFormat.PARQUET && ResultStreamer.hasFewValues(result) ? "-2" : "";
+        String entityTag = "\"" + file.getKey() + revision + "\"";
         call.setHeader("ETag", entityTag);
         call.setHeader("Accept-Ranges", "bytes");
         setResultHeaders(call, result, file.format());
         String rangeHeader = findRangeHeader(call, entityTag);
         boolean isHead = call.getMethod().equals("HEAD");
         ResultLayout layout = isHead || rangeHeader != null || !call.supportsChunks()
-                ? layouts.getLayout(file)
+                ? layouts.getLayout(call.getUser().name(), file)
                 : layouts.findCachedLayout(file);
         if (layout == null) {
             return sendInChunks(call, file, result);
@@ -86,7 +90,8 @@ public final class ResultSender {
             call.writeBody(ByteBuffer.allocate(0), true);
             return 0;
         }
-        streamer.streamRange(result, file.format(), layout, range.first(), range.last() + 1, call::writeBody);
+        streamer.streamRange(
+                call.getUser().name(), result, file.format(), layout, range.first(), range.last() + 1, call::writeBody);
         return range.getLength();
     }
 
@@ -100,21 +105,23 @@ public final class ResultSender {
     }
 
     private long sendInChunks(HttpCall call, ResultFile file, QueryResult result) throws IOException {
-        ResultLayout layout = streamer.streamResult(result, file.format(), new ResultStreamer.Output() {
-            private long writeNanos;
-            // The workers measure a Parquet file quickly enough on demand.
-            private boolean prefetched = file.format() == ResultFormat.PARQUET;
+        ResultLayout layout =
+                streamer.streamResult(call.getUser().name(), result, file.format(), new ResultStreamer.Output() {
+                    private long writeNanos;
+                    // The workers measure a Parquet file quickly enough on demand.
+                    private boolean prefetched = file.format() == ResultFormat.PARQUET;
 
-            @Override
-            public void writeBytes(ByteBuffer bytes, boolean last) throws IOException {
-                long startNanos = System.nanoTime();
-                call.writeBody(bytes, last);
-                writeNanos += System.nanoTime() - startNanos;
-                if (!prefetched && !last && writeNanos > LAYOUT_PREFETCH_DELAY.toNanos()) {
-                    prefetched = streamer.hasMemoryFor(result, file.format()) && layouts.tryPrefetchLayout(file);
-                }
-            }
-        });
+                    @Override
+                    public void writeBytes(ByteBuffer bytes, boolean last) throws IOException {
+                        long startNanos = System.nanoTime();
+                        call.writeBody(bytes, last);
+                        writeNanos += System.nanoTime() - startNanos;
+                        if (!prefetched && !last && writeNanos > LAYOUT_PREFETCH_DELAY.toNanos()) {
+                            prefetched = streamer.hasMemoryFor(result, file.format())
+                                    && layouts.tryPrefetchLayout(call.getUser().name(), file);
+                        }
+                    }
+                });
         layouts.addLayout(file, layout);
         return ResultStreamer.getLength(layout);
     }

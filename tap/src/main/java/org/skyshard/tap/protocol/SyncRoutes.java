@@ -3,6 +3,7 @@ package org.skyshard.tap.protocol;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -62,10 +63,18 @@ public final class SyncRoutes implements Routes {
             }
             event.getTrace().endPhase(QueryTrace.Phase.ADMISSION);
             context.quotas().beginSyncQuery(call.getUser().name());
+            AtomicBoolean counted = new AtomicBoolean(true);
+            Runnable endQuery = () -> {
+                if (counted.getAndSet(false)) {
+                    context.quotas().endSyncQuery(call.getUser().name());
+                }
+            };
+            // The client's next query can arrive before the last write returns.
+            call.setLastWriteListener(endQuery);
             try {
                 executeQuery(call, event);
             } finally {
-                context.quotas().endSyncQuery(call.getUser().name());
+                endQuery.run();
             }
         });
     }

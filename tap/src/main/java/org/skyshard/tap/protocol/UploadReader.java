@@ -21,6 +21,7 @@ import org.skyshard.coordinator.tapschema.AttachedTables;
 import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.tap.http.BufferBudget;
+import org.skyshard.tap.http.DisconnectMonitor;
 import org.skyshard.tap.http.HttpCall;
 
 /** Reads the inline tables that a request's UPLOAD parameters name. It refuses every URL. */
@@ -29,6 +30,7 @@ public final class UploadReader implements AutoCloseable {
     private static final long MAX_SMALL_FILE_BYTES = 256 << 10;
 
     private final BufferBudget memory;
+    private final DisconnectMonitor disconnectMonitor;
     private final long maxBytes;
     private final long maxRows;
 
@@ -38,7 +40,8 @@ public final class UploadReader implements AutoCloseable {
     private final ExecutorService largeFilePool = createPool("large-upload-reader-");
 
     /** The limits apply to all the tables of one request together, once decoded. */
-    public UploadReader(BufferBudget memory, long maxBytes, long maxRows) {
+    public UploadReader(BufferBudget memory, DisconnectMonitor disconnectMonitor, long maxBytes, long maxRows) {
+        this.disconnectMonitor = disconnectMonitor;
         this.memory = memory;
         this.maxBytes = Math.min(maxBytes, memory.getTotalBytes());
         this.maxRows = maxRows;
@@ -55,20 +58,21 @@ public final class UploadReader implements AutoCloseable {
             return List.of();
         }
         // The decoded size is unknown in advance. Reserving the limit for each upload would run them one at a time.
-        long estimatedBytes = Math.min(maxBytes, 3 * call.getParameters().getPartBytes() + (256 << 10));
-        try {
-            return readTables(call, values, estimatedBytes);
-        } catch (SkyshardException e) {
-            if (e.getCode() != ErrorCode.LIMIT_EXCEEDED || estimatedBytes == maxBytes) {
-                throw e;
+        for (long estimatedBytes = 3 * call.getParameters().getPartBytes() + (256 << 10); ; estimatedBytes *= 2) {
+            try {
+                return readTables(call, values, Math.min(maxBytes, estimatedBytes));
+            } catch (SkyshardException e) {
+                if (e.getCode() != ErrorCode.LIMIT_EXCEEDED || estimatedBytes >= maxBytes) {
+                    throw e;
+                }
             }
-            return readTables(call, values, maxBytes);
         }
     }
 
     /** Reserves {@code byteLimit} while it decodes, and the decoded size until the request ends. */
     private List<AttachedTable> readTables(HttpCall call, List<String> values, long byteLimit) throws IOException {
-        BufferBudget.Reservation reservation = memory.reserveBytes(byteLimit);
+        BufferBudget.Reservation reservation = disconnectMonitor.runWhileConnected(
+                call, () -> memory.reserveBytes(call.getUser().name(), byteLimit));
         call.retainReservation(reservation);
         List<AttachedTable> tables = List.of();
         try {

@@ -13,7 +13,8 @@ import org.skyshard.tap.http.Router;
 import org.skyshard.tap.http.Routes;
 
 /** The endpoints that describe the service: capabilities, availability, tables and examples. */
-public record VosiRoutes(TapBackend backend, CapabilitiesDocument capabilities) implements Routes {
+public record VosiRoutes(TapBackend backend, CapabilitiesDocument capabilities, boolean allowsAnonymous)
+        implements Routes {
     @Override
     public void addRoutes(Router router) {
         router.addRoute(
@@ -46,7 +47,9 @@ public record VosiRoutes(TapBackend backend, CapabilitiesDocument capabilities) 
     /** astroquery selects one table with the parameter TABLES, and takes the first table of the response. */
     private void sendTableSet(HttpCall call) throws IOException {
         String name = call.getParameters().getValue("TABLES");
-        boolean includeColumns = !"min".equals(call.getParameters().getValue("DETAIL"));
+        // pyvo requests missing columns without its credentials.
+        boolean includeColumns =
+                !allowsAnonymous || !"min".equals(call.getParameters().getValue("DETAIL"));
         List<PublishedSchema> schemas = name == null ? describeSchemas(call) : List.of(selectTable(call, name));
         call.sendXml(createTablesDocument(call).formatTableSet(schemas, includeColumns));
     }

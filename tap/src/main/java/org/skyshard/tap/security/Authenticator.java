@@ -10,12 +10,6 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -24,8 +18,6 @@ import org.skyshard.tap.security.JwtVerifier.Identity;
 
 /** Turns an Authorization header into a user. Thread-safe. */
 public final class Authenticator implements AutoCloseable {
-    private static final int MAX_QUEUED_PASSWORD_CHECKS = 1024;
-
     private final Map<String, Account> accountsByName = new HashMap<>();
     private final Map<String, User> usersByTokenHash = new HashMap<>();
     private final @Nullable JwtVerifier jwtVerifier;
@@ -34,17 +26,10 @@ public final class Authenticator implements AutoCloseable {
     /** Verified credentials by the hash of their header: bcrypt and signature checks cost far more than a lookup. */
     private final Cache<String, Identity> verifiedIdentities = Caffeine.newBuilder()
             .maximumSize(100_000)
-            .expireAfterWrite(Duration.ofMinutes(10))
+            .expireAfterAccess(Duration.ofMinutes(10))
             .build();
 
-    /** bcrypt would occupy a virtual thread's carrier, so wrong passwords could delay everyone's lookups. */
-    private final ExecutorService passwordExecutor = new ThreadPoolExecutor(
-            2,
-            2,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(MAX_QUEUED_PASSWORD_CHECKS),
-            Thread.ofPlatform().name("password-check-", 0).daemon().factory());
+    private final PasswordChecker passwordChecker = new PasswordChecker(this::verifyPassword);
 
     public Authenticator(List<Account> accounts, @Nullable OidcSettings oidc, boolean allowAnonymous) {
         for (Account account : accounts) {
@@ -87,8 +72,8 @@ public final class Authenticator implements AutoCloseable {
         return List.of("Basic realm=\"Skyshard\", charset=\"UTF-8\"", "Bearer realm=\"Skyshard\"");
     }
 
-    public User authenticateUser(@Nullable String header) {
-        if (!hasCredentials() || (header == null && allowAnonymous)) {
+    public User authenticateUser(@Nullable String header, boolean requiresCredentials) {
+        if (!hasCredentials() || (header == null && allowAnonymous && !requiresCredentials)) {
             return new User(User.ANONYMOUS_NAME, !hasCredentials());
         }
         if (header == null) {
@@ -97,7 +82,7 @@ public final class Authenticator implements AutoCloseable {
         String cacheKey = Passwords.hashToken(header);
         Identity identity = verifiedIdentities.getIfPresent(cacheKey);
         if (identity == null || identity.expirationTime().isBefore(Instant.now())) {
-            identity = verifyHeader(header, cacheKey);
+            identity = verifyHeader(header);
             verifiedIdentities.put(cacheKey, identity);
         }
         return identity.user();
@@ -105,10 +90,13 @@ public final class Authenticator implements AutoCloseable {
 
     @Override
     public void close() {
-        passwordExecutor.shutdownNow();
+        passwordChecker.close();
+        if (jwtVerifier != null) {
+            jwtVerifier.close();
+        }
     }
 
-    private Identity verifyHeader(String header, String cacheKey) {
+    private Identity verifyHeader(String header) {
         String[] words = header.strip().split(" +", 2);
         if (words.length == 2 && words[0].equalsIgnoreCase("Bearer")) {
             User user = usersByTokenHash.get(Passwords.hashToken(words[1]));
@@ -119,12 +107,12 @@ public final class Authenticator implements AutoCloseable {
             }
             throw createError("invalid bearer token");
         } else if (words.length == 2 && words[0].equalsIgnoreCase("Basic")) {
-            return verifyBasic(words[1], cacheKey);
+            return verifyBasic(words[1]);
         }
         throw createError("unsupported Authorization header: use Bearer or Basic");
     }
 
-    private Identity verifyBasic(String encoded, String cacheKey) {
+    private Identity verifyBasic(String encoded) {
         String[] fields;
         try {
             fields = new String(Base64.getDecoder().decode(encoded), UTF_8).split(":", 2);
@@ -139,26 +127,22 @@ public final class Authenticator implements AutoCloseable {
         } else if (jwtVerifier != null && fields[0].equals("oidc")) {
             return jwtVerifier.verifyToken(password);
         }
-        try {
-            return passwordExecutor
-                    .submit(() -> verifiedIdentities.get(cacheKey, _ -> verifyPassword(fields[0], password)))
-                    .get();
-        } catch (RejectedExecutionException e) {
-            throw new SkyshardException(ErrorCode.UNAVAILABLE, "too many password checks are queued; retry later", e);
-        } catch (InterruptedException | ExecutionException e) {
-            throw SkyshardException.classify(e);
+        boolean isCorrect = passwordChecker.checkPassword(fields[0], password);
+        Account account = accountsByName.get(fields[0]);
+        if (!isCorrect || account == null) {
+            throw createError("wrong user name or password");
         }
+        return new Identity(createUser(account), Instant.MAX);
     }
 
-    private Identity verifyPassword(String name, String password) {
+    private boolean verifyPassword(String name, String password) {
         Account account = accountsByName.get(name);
         if (account == null || account.passwordBcrypt() == null) {
             // Take as long as a real check, so that timing does not reveal which names exist.
             Passwords.hashPassword(password);
-        } else if (Passwords.verifyPassword(password, account.passwordBcrypt())) {
-            return new Identity(createUser(account), Instant.MAX);
+            return false;
         }
-        throw createError("wrong user name or password");
+        return Passwords.verifyPassword(password, account.passwordBcrypt());
     }
 
     private static User createUser(Account account) {

@@ -5,6 +5,7 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.jwk.source.JWKSource;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.proc.BadJOSEException;
@@ -15,6 +16,8 @@ import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import java.io.Closeable;
+import java.io.IOException;
 import java.net.MalformedURLException;
 import java.nio.charset.StandardCharsets;
 import java.text.ParseException;
@@ -28,11 +31,10 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
 /** Verifies the signature, issuer, audience and lifetime of a JWT. Thread-safe. */
-final class JwtVerifier {
+final class JwtVerifier implements AutoCloseable {
     /** Separates the provider's users from configured accounts, whose names cannot contain a colon. */
     static final String NAME_PREFIX = "oidc:";
 
-    private static final int FETCH_TIMEOUT_MILLIS = 5000;
     private static final int MAX_KEY_SET_BYTES = 1 << 20;
 
     /** How long keys, and the verification of a token, are trusted without asking the provider whether it removed a key. */
@@ -48,27 +50,33 @@ final class JwtVerifier {
 
     private final OidcSettings settings;
     private final String userClaim;
+    private final JWKSource<SecurityContext> keySource;
     private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
 
     JwtVerifier(OidcSettings settings) {
+        this(settings, KEY_LIFETIME);
+    }
+
+    /** Keys are fetched in the background after a third of {@code keyLifetime}, so that no request waits for a hung provider. */
+    JwtVerifier(OidcSettings settings, Duration keyLifetime) {
+        int fetchTimeoutMillis = Math.toIntExact(keyLifetime.toMillis() / 12);
         this.settings = settings;
         userClaim = Objects.requireNonNullElse(settings.userClaim(), "sub");
         Set<JWSAlgorithm> algorithms = new HashSet<>(JWSAlgorithm.Family.RSA);
         algorithms.addAll(JWSAlgorithm.Family.EC);
         try {
-            processor.setJWSKeySelector(new JWSVerificationKeySelector<>(
-                    algorithms,
-                    JWKSourceBuilder.create(
-                                    settings.jwksUrl().toURL(),
-                                    new DefaultResourceRetriever(
-                                            FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES))
-                            .cache(KEY_LIFETIME.toMillis(), 2L * FETCH_TIMEOUT_MILLIS)
-                            .rateLimited(MINIMUM_FETCH_INTERVAL.toMillis())
-                            .outageTolerant(OUTAGE_TOLERANCE.toMillis())
-                            .build()));
+            keySource = JWKSourceBuilder.create(
+                            settings.jwksUrl().toURL(),
+                            new DefaultResourceRetriever(fetchTimeoutMillis, fetchTimeoutMillis, MAX_KEY_SET_BYTES))
+                    .cache(keyLifetime.toMillis(), 2L * fetchTimeoutMillis)
+                    .refreshAheadCache(keyLifetime.toMillis() / 2, true)
+                    .rateLimited(MINIMUM_FETCH_INTERVAL.toMillis())
+                    .outageTolerant(OUTAGE_TOLERANCE.toMillis())
+                    .build();
         } catch (MalformedURLException e) {
             throw new SkyshardException(ErrorCode.INVALID_INPUT, "invalid jwks_url " + settings.jwksUrl(), e);
         }
+        processor.setJWSKeySelector(new JWSVerificationKeySelector<>(algorithms, keySource));
         processor.setJWSTypeVerifier(
                 new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
         processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
@@ -87,6 +95,12 @@ final class JwtVerifier {
             // Names are stored and hashed as UTF-8, in which an unpaired surrogate would become '?'.
             if (!StandardCharsets.UTF_8.newEncoder().canEncode(name)) {
                 throw new BadJOSEException("claim " + userClaim + " is not valid Unicode");
+            }
+            // Anyone can enter another person's address. Providers that manage the addresses themselves omit the claim.
+            if (userClaim.equals("email")
+                    && !Objects.toString(claims.getClaim("email_verified"), "true")
+                            .equals("true")) {
+                throw new BadJOSEException("claim email_verified is not true");
             }
             boolean operator = settings.operatorGroup() != null
                     && claims.getClaim(Objects.requireNonNullElse(settings.groupsClaim(), "groups"))
@@ -107,6 +121,15 @@ final class JwtVerifier {
                     ErrorCode.UNAVAILABLE, "cannot load the identity provider's keys: " + e.getMessage(), e);
         } catch (ParseException | BadJOSEException | JOSEException e) {
             throw new SkyshardException(ErrorCode.UNAUTHENTICATED, "invalid bearer token: " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            ((Closeable) keySource).close();
+        } catch (IOException e) {
+            throw SkyshardException.classify(e);
         }
     }
 }

@@ -22,10 +22,10 @@ class EncodingPlanTest {
         EncodingPlan plan = EncodingPlan.createPlan(250_000_000, 1000, ResultFormat.PARQUET);
         try (SegmentPipeline small = new SegmentPipeline(1, new BufferBudget(256 << 20), Duration.ofMillis(1));
                 SegmentPipeline large = new SegmentPipeline(1, new BufferBudget(1 << 30), Duration.ofMillis(1));
-                SegmentPipeline.Run _ = large.reserveRun(plan)) {
-            assertThatThrownBy(() -> small.reserveRun(plan))
+                SegmentPipeline.Run _ = large.reserveRun("alice", plan)) {
+            assertThatThrownBy(() -> small.reserveRun("alice", plan))
                     .hasMessageContainingAll("more than download_memory_bytes", "results/parts");
-            assertThatThrownBy(() -> large.reserveRun(plan)).hasMessageContaining("other downloads");
+            assertThatThrownBy(() -> large.reserveRun("alice", plan)).hasMessageContaining("other downloads");
         }
     }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cluster.security.CredentialsGenerator;
 import org.skyshard.common.client.Credentials;
@@ -72,6 +75,27 @@ class SecuredServiceTest {
 
     @Test
     void acceptsBasicAuthenticationFromStilts() throws Exception {
+        assertThat(runTapQuery("tapurl=" + url + "/tap", "adql=SELECT MAX(id) AS largest FROM label", "progress=false"))
+                .endsWith("largest\n2\n");
+    }
+
+    /** The parameter {@code progress} is valid only for a job, which is the default. */
+    @ParameterizedTest
+    @ValueSource(strings = {"sync=true", "progress=false"})
+    void acceptsAnUploadFromStilts(String mode) throws Exception {
+        Path file = Files.writeString(directory.resolve("targets.csv"), "id\n7\n");
+        assertThat(runTapQuery(
+                        "tapurl=" + url + "/auth/tap",
+                        "interface=cap",
+                        mode,
+                        "adql=SELECT id FROM TAP_UPLOAD.up1",
+                        "nupload=1",
+                        "upload1=" + file,
+                        "ufmt1=csv"))
+                .endsWith("id\n7\n");
+    }
+
+    private static String runTapQuery(String... parameters) throws Exception {
         Path trustStore = directory.resolve("trust.jks");
         KeyStore store = KeyStore.getInstance("JKS");
         store.load(null, null);
@@ -81,17 +105,14 @@ class SecuredServiceTest {
                     "authority", CertificateFactory.getInstance("X.509").generateCertificate(input));
             store.store(output, new char[0]);
         }
-        assertThat(programs.runStilts(
-                                "-Djavax.net.ssl.trustStore=" + trustStore,
-                                "-Dstar.basicauth.user=first",
-                                "-Dstar.basicauth.password=" + TOKENS.get("first"),
-                                "tapquery",
-                                "tapurl=" + url + "/tap",
-                                "adql=SELECT MAX(id) AS largest FROM label",
-                                "progress=false",
-                                "ofmt=csv")
-                        .getSuccessfulOutput())
-                .endsWith("largest\n2\n");
+        List<String> arguments = new ArrayList<>(List.of(
+                "-Djavax.net.ssl.trustStore=" + trustStore,
+                "-Dstar.basicauth.user=first",
+                "-Dstar.basicauth.password=" + TOKENS.get("first"),
+                "tapquery",
+                "ofmt=csv"));
+        arguments.addAll(List.of(parameters));
+        return programs.runStilts(arguments.toArray(String[]::new)).getSuccessfulOutput();
     }
 
     @Test

@@ -1,0 +1,105 @@
+package org.skyshard.tap;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.skyshard.common.DataType;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.common.client.TapResult;
+import org.skyshard.tap.http.RequestParameters;
+
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RequestMemoryTest extends ServerFixture {
+    /** Each result has 50 MB, which no socket buffers. */
+    @ParameterizedTest
+    @CsvSource({"500, 100", "50, 1000", "5, 10000"})
+    void endsAStalledResultOfFewValuesWhoseMemoryAnotherNeeds(int batchCount, int valueLength) throws Exception {
+        startServer("download_memory_bytes: 1\nidle_timeout_seconds: 80");
+        FakeResult batch = SampleResults.createSingleColumn(
+                DataType.VARCHAR,
+                Collections.nCopies(1000, "x".repeat(valueLength)).toArray());
+        backend.results.put(
+                "text",
+                new FakeResult(
+                        batch.columns(),
+                        Collections.nCopies(batchCount, batch.batches().getFirst())));
+        try (TapResult stalled = client.executeQuery(new TapQuery("text", "csv"))) {
+            assertThat(client.fetchRows("one")).hasSize(1);
+            try (TapResult queued = client.executeQuery(new TapQuery("text", "csv"))) {
+                assertThat(queued.body().transferTo(OutputStream.nullOutputStream()))
+                        .isEqualTo(2 + 1000L * batchCount * (valueLength + 1));
+            }
+            assertThatThrownBy(() -> stalled.body().transferTo(OutputStream.nullOutputStream()))
+                    .isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
+    void readsACompressedUploadWhileAnotherQueryHoldsItsUpload() throws Exception {
+        startServer("max_upload_bytes: " + Runtime.getRuntime().maxMemory());
+        Path heldFile = Files.writeString(directory.resolve("held.csv"), "id\n" + "9007199254740993\n".repeat(300_000));
+        CompletableFuture<?> blocked = CompletableFuture.runAsync(
+                () -> client.executeQuery(new TapQuery("block", "csv").withUpload("ids", heldFile))
+                        .close());
+        await().atMost(Duration.ofMinutes(1)).until(() -> backend.blockedCount.get() == 1);
+        Path file = directory.resolve("ids.csv.gz");
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            output.write(("id\n" + "9007199254740993\n".repeat(60_000)).getBytes(UTF_8));
+        }
+        assertThat(client.executeQuery(new TapQuery("upload", "csv").withUpload("ids", file))
+                        .readCsvRows())
+                .hasSize(60_000);
+        backend.unblockLatch.countDown();
+        blocked.get();
+    }
+
+    /** The server sends "100 Continue" when it begins to read a body, which is after the reservation. */
+    @Test
+    void queuesLargeFormsBeyondAnEighthOfTheHeap() throws Exception {
+        startServer(null);
+        int fittingCount = Math.toIntExact(Runtime.getRuntime().maxMemory() / 8 / RequestParameters.MAX_TEXT_BYTES);
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            while (sockets.size() <= fittingCount) {
+                sockets.add(openSocket("POST /tap/sync HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\n"
+                        + "Content-Type: application/x-www-form-urlencoded\r\nContent-Length: "
+                        + RequestParameters.MAX_TEXT_BYTES + "\r\n\r\n"));
+            }
+            await().during(Duration.ofSeconds(1))
+                    .atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThat(countAnswered(sockets)).isBetween(1, fittingCount));
+            String query = "x".repeat(500_000);
+            backend.results.put(query, backend.results.get("one"));
+            assertThat(client.fetchRows(query)).hasSize(1);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    private static int countAnswered(List<Socket> sockets) throws IOException {
+        int count = 0;
+        for (Socket socket : sockets) {
+            count += Integer.signum(socket.getInputStream().available());
+        }
+        return count;
+    }
+}
