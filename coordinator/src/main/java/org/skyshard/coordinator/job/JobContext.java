@@ -38,6 +38,7 @@ record JobContext(
         PartialFetcher fetcher,
         Semaphore checkpointPermits,
         QueryMemoryBudget memoryBudget,
+        QueryMemoryBudget pinningBudget,
         Supplier<JobPolicy> policy,
         ByteQuotas byteQuotas,
         PersonalTables tables) {

@@ -142,6 +142,7 @@ public final class JobManager implements JobService, AutoCloseable {
                 fetcher,
                 new Semaphore(Checkpointer.CONCURRENT_WRITE_COUNT, true),
                 new QueryMemoryBudget(configuration.memoryBytes() / 3),
+                new QueryMemoryBudget(configuration.memoryBytes() / 8),
                 () -> policy,
                 new ByteQuotas(lister),
                 new PersonalTables(

@@ -96,6 +96,11 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     }
 
     private void recordRelease(JobRecord.Builder record) {
+        recordPins(record, query, earlierPins);
+    }
+
+    /** {@code earlierPins} are those that the record had when {@code query} was planned. */
+    static void recordPins(JobRecord.Builder record, PreparedQuery query, PinnedVersions earlierPins) {
         PinnedVersions versions = query.sources().getVersions();
         PinnedVersions pins = JobStore.getPins(record.build());
         // An earlier attempt's commit with an unknown outcome may have become visible only after planning.

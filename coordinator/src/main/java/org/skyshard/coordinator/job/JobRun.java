@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.TapParameters;
 import org.skyshard.coordinator.api.UserRole;
@@ -21,6 +22,7 @@ import org.skyshard.coordinator.protocol.JobRequest;
 import org.skyshard.coordinator.protocol.Payload;
 import org.skyshard.coordinator.protocol.ProgressReport;
 import org.skyshard.coordinator.query.PreparedQuery;
+import org.skyshard.coordinator.query.QueryMemoryBudget;
 import org.skyshard.coordinator.query.QueryRegistry;
 import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.protocol.QueryKey;
@@ -40,6 +42,9 @@ final class JobRun implements Runnable {
 
     /** The batches of an upload, and the rows that are routed from them. */
     private static final int UPLOAD_COPY_COUNT = 2;
+
+    /** A job with larger uploads cannot be planned before it has its memory. */
+    private static final long MAXIMUM_EARLY_UPLOAD_BYTES = 1 << 20;
 
     /** How long a new owner waits for a worker that holds the checkpoint. */
     private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(2);
@@ -166,9 +171,10 @@ final class JobRun implements Runnable {
                     ErrorCode.LIMIT_EXCEEDED,
                     "job " + id + " lost its coordinator " + MAXIMUM_CRASH_COUNT + " times without progress");
         }
-        try (AdmissionQueue.Ticket memory = requestMemory(record)) {
+        try (AdmissionQueue.Ticket memory = requestMemory(context.memoryBudget(), record)) {
             if (!memory.isAdmitted()) {
                 tracker.setTicket(memory);
+                pinSources(record, memory);
                 memory.awaitAdmission();
                 // A repair may have moved the request's files meanwhile.
                 record = readRecord();
@@ -186,25 +192,51 @@ final class JobRun implements Runnable {
         return isBeingCreated() ? initialRecord : lease.updateRecord(_ -> {});
     }
 
-    /** A job that waits for memory has read neither its text nor its checkpoint. */
-    private AdmissionQueue.Ticket requestMemory(JobRecord record) {
+    /**
+     * Plans a job that waits for {@code memory} only to commit its pins, so that it keeps its tables and release however long it
+     * waits. The plan is discarded.
+     */
+    private void pinSources(JobRecord record, AdmissionQueue.Ticket memory) throws InterruptedException {
+        if (!JobStore.getPins(record).isEmpty() || readUploadBytes(record) > MAXIMUM_EARLY_UPLOAD_BYTES) {
+            return;
+        }
+        try (AdmissionQueue.Ticket ticket = requestMemory(context.pinningBudget(), record)) {
+            ticket.awaitAdmission();
+            if (memory.isAdmitted()) {
+                return;
+            }
+            QueryRequest request = readUploads(record, context.files().readRequest(record));
+            try (QueryRegistry.Registration registration = registerJob(record, request);
+                    PreparedQuery query = context.preparer()
+                            .prepareQuery(request, record.getId(), PinnedVersions.NONE, registration)) {
+                creation.join();
+                lease.updateRecord(current -> JobObserver.recordPins(current, query, PinnedVersions.NONE));
+            }
+        }
+    }
+
+    private AdmissionQueue.Ticket requestMemory(QueryMemoryBudget budget, JobRecord record) {
         Payload payload = record.getRequest();
-        long uploadBytes = JobRequests.sumUploadBytes(JobRequests.readSummary(context.files(), record));
-        return context.memoryBudget()
-                .requestMemory(
-                        record.getUser(),
-                        payload.hasFile()
-                                ? payload.getFile().getSizeBytes()
-                                : payload.getInline().size(),
-                        UPLOAD_COPY_COUNT * uploadBytes);
+        return budget.requestMemory(
+                record.getUser(),
+                payload.hasFile()
+                        ? payload.getFile().getSizeBytes()
+                        : payload.getInline().size(),
+                UPLOAD_COPY_COUNT * readUploadBytes(record));
+    }
+
+    private long readUploadBytes(JobRecord record) {
+        return JobRequests.sumUploadBytes(JobRequests.readSummary(context.files(), record));
+    }
+
+    private QueryRegistry.Registration registerJob(JobRecord record, QueryRequest request) {
+        long ageMillis = context.clock().getMillis() - record.getCreationTime();
+        return context.runner().getRegistry().registerJob(record.getId(), request, ageMillis);
     }
 
     private void executeQuery(JobRecord record, QueryRequest request, Checkpointer.@Nullable SavedState saved)
             throws InterruptedException {
-
-        long ageMillis = context.clock().getMillis() - record.getCreationTime();
-        try (QueryRegistry.Registration registration =
-                        context.runner().getRegistry().registerJob(record.getId(), request, ageMillis);
+        try (QueryRegistry.Registration registration = registerJob(record, request);
                 PreparedQuery planned = context.preparer()
                         .prepareQuery(request, record.getId(), JobStore.getPins(record), registration)) {
             if (saved != null && !saved.hasSourcesOf(planned)) {

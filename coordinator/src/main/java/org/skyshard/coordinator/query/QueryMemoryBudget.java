@@ -22,9 +22,9 @@ public final class QueryMemoryBudget {
     public QueryMemoryBudget(long limitBytes) {
         maximumSmallBytes = limitBytes / 1024;
         maximumMediumBytes = limitBytes / 32;
-        smallQueries = createQueue(limitBytes / 8);
+        smallQueries = createQueue(limitBytes / 4);
         mediumQueries = createQueue(limitBytes / 4);
-        largeQueries = createQueue(limitBytes * 5 / 8);
+        largeQueries = createQueue(limitBytes / 2);
     }
 
     private static AdmissionQueue createQueue(long limitBytes) {

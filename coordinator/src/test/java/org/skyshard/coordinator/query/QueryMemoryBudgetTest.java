@@ -23,11 +23,11 @@ class QueryMemoryBudgetTest {
 
     @Test
     void queuesLongTextsButLeavesRoomForAnotherUserAndForShortOnes() {
-        List<Ticket> tickets = Stream.generate(() -> budget.requestMemory("user", 2_000_000, 0))
+        List<Ticket> tickets = Stream.generate(() -> budget.requestMemory("user", 1_500_000, 0))
                 .limit(200)
                 .toList();
         assertThat(tickets).filteredOn(Ticket::isAdmitted).hasSize(2);
-        assertThat(budget.requestMemory("other", 2_000_000, 0).isAdmitted()).isTrue();
+        assertThat(budget.requestMemory("other", 1_500_000, 0).isAdmitted()).isTrue();
         assertThat(budget.requestMemory("user", 200, 0).isAdmitted()).isTrue();
     }
 }

@@ -281,18 +281,19 @@ class JobRequestTest {
     }
 
     @Test
-    void leavesALongJobUnplannedUntilItHasMemory() {
+    void keepsTheTablesOfAJobThatWaitsForMemory() {
         TapClient client = signIn("user");
         String comment = " -- " + "x".repeat(3_500_000);
         String endlessId = client.submitJob(new TapQuery(
                 "SELECT COUNT(*) FROM detection a, detection b, object c WHERE SIN(a.ra + b.ra + c.ra) > 0.5" + comment,
                 "csv"));
         await().atMost(TIMEOUT).until(() -> client.getJob(endlessId).phase().equals("EXECUTING"));
-        String waitingId = client.submitJob(new TapQuery("SELECT COUNT(*) FROM object" + comment, "csv"));
-        JobSummary waiting = await().atMost(TIMEOUT)
-                .until(() -> client.getJob(waitingId), job -> job.queuePosition() > 0 || job.isFinal());
-        assertThat(List.of(waiting.phase(), waiting.release())).containsExactly("QUEUED", "");
+        client.fetchRows("CREATE TABLE mydb.pinned AS SELECT 1 AS x");
+        String waitingId = client.submitJob(new TapQuery("SELECT COUNT(*) FROM object, mydb.pinned" + comment, "csv"));
+        await().atMost(TIMEOUT).until(() -> client.getJob(waitingId).release().equals("dr1"));
+        client.fetchRows("DROP TABLE mydb.pinned");
         client.waitForJob(client.submitJob(new TapQuery("SELECT 1", "csv"))).checkCompleted();
+        assertThat(client.getJob(waitingId).phase()).isEqualTo("QUEUED");
         client.abortJob(endlessId);
         client.waitForJob(waitingId).checkCompleted();
         assertThat(client.openResult(waitingId).readCsvRows()).containsExactly(List.of("2000"));
