@@ -105,6 +105,25 @@ class ClusterLifecycleTest {
     }
 
     @Test
+    void namesEmptyMajorityAndLeavesMembersRunningForAForcedStart() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.startCluster(directory, 3, 1, 1, Map.of())) {
+            runOnCluster("cluster", "stop");
+            cluster.wipeNode("metadata-0");
+            cluster.wipeNode("metadata-1");
+            assertThat(ProcessCluster.runCommand("cluster", "start", "--dir=" + directory)
+                            .errorOutput())
+                    .hasLineCount(1)
+                    .contains("metadata-0 and metadata-1, a majority, are empty", "force-start");
+            assertThat(ProcessCluster.runCommand("metadata", "status", "--dir=" + directory)
+                            .errorOutput())
+                    .contains("metadata-2 is waiting: the directories of");
+            runOnCluster("metadata", "force-start");
+            runOnCluster("cluster", "start");
+            assertThat(listDownNodes()).isEmpty();
+        }
+    }
+
+    @Test
     void deletesOnlyItsOwnLibraries() throws IOException {
         Path userFile = Files.createFile(
                 Files.createDirectories(directory.resolve("lib/incomplete")).resolve("analysis.py"));

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.concurrent.Concurrency;
@@ -55,7 +56,7 @@ public final class LocalCluster {
 
     /**
      * Stores the layout, starts those of {@code nodes} that are down, and waits until they serve. If that fails and
-     * the whole cluster was down, they are stopped again.
+     * the whole cluster was down, they are stopped again, unless a metadata member waits for an operator's command.
      *
      * @param progress receives a description of each change
      */
@@ -72,16 +73,21 @@ public final class LocalCluster {
             }
             String classPath = ClassPathSnapshot.createSnapshot(directory.resolve("lib"));
             Map<LocalNode, Process> processes = new LinkedHashMap<>();
+            Optional<String> blockedReason;
             try {
                 for (LocalNode node : downNodes) {
                     processes.put(node, node.startProcess(classPath));
                 }
-                awaitReadiness(nodes, processes, progress);
+                blockedReason = awaitReadiness(nodes, processes, progress);
             } catch (IOException | RuntimeException failure) {
                 if (wasDown) {
                     processes.values().forEach(Process::destroyForcibly);
                 }
                 throw failure;
+            }
+            if (blockedReason.isPresent()) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE, blockedReason.get() + " (the nodes are left running)");
             }
         }
     }
@@ -139,13 +145,14 @@ public final class LocalCluster {
         }
     }
 
-    /** Also waits for nodes that an earlier, interrupted command started. */
-    private void awaitReadiness(List<LocalNode> nodes, Map<LocalNode, Process> processes, Consumer<String> progress)
-            throws IOException {
+    /** Also waits for nodes that an earlier, interrupted command started. Returns early with the reason of a blocked member. */
+    private Optional<String> awaitReadiness(
+            List<LocalNode> nodes, Map<LocalNode, Process> processes, Consumer<String> progress) throws IOException {
         Duration timeout = Duration.ofSeconds(
                 120 + 10L * nodes.size() / Runtime.getRuntime().availableProcessors());
         long startNanos = System.nanoTime();
         int lastPendingCount = -1;
+        BlockedMemberDetector detector = new BlockedMemberDetector(layout.metadataAddresses());
         while (true) {
             List<LocalNode> pending =
                     nodes.stream().filter(node -> !node.isReady()).toList();
@@ -163,8 +170,9 @@ public final class LocalCluster {
                 lastPendingCount = pending.size();
                 progress.accept((nodes.size() - pending.size()) + " of " + nodes.size() + " nodes are ready");
             }
-            if (pending.isEmpty()) {
-                return;
+            Optional<String> blockedReason = detector.findBlockedMember(pending);
+            if (pending.isEmpty() || blockedReason.isPresent()) {
+                return blockedReason;
             }
             if (System.nanoTime() - startNanos > timeout.toNanos()) {
                 LocalNode first = pending.getFirst();
