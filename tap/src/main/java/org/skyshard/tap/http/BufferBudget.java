@@ -46,9 +46,13 @@ public final class BufferBudget {
         return byteCount <= MAX_UNRESERVED_BYTES || reservation.tryAddTicket(byteCount, timeout) ? reservation : null;
     }
 
-    /** Returns true if a large transfer leaves memory for the next one. */
+    /** Returns true if a large transfer of any user would not queue. */
     public boolean hasFreeBytes(long byteCount) {
-        return largeQueue.getWaitingCount() == 0 && largeQueue.getUsedSlotCount() + countSlots(byteCount) <= slotCount;
+        return fitsWithin(byteCount, slotCount - slotCount / 4);
+    }
+
+    private boolean fitsWithin(long byteCount, int maxSlotCount) {
+        return largeQueue.getWaitingCount() == 0 && largeQueue.getUsedSlotCount() + countSlots(byteCount) <= maxSlotCount;
     }
 
     private int countSlots(long byteCount) {
@@ -87,7 +91,7 @@ public final class BufferBudget {
 
         /** Reserves more if nobody is queued and half of the budget remains free, which keeps room for later transfers. */
         public boolean tryGrowBy(long byteCount) {
-            return hasFreeBytes(byteCount + getTotalBytes() / 2) && tryAddTicket(byteCount, Duration.ZERO);
+            return fitsWithin(byteCount, slotCount / 2) && tryAddTicket(byteCount, Duration.ZERO);
         }
 
         /** For a reservation that has not grown. */

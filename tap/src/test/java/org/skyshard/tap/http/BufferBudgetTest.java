@@ -14,6 +14,7 @@ class BufferBudgetTest {
     void leavesAQuarterToOtherUsers() {
         assertThat(tryReserve("alice", 60)).isNotNull();
         assertThat(tryReserve("alice", 60)).isNotNull();
+        assertThat(budget.hasFreeBytes(20 << 20)).isFalse();
         assertThat(tryReserve("alice", 20)).isNull();
         assertThat(tryReserve("bob", 40)).isNotNull();
         assertThat(tryReserve("carol", 5)).isNull();

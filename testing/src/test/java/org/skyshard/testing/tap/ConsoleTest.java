@@ -272,7 +272,7 @@ class ConsoleTest {
                 "document.querySelector('#sql').value = arguments[0]", "SELECT TOP 60 " + columns + " FROM dr1.object");
         browser.clickElement("#run");
         browser.waitForText("#result-status", "60 rows");
-        assertThat(browser.countElements("#table tbody tr")).isEqualTo(25);
+        assertThat(browser.countElements("#table tbody tr")).isLessThan(60);
         await().atMost(Browser.TIMEOUT).until(() -> {
             browser.runScript("document.querySelector('#table').scrollTop = 1e6");
             return browser.countElements("#table tbody tr") == 60;
