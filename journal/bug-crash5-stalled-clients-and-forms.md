@@ -1,4 +1,4 @@
-# CRASH5: stalled clients of small results, and large forms, exhausted a coordinator
+# CRASH5: stalled clients of small results exhausted a coordinator, and forms were unbounded
 
 **Found by** an independent model-run test of overload; the forms by reading the code for the same mistake.
 
@@ -13,5 +13,7 @@ after its first 85 KiB. A large multipart body keeps only parts of up to 16 KiB 
 
 **Cost.** On a 1 GB node, one user transfers five results above 65,536 values at once. A result with few, long values is read twice. In Parquet it now has several
 row groups above 3 MiB, so Parquet files of up to 65,536 values have a new ETag.
+
+80 simultaneous forms of 16 MB took 28 s instead of 9 s on a shared machine, and delayed lookups by at most 2.0 s instead of 8.6 s.
 
 **Test.** `RequestMemoryTest`.

@@ -12,6 +12,7 @@ const FIXED_TYPES = {
   float: [4, (data, offset) => formatFloat(data.getFloat32(offset))],
   double: [8, (data, offset) => String(data.getFloat64(offset))],
 };
+const BASE64_SLICE_LENGTH = 8 << 20;
 const UTF_16 = new TextDecoder("utf-16be", { ignoreBOM: true });
 const UTF_8 = new TextDecoder();
 
@@ -63,12 +64,18 @@ function indexRows(bytes, types, arraySizes) {
   };
 }
 
-/** @type {(text: string) => Uint8Array} */
-function decodeBase64(text) {
-  const characters = atob(text);
-  const bytes = new Uint8Array(characters.length);
-  for (let index = 0; index < bytes.length; index++) bytes[index] = characters.charCodeAt(index);
-  return bytes;
+/** Decodes whole lines, and lets the page handle events between slices. @type {(text: string) => Promise<Uint8Array>} */
+async function decodeBase64(text) {
+  const bytes = new Uint8Array(Math.ceil(text.length * 0.75));
+  let byteCount = 0;
+  for (let start = 0; start < text.length; ) {
+    if (start > 0) await new Promise(resolve => setTimeout(resolve));
+    const end = text.indexOf("\n", start + BASE64_SLICE_LENGTH) + 1 || text.length;
+    const characters = atob(text.slice(start, end));
+    for (let index = 0; index < characters.length; index++) bytes[byteCount++] = characters.charCodeAt(index);
+    start = end;
+  }
+  return bytes.subarray(0, byteCount);
 }
 
 /** Values become text, so 64-bit IDs keep all their digits. @type {(response: Response) => Promise<Result>} */
@@ -89,6 +96,6 @@ export async function readResult(response) {
       unit: field.getAttribute("unit") ?? "",
       numeric: types[index] in FIXED_TYPES && types[index] !== "boolean" && !arraySizes[index],
     })),
-    ...indexRows(decodeBase64(text.slice(streamStart, streamEnd)), types, arraySizes),
+    ...indexRows(await decodeBase64(text.slice(streamStart, streamEnd)), types, arraySizes),
   };
 }
