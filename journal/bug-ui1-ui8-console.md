@@ -13,6 +13,8 @@
 | UI7 | A slow preview replaced a newer result. | The last response won. | The last request owns the panel. |
 | UI8 | A reload switched to the current release; a failed anonymous download showed nothing. | The choice was not stored; a link reports no error. | The tab stores the choice, even after its release is dropped. A request precedes the link. |
 
+With 20,000 rows of 1,000 DOUBLE columns, the longest task in Chromium took 1.0 s on a shared machine.
+
 **Cost.** An anonymous download starts twice, and the first is cancelled after its headers.
 
 **Test.** `ConsoleTest`, in Chromium.

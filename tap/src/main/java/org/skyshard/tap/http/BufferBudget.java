@@ -52,7 +52,8 @@ public final class BufferBudget {
     }
 
     private boolean fitsWithin(long byteCount, int maxSlotCount) {
-        return largeQueue.getWaitingCount() == 0 && largeQueue.getUsedSlotCount() + countSlots(byteCount) <= maxSlotCount;
+        return largeQueue.getWaitingCount() == 0
+                && largeQueue.getUsedSlotCount() + countSlots(byteCount) <= maxSlotCount;
     }
 
     private int countSlots(long byteCount) {

@@ -281,8 +281,10 @@ class ConsoleTest {
 
     @Test
     void decodesAResultOfSeveralSlices() {
-        String columns = IntStream.range(0, 50).mapToObj(index -> "ra AS c" + index).collect(Collectors.joining(", "));
-        runQuery("SELECT 1 AS x, CASE WHEN ROW_NUMBER() OVER (ORDER BY ra) <= 19000 THEN 1 END AS y, " + columns + " FROM dr1.object");
+        String columns =
+                IntStream.range(0, 50).mapToObj(index -> "ra AS c" + index).collect(Collectors.joining(", "));
+        runQuery("SELECT 1 AS x, CASE WHEN ROW_NUMBER() OVER (ORDER BY ra) <= 19000 THEN 1 END AS y, " + columns
+                + " FROM dr1.object");
         browser.clickElement("#result-tabs [value=plot]");
         browser.waitForText("#result-status", "20,000 rows");
         browser.waitForText("#plot", "1,000 rows not plotted");
