@@ -101,6 +101,25 @@ class HungWorkerTest {
     }
 
     @Test
+    void loadsWithoutAWorkerOnWhichOneFileHangs() throws Exception {
+        try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("worker-0"))) {
+            debugger.addBreakpoint("common.io.LoadCalls.finishCall");
+            CompletableFuture<Void> load = CompletableFuture.runAsync(() -> loadRelease("dr3"));
+            debugger.waitForBreakpoint("runUnit");
+            debugger.keepThreadSuspended();
+            load.get(2 * TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            assertThat(client.fetchRows(SCAN.replace("dr1", "dr3"))).isEqualTo(expectedRows);
+            assertThat(ProcessCluster.runCommand("cluster", "health", "--dir=" + cluster.getDirectory())
+                            .errorOutput())
+                    .contains("hangs on worker-0");
+        }
+        await().atMost(TIMEOUT)
+                .until(() -> ProcessCluster.runCommand("cluster", "health", "--dir=" + cluster.getDirectory())
+                                .exitStatus()
+                        == 0);
+    }
+
+    @Test
     void loadsWithoutAWorkerWhoseDiskHangsUntilItRespondsAgain() throws Exception {
         try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("worker-0"))) {
             debugger.addBreakpoint("ingest.unit.UnitRunner.runUnit");

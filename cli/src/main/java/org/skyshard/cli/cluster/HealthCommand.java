@@ -149,6 +149,9 @@ final class HealthCommand implements Callable<Integer> {
                 .ifPresent(ids -> problems.add("workers lack a replicated table: " + ids));
         joinWorkerIds(report, worker -> worker.getReadOnly() && !worker.getDraining())
                 .ifPresent(ids -> problems.add("workers have no writable disk: " + ids));
+        report.getWorkersList().stream()
+                .filter(worker -> !worker.getHungFile().isEmpty() && !worker.getDraining())
+                .forEach(worker -> problems.add("file " + worker.getHungFile() + " hangs on " + worker.getId()));
         for (ReleaseReplication release : report.getReleasesList()) {
             if (release.getUnavailableUnitCount() > 0) {
                 problems.add("release " + release.getName() + " has " + release.getUnavailableUnitCount()

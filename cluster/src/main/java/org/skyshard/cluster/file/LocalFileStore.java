@@ -16,11 +16,13 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,6 +37,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
+import org.skyshard.common.io.LoadCalls;
 
 /** {@link FileStore} in one or more data directories. A file stays on the disk on which it was written. */
 public final class LocalFileStore implements FileStore {
@@ -256,7 +259,11 @@ public final class LocalFileStore implements FileStore {
                 rewriteFile(file);
                 failedSyncNames.remove(file.name());
             } else {
-                syncPath(resolvePath(file.name()));
+                Path path = resolvePath(file.name());
+                var _ = LoadCalls.executeCall(IoClass.LOAD, path, () -> {
+                    syncPath(path);
+                    return path;
+                });
             }
         } catch (IOException failure) {
             failedSyncNames.add(file.name());
@@ -306,6 +313,14 @@ public final class LocalFileStore implements FileStore {
         return listHealthyDirectories().stream()
                 .mapToLong(this::getAvailableBytes)
                 .sum();
+    }
+
+    /** Returns a file of this store on which a system call of a load has lasted for {@code timeout}. */
+    public Optional<Path> findHungFile(Duration timeout) {
+        return LoadCalls.listHungFiles(timeout).stream()
+                .filter(path -> directories.stream().anyMatch(directory -> path.startsWith(directory.getPath())))
+                .sorted()
+                .findFirst();
     }
 
     /** Returns whether every disk has failed a write for another reason than lack of space. */

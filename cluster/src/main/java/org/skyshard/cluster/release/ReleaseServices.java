@@ -2,6 +2,7 @@ package org.skyshard.cluster.release;
 
 import com.google.common.collect.Iterables;
 import io.grpc.StatusRuntimeException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +22,7 @@ import org.skyshard.cluster.proto.ReplicaServiceGrpc;
 import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.rpc.RpcChannels;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.cluster.transfer.FileFetcher;
 
@@ -38,8 +40,16 @@ public record ReleaseServices(
         ReplicatedFiles replicatedFiles) {
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
 
+    /** The sync of a large file takes longer than the small write that {@code disk.timeout} limits. */
+    private static final int HUNG_FILE_TIMEOUT_FACTOR = 5;
+
     public ReplicaServiceGrpc.ReplicaServiceBlockingStub createReplicaStub(NodeInfo worker) {
         return ReplicaServiceGrpc.newBlockingStub(channels.getChannel(worker, Lane.BULK));
+    }
+
+    /** Returns a local file that blocks a load. */
+    public Optional<Path> findHungFile() {
+        return files.findHungFile(settings.getValue(NodeSettings.DISK_TIMEOUT).multipliedBy(HUNG_FILE_TIMEOUT_FACTOR));
     }
 
     /** Makes a worker checksum its replica of a release's file. */

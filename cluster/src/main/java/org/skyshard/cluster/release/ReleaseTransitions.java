@@ -44,11 +44,16 @@ final class ReleaseTransitions {
         leases = new LeaseTable(metadata);
     }
 
-    /** First waits for coordinators that are loading the manifest, since their queries would otherwise wait for it. */
+    /**
+     * First waits for coordinators that are loading the manifest, since their queries would otherwise wait for it. A lease with an
+     * older catalog version may not know the release yet.
+     */
     void publishRelease(String name) {
+        int version = store.readCatalog().version();
         var _ = Concurrency.waitUntil(
                 () -> leases.listValidLeases().stream()
-                        .noneMatch(lease -> lease.getUnloadedNamesList().contains(name)),
+                        .noneMatch(lease -> lease.getCatalogVersion() < version
+                                || lease.getUnloadedNamesList().contains(name)),
                 MANIFEST_TIMEOUT);
         switchCatalog(name, snapshot -> {
             ReleaseRecord release = snapshot.getByName(name);

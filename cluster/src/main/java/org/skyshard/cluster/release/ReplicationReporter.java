@@ -107,12 +107,14 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
                 snapshot.version(), liveWorkers, Maps.transformValues(poll.statuses(), ReplicaStatus::getFingerprint));
         if (!inputs.equals(lastInputs)) {
             SortedMap<String, WorkerReplication.Builder> workers = new TreeMap<>();
-            liveWorkers.forEach(worker -> getWorker(workers, worker.id())
-                    .setLive(true)
-                    .setReadOnly(poll.statuses()
-                            .getOrDefault(worker, ReplicaStatus.getDefaultInstance())
-                            .getReadOnly())
-                    .setUnresponsive(!poll.statuses().containsKey(worker)));
+            for (NodeInfo worker : liveWorkers) {
+                ReplicaStatus status = poll.statuses().getOrDefault(worker, ReplicaStatus.getDefaultInstance());
+                getWorker(workers, worker.id())
+                        .setLive(true)
+                        .setReadOnly(status.getReadOnly())
+                        .setHungFile(status.getHungFile())
+                        .setUnresponsive(!poll.statuses().containsKey(worker));
+            }
             snapshot.catalog()
                     .getDrainingWorkerIdsList()
                     .forEach(id -> getWorker(workers, id).setDraining(true));

@@ -3,6 +3,7 @@ package org.skyshard.cluster.replica;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.grpc.BindableService;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -147,8 +148,9 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
         if (request.hasCopyHints() && copies.updateHints(request.getCopyHints())) {
             task.requestRun();
         }
-        ReplicaStatus.Builder status =
-                ReplicaStatus.newBuilder().setReadOnly(services.files().isReadOnly());
+        ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
+                .setReadOnly(services.files().isReadOnly())
+                .setHungFile(services.findHungFile().map(Path::toString).orElse(""));
         inventoriesByHash.values().forEach(inventory -> status.addReleases(inventory.describeReplicas()));
         long fingerprint = Hashing.farmHashFingerprint64()
                 .hashBytes(status.build().toByteArray())

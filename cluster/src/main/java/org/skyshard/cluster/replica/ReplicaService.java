@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -17,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.skyshard.cluster.file.FileInfo;
@@ -97,19 +99,36 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
             if (CatalogSnapshot.getState(release) != ReleaseState.LOADING) {
                 response.mergeFrom(catalogFiles.verifyLocalCopies(release));
             }
-            try (ExecutorService executor = Executors.newFixedThreadPool(
+            ExecutorService executor = Executors.newFixedThreadPool(
                     VERIFICATION_THREADS,
-                    Thread.ofPlatform().daemon().name("replica-verifier").factory())) {
-                for (Future<VerifyReplicasResponse> future : executor.invokeAll(checks)) {
-                    VerifyReplicasResponse result = future.get();
+                    Thread.ofPlatform().daemon().name("replica-verifier").factory());
+            try {
+                for (Future<VerifyReplicasResponse> future :
+                        checks.stream().map(executor::submit).toList()) {
+                    VerifyReplicasResponse result = awaitCheck(future);
                     if ((result.getRepairedCount() > 0 ? response.getRepairedCount() : response.getUnrepairedCount())
                             < MAX_REPORTED_LINES) {
                         response.mergeFrom(result);
                     }
                 }
+            } finally {
+                executor.shutdownNow();
             }
             return response.build();
         });
+    }
+
+    private VerifyReplicasResponse awaitCheck(Future<VerifyReplicasResponse> check)
+            throws ExecutionException, InterruptedException {
+        while (true) {
+            try {
+                return check.get(1, TimeUnit.SECONDS);
+            } catch (TimeoutException _) {
+                services.findHungFile().ifPresent(path -> {
+                    throw new SkyshardException(ErrorCode.UNAVAILABLE, "file " + path + " hangs");
+                });
+            }
+        }
     }
 
     @Override

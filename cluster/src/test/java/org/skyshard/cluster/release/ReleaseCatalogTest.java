@@ -202,6 +202,26 @@ class ReleaseCatalogTest {
     }
 
     @Test
+    void publishWaitsForCoordinatorThatHasNotSeenTheStaging() {
+        loadRelease("dr1");
+        MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
+        String leasePath = LeaseTable.LEASES_PATH + "/outdated";
+        LeaseRecord.Builder lease = LeaseRecord.newBuilder().setDurationMillis(60_000);
+        metadata.commit(new MetadataOperation.Create(leasePath, lease.build().toByteArray()));
+        CompletableFuture<Void> publication = CompletableFuture.runAsync(() -> catalog.publishRelease("dr1"));
+        try {
+            // A pending switch would take effect with the next renewal, whether or not the manifest is loaded by then.
+            await().during(Duration.ofSeconds(1))
+                    .until(() ->
+                            !new CatalogStore(metadata).readCatalog().catalog().hasPendingSwitch());
+        } finally {
+            metadata.commit(new MetadataOperation.Delete(leasePath, MetadataOperation.ANY_VERSION));
+        }
+        publication.join();
+        assertThat(getCurrentName(otherCatalog)).isEqualTo("dr1");
+    }
+
+    @Test
     void completesTheSwitchOfACrashedPublish() {
         loadRelease("dr1");
         CatalogStore store = new CatalogStore(cluster.getNode("coordinator-0").getMetadataStore());

@@ -22,7 +22,7 @@ public final class DiskFiles {
 
     /** As {@link FileChannel#open(Path, OpenOption...)}. */
     public static ScheduledChannel openChannel(Path path, IoClass ioClass, OpenOption... options) throws IOException {
-        FileChannel channel = FileChannel.open(path, options);
+        FileChannel channel = LoadCalls.executeCall(ioClass, path, () -> FileChannel.open(path, options));
         try {
             return new ScheduledChannel(
                     channel,

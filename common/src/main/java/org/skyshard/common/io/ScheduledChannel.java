@@ -81,7 +81,7 @@ public final class ScheduledChannel extends FileChannel {
     @Override
     public int read(ByteBuffer target) throws IOException {
         if (!direct && !scheduler.isContended()) {
-            return file.read(target);
+            return executeCall(() -> file.read(target));
         }
         long position = file.position();
         int count = read(target, position);
@@ -101,14 +101,14 @@ public final class ScheduledChannel extends FileChannel {
 
     @Override
     public long write(ByteBuffer[] sources, int offset, int length) throws IOException {
-        long count = file.write(sources, offset, length);
+        long count = executeCall(() -> file.write(sources, offset, length));
         recordWrite(file.position() - count, count);
         return count;
     }
 
     @Override
     public int write(ByteBuffer source, long position) throws IOException {
-        int count = file.write(source, position);
+        int count = executeCall(() -> file.write(source, position));
         recordWrite(position, count);
         return count;
     }
@@ -116,7 +116,7 @@ public final class ScheduledChannel extends FileChannel {
     @Override
     public void force(boolean includesMetadata) throws IOException {
         writeBack(0, isReplica());
-        file.force(includesMetadata);
+        syncFile(includesMetadata);
     }
 
     /** As {@link #force}, for a file that another scheduled channel has appended to and closed. */
@@ -127,7 +127,7 @@ public final class ScheduledChannel extends FileChannel {
             dirtyEnd = size;
         }
         writeBack(0, false);
-        file.force(true);
+        syncFile(true);
     }
 
     @Override
@@ -191,7 +191,19 @@ public final class ScheduledChannel extends FileChannel {
         file.close();
     }
 
-    private long executeRead(IoClass ioClass, long offset, long length, Operation read) throws IOException {
+    private <T> T executeCall(LoadCalls.Call<T> call) throws IOException {
+        return LoadCalls.executeCall(defaultClass, path, call);
+    }
+
+    private void syncFile(boolean includesMetadata) throws IOException {
+        var _ = executeCall(() -> {
+            file.force(includesMetadata);
+            return path;
+        });
+    }
+
+    private long executeRead(IoClass ioClass, long offset, long length, Operation systemCall) throws IOException {
+        Operation read = defaultClass == IoClass.LOAD ? () -> executeCall(systemCall::execute) : systemCall;
         if (direct) {
             return scheduler.executeRead(ioClass, length, read);
         }

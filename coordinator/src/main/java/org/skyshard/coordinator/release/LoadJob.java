@@ -239,12 +239,12 @@ final class LoadJob {
 
     /** Returns the workers that can store files. A value-added catalog is stored wherever its parent is, also on a draining one. */
     private List<NodeInfo> listCandidates() {
-        Set<String> readOnlyIds = catalog.getReplicationReport().getWorkersList().stream()
-                .filter(WorkerReplication::getReadOnly)
+        Set<String> failedIds = catalog.getReplicationReport().getWorkersList().stream()
+                .filter(worker -> worker.getReadOnly() || !worker.getHungFile().isEmpty())
                 .map(WorkerReplication::getId)
                 .collect(Collectors.toSet());
         return (source.getParent() == null ? catalog.getPlacementWorkers() : membership.getWorkers())
-                .stream().filter(worker -> !readOnlyIds.contains(worker.id())).toList();
+                .stream().filter(worker -> !failedIds.contains(worker.id())).toList();
     }
 
     /** Returns why workers of a failed attempt are no longer usable. Waits first, since a call can fail before the membership changes. */

@@ -143,8 +143,8 @@ class ReplicaSafetyTest {
     @Test
     void repairsDamageThatWorkersFindInLargeTable() throws IOException {
         startCluster(2, 2);
-        publishRelease(4000, 2);
-        String jobId = completeJob("CREATE TABLE mydb.large AS SELECT detection_id, ra FROM detection");
+        publishRelease(10_000, 2);
+        String jobId = completeJob("CREATE TABLE mydb.large AS SELECT object_id, ra, dec FROM detection");
         assertThat(Long.parseLong(client.fetchRows("SELECT COUNT(*) FROM mydb.large")
                         .getFirst()
                         .getFirst()))
