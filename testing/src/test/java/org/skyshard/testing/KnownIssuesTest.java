@@ -1,0 +1,181 @@
+package org.skyshard.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.skyshard.cli.release.ReleaseClient;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.setting.Settings;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.coordinator.release.GenerateRequest;
+import org.skyshard.coordinator.release.LoadOptions;
+import org.skyshard.exchange.protocol.TaskEvent;
+import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.exchange.task.TaskExecutor;
+
+/**
+ * The README's known issues. Each test asserts the right behavior, and is expected to fail on that assertion. It is an error if
+ * one passes, or fails in another way.
+ */
+class KnownIssuesTest {
+    @TempDir
+    Path directory;
+
+    private ProcessCluster cluster;
+    private TapClient client;
+
+    @AfterEach
+    void stopCluster() {
+        if (cluster != null) {
+            client.close();
+            cluster.close();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "FAIL1", withExceptions = AssertionError.class)
+    void acceptsATaskFromACoordinatorOfTheFirstRelease() {
+        NodeConfiguration configuration =
+                NodeConfiguration.createLocal("worker-0", NodeRole.WORKER, directory, "", new Settings(Map.of()));
+        NodeInfo node = new NodeInfo("worker-0", NodeRole.WORKER, 1, "127.0.0.1", 0, "", 2, 0, "");
+        try (TaskExecutor executor = new TaskExecutor(
+                configuration, node, new Counters(), null, null, new LocalFileStore(directory, 0), null, null, null)) {
+            CompletableFuture<TaskEvent> event = new CompletableFuture<>();
+            var _ = executor.startTask(
+                    TaskRequest.newBuilder().setPlanFormatVersion(2).build(), event::complete);
+            assertThat(event.join().getFailure().getMessage()).doesNotContain("format version");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "K6", withExceptions = AssertionError.class)
+    void finishesALoadWhileOneOfItsUnitsHangs() throws Exception {
+        startCluster(2, Map.of("query.progress_timeout", "4s", "disk.timeout", "4s"), NodeDebugger.AGENT_OPTION);
+        try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("worker-0"))) {
+            debugger.addBreakpoint("ingest.unit.UnitRunner.runUnit");
+            CompletableFuture<Void> load = CompletableFuture.runAsync(() -> generateRelease(3000));
+            debugger.waitForBreakpoint("runUnit");
+            assertThat(load).succeedsWithin(Duration.ofSeconds(30));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "K13", withExceptions = AssertionError.class)
+    void loadsAParquetFileWithVeryLargePages() throws Exception {
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement()) {
+            statement.execute("""
+                    COPY (SELECT i AS id, (i %% 360)::DOUBLE AS ra, (i %% 89)::DOUBLE AS dec FROM range(20000000) AS t(i))
+                    TO '%s' (ROW_GROUP_SIZE 20000000, DICTIONARY_SIZE_LIMIT 0)""".formatted(directory.resolve("t.parquet")));
+        }
+        Path manifest = Files.writeString(directory.resolve("release.yaml"), """
+                release: dr1
+                tables: [{name: t, kind: partitioned, files: [t.parquet], id_column: id, ra_column: ra, dec_column: dec}]
+                """);
+        startCluster(1, Map.of(), "-Xmx256m", "-XX:InitialHeapSize=64m", "-XX:NewSize=32m");
+        ProcessCluster.CommandResult load =
+                ProcessCluster.runCommand("release", "load", manifest.toString(), "--url", client.getBaseUrl());
+        assertThat(load.exitStatus()).as(load.errorOutput()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K20", withExceptions = AssertionError.class)
+    void computesARunningMedianBeyondMemory() throws IOException {
+        startCluster(1, Map.of("query.scan_memory", "100k"));
+        generateRelease(20_000);
+        assertAnswered(
+                "SELECT MAX(m) FROM (SELECT MEDIAN(mjd) OVER (ORDER BY detection_id) AS m FROM detection) AS t",
+                "reading each from disk");
+    }
+
+    /** The query has about 10^12 pairs, so no machine enumerates them within the limit. */
+    @Test
+    @ExpectedToFail(value = "K21", withExceptions = AssertionError.class)
+    void countsOverAnInequalityWithoutEnumeratingThePairs() throws IOException {
+        startCluster(1, Map.of("query.sync_time_limit", "10s"));
+        generateRelease(30_000);
+        assertAnswered("SELECT COUNT(*) FROM detection AS a JOIN detection AS b ON a.mjd < b.mjd", "time_limit");
+    }
+
+    @Test
+    @ExpectedToFail(value = "FAIL15", withExceptions = AssertionError.class)
+    void plansALongChainOfDependentSubqueries() throws IOException {
+        startCluster(1, Map.of());
+        generateRelease(1000);
+        assertAnswered(
+                "SELECT COUNT(*) FROM (SELECT dec AS v FROM object) AS s0"
+                        + IntStream.rangeClosed(1, 14)
+                                .mapToObj(index ->
+                                        " CROSS JOIN LATERAL (SELECT TOP 1 o.dec AS v FROM object AS o WHERE o.dec + o.ra > s%d.v ORDER BY o.dec) AS s%d"
+                                                .formatted(index - 1, index))
+                                .collect(Collectors.joining()),
+                "relational operators");
+    }
+
+    @Test
+    @ExpectedToFail(value = "FAIL16", withExceptions = AssertionError.class)
+    void guardsASubqueryByACaseInTheConditionOfAnOuterJoin() throws IOException {
+        startCluster(1, Map.of());
+        generateRelease(1000);
+        assertAnswered(
+                "SELECT COUNT(*) FROM object AS o LEFT JOIN visit AS v ON CASE WHEN v.visit_id = o.tract AND o.object_class = '1'"
+                        + " THEN CAST(o.object_class AS INTEGER) IN (SELECT visit_id FROM visit) END",
+                "cannot CAST");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K2", withExceptions = AssertionError.class)
+    void readsAListOfTwoWordValuesAsOneColumn() throws IOException {
+        startCluster(1, Map.of());
+        Path file = Files.writeString(directory.resolve("types.txt"), "spectral type\nG2 V\nK0 III\n");
+        assertThat(client.executeQuery(new TapQuery("SELECT * FROM TAP_UPLOAD.t", "csv").withUpload("t", file))
+                        .readCsvRows())
+                .containsExactly(List.of("G2 V"), List.of("K0 III"));
+    }
+
+    /** Only an error with {@code knownMessage} is an assertion failure. */
+    private void assertAnswered(String sql, String knownMessage) {
+        try {
+            var _ = client.fetchRows(sql);
+        } catch (SkyshardException failure) {
+            if (!failure.getMessage().contains(knownMessage)) {
+                throw failure;
+            }
+            fail("a valid query failed", failure);
+        }
+    }
+
+    private void startCluster(int workerCount, Map<String, String> settings, String... jvmOptions) throws IOException {
+        cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 1, 1, workerCount, settings, jvmOptions);
+        client = new TapClient(cluster.getUrl(0));
+    }
+
+    private void generateRelease(int objectCount) {
+        ReleaseClient releases = new ReleaseClient(client);
+        releases.generateRelease(
+                GenerateRequest.createDefault("dr1", objectCount, new LoadOptions(null, 600_000L, null)), _ -> {});
+        releases.publishRelease("dr1");
+    }
+}
