@@ -2,7 +2,9 @@ package org.skyshard.cluster.file;
 
 import java.io.InputStream;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.FileListing;
@@ -37,7 +39,12 @@ public interface ReplicatedFiles {
     InputStream openFile(FileReference reference);
 
     /** As {@link #openFile}, for the bytes at {@code offset} whose size and checksum {@code range} gives. */
-    InputStream openRange(FileReference range, long offset);
+    default InputStream openRange(FileReference range, long offset) {
+        return openRange(range, offset, range::holderIds);
+    }
+
+    /** {@code currentHolderIds} is asked when the holders of {@code range} have failed. */
+    InputStream openRange(FileReference range, long offset, Supplier<List<String>> currentHolderIds);
 
     /**
      * Checks the replicas, and repairs them as far as possible. Unless {@code verifyChecksums} is set, it reads contents only

@@ -1,8 +1,11 @@
 package org.skyshard.cluster.transfer;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.FileInfo;
@@ -15,7 +18,9 @@ import org.skyshard.common.SkyshardException;
 final class FailoverFileStream extends BulkInputStream {
     private final FileInfo file;
     private final ReadFileRequest request;
-    private final Iterator<NodeInfo> holders;
+    private Iterator<NodeInfo> holders;
+    private final Supplier<List<NodeInfo>> currentHolders;
+    private final Set<NodeInfo> triedHolders = new HashSet<>();
     private final GrpcRemoteFiles remoteFiles;
     private final Runnable damageListener;
     private final CRC32C checksum = new CRC32C();
@@ -24,12 +29,18 @@ final class FailoverFileStream extends BulkInputStream {
     private String currentHolderId = "";
     private long position;
 
+    /** {@code currentHolders} is asked when {@code holders} have failed, since a slow reader can outlast restarts and repairs. */
     FailoverFileStream(
-            ReadFileRequest request, List<NodeInfo> holders, GrpcRemoteFiles remoteFiles, Runnable damageListener) {
+            ReadFileRequest request,
+            List<NodeInfo> holders,
+            Supplier<List<NodeInfo>> currentHolders,
+            GrpcRemoteFiles remoteFiles,
+            Runnable damageListener) {
         this.damageListener = damageListener;
         this.request = request;
         this.file = FileInfo.fromMessage(request.getExpected());
         this.holders = holders.iterator();
+        this.currentHolders = currentHolders;
         this.remoteFiles = remoteFiles;
     }
 
@@ -57,10 +68,19 @@ final class FailoverFileStream extends BulkInputStream {
         }
     }
 
+    private boolean findOtherHolders() {
+        holders = currentHolders.get().stream()
+                .filter(holder -> !triedHolders.contains(holder))
+                .toList()
+                .iterator();
+        return holders.hasNext();
+    }
+
     private int readWithFailover(byte[] buffer, int offset, int length) {
-        while (current != null || holders.hasNext()) {
+        while (current != null || holders.hasNext() || findOtherHolders()) {
             if (current == null) {
                 NodeInfo holder = holders.next();
+                triedHolders.add(holder);
                 currentHolderId = holder.id();
                 current = remoteFiles.openVerified(
                         holder,

@@ -42,29 +42,40 @@ import org.skyshard.common.io.IoClass;
 public final class FileService extends FileServiceGrpc.FileServiceImplBase {
     private final LocalFileStore store;
     private final FileFetcher fetcher;
+    private final DamageMarkers markers;
     private final Duration deletionDelay;
 
     public FileService(LocalFileStore store, FileFetcher fetcher, Duration deletionDelay) {
         this.deletionDelay = deletionDelay;
         this.store = store;
         this.fetcher = fetcher;
+        this.markers = new DamageMarkers(store);
     }
 
     @Override
     public void readFile(ReadFileRequest request, StreamObserver<FileBlock> observer) {
         try {
             if (request.hasExpected()) {
-                FileInfo.fromMessage(request.getExpected())
-                        .checkContent(
-                                request.hasExpectedOffset()
-                                        ? computeRangeInfo(request)
-                                        : store.computeFileInfo(request.getName()));
+                checkExpectedContent(request);
             }
             new BlockSender(request, (ServerCallStreamObserver<FileBlock>) observer).start();
         } catch (IOException failure) {
             observer.onError(RpcErrors.toStatusException(LocalFileStore.convertFailure(request.getName(), failure)));
         } catch (RuntimeException failure) {
             observer.onError(RpcErrors.toStatusException(failure));
+        }
+    }
+
+    private void checkExpectedContent(ReadFileRequest request) throws IOException {
+        try {
+            FileInfo.fromMessage(request.getExpected())
+                    .checkContent(
+                            request.hasExpectedOffset()
+                                    ? computeRangeInfo(request)
+                                    : store.computeFileInfo(request.getName()));
+        } catch (IOException | SkyshardException failure) {
+            markers.recordCheck(request.getName(), false);
+            throw failure;
         }
     }
 
@@ -125,6 +136,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
                         ioClass,
                         _ -> {});
             }
+            markers.recordCheck(file.name(), true);
             return EmptyMessage.getDefaultInstance();
         });
     }
@@ -135,7 +147,10 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
             FileInfo file = FileInfo.fromMessage(request.getFile());
             boolean intact = request.getVerifyChecksum()
                     ? store.isIntact(file, parseIoClass(request.getIoClass()), _ -> {})
-                    : store.hasExpectedSize(file);
+                    : store.hasExpectedSize(file) && !markers.isMarked(file.name());
+            if (request.getVerifyChecksum()) {
+                markers.recordCheck(file.name(), intact);
+            }
             return VerifyFileResponse.newBuilder().setIntact(intact).build();
         });
     }

@@ -24,6 +24,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.skyshard.cluster.concurrent.Concurrency;
@@ -120,12 +121,12 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
 
     @Override
     public InputStream openFile(FileReference reference) {
-        return openStream(reference, ReadFileRequest.newBuilder());
+        return openStream(reference, ReadFileRequest.newBuilder(), reference::holderIds);
     }
 
     @Override
-    public InputStream openRange(FileReference range, long offset) {
-        return openStream(range, ReadFileRequest.newBuilder().setExpectedOffset(offset));
+    public InputStream openRange(FileReference range, long offset, Supplier<List<String>> currentHolderIds) {
+        return openStream(range, ReadFileRequest.newBuilder().setExpectedOffset(offset), currentHolderIds);
     }
 
     @Override
@@ -247,8 +248,10 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         List<String> verifiedIds = copyReplicas(reference, inspection.intactHolders(), replicaCount, IoClass.REPAIR)
                 .holderIds();
         ReplicaPolicy policy = createPolicy();
-        boolean isComplete = policy.countDomains(verifiedIds) >= replicaCount;
         boolean isSafe = policy.isSafe(verifiedIds, replicaCount);
+        boolean isComplete = isSafe
+                && policy.countDomains(verifiedIds)
+                        >= Math.min(replicaCount, reference.holderIds().size());
         // While replicas are missing, absent holders may return, and draining ones may be needed.
         List<String> holderIds = Stream.concat(
                         reference.holderIds().stream()
@@ -316,8 +319,8 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         return new ReplicaPolicy(membership.getWorkers(), isDraining, metadata);
     }
 
-    private FailoverFileStream openStream(FileReference reference, ReadFileRequest.Builder request) {
-        List<NodeInfo> holders = new ArrayList<>(findLiveNodes(reference.holderIds()));
+    private List<NodeInfo> orderSources(List<String> holderIds) {
+        List<NodeInfo> holders = new ArrayList<>(findLiveNodes(holderIds));
         Collections.shuffle(holders);
         holders.sort(Comparator.comparing(holder -> !holder.id().equals(localNodeId)));
         List<NodeInfo> unreachableHolders = holders.stream()
@@ -325,11 +328,17 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
                 .toList();
         holders.removeAll(unreachableHolders);
         holders.addAll(unreachableHolders);
+        return holders;
+    }
+
+    private FailoverFileStream openStream(
+            FileReference reference, ReadFileRequest.Builder request, Supplier<List<String>> currentHolderIds) {
         return new FailoverFileStream(
                 request.setName(reference.file().name())
                         .setExpected(reference.file().toMessage())
                         .build(),
-                holders,
+                orderSources(reference.holderIds()),
+                () -> orderSources(currentHolderIds.get()),
                 remoteFiles,
                 () -> reportDamage(reference.file()));
     }

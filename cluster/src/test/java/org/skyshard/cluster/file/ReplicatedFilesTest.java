@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -156,6 +157,45 @@ class ReplicatedFilesTest {
         RepairOutcome outcome = files.maintainFile(new FileReference(reference.file(), otherIds), 2, false);
         assertThat(outcome.state()).isEqualTo(ReplicaState.SAFE);
         assertThat(outcome.reference().holderIds()).containsExactlyInAnyOrderElementsOf(reference.holderIds());
+    }
+
+    @Test
+    void findsDamageOfAnEarlierReadByCheckingSizes() throws IOException {
+        FileReference reference = files.writeFile("jobs/a/result-1/part", new byte[10], 2);
+        String damagedId = reference.holderIds().getFirst();
+        cluster.corruptFile(damagedId, reference.file().name());
+        assertThatThrownBy(() -> files.readFile(new FileReference(reference.file(), List.of(damagedId))))
+                .hasMessageContaining("damaged");
+        cluster.stopNode(damagedId);
+        cluster.startNode(damagedId);
+
+        RepairOutcome outcome =
+                cluster.startNode("coordinator-1").getReplicatedFiles().maintainFile(reference, 2, false);
+        assertThat(outcome.damagedHolderIds()).containsExactly(damagedId);
+        assertThat(files.maintainFile(outcome.reference(), 2, false))
+                .isEqualTo(new RepairOutcome(outcome.reference(), ReplicaState.SAFE, Set.of()));
+    }
+
+    @Test
+    void continuesStreamOnHolderThatHasRestartedSinceItWasOpened() throws IOException {
+        FileReference reference = files.writeFile("part", new byte[] {7}, 2);
+        try (InputStream input = files.openFile(reference)) {
+            reference.holderIds().forEach(cluster::stopNode);
+            cluster.startNode(reference.holderIds().getFirst());
+            assertThat(input.readAllBytes()).containsExactly(7);
+        }
+    }
+
+    @Test
+    void forgetsDeadHolderOnceItsFailureDomainHasAnotherReplica() {
+        IntStream.range(1, 4).forEach(index -> cluster.stopNode("worker-" + index));
+        cluster.startNode("worker-1", "rack", Map.of());
+        FileReference reference = files.writeFile("part", new byte[1], 3);
+        cluster.stopNode("worker-1");
+        cluster.startNode("worker-2", "rack", Map.of());
+        RepairOutcome outcome = files.maintainFile(reference, 3, false);
+        assertThat(outcome.state()).isEqualTo(ReplicaState.SAFE);
+        assertThat(outcome.reference().holderIds()).containsExactlyInAnyOrder("worker-0", "worker-2");
     }
 
     private void drainWorkers(String... workerIds) {

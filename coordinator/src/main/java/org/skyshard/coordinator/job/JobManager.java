@@ -53,6 +53,7 @@ import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.JobViews;
 import org.skyshard.coordinator.job.store.PhaseWaiter;
 import org.skyshard.coordinator.job.store.ResultBlocks;
+import org.skyshard.coordinator.job.store.ResultLocations;
 import org.skyshard.coordinator.job.store.SectionRequests;
 import org.skyshard.coordinator.job.store.StoredTables;
 import org.skyshard.coordinator.job.store.TableDirectory;
@@ -444,7 +445,8 @@ public final class JobManager implements JobService, AutoCloseable {
                 StoredTables.decodeColumns(result.getColumnsList()),
                 record.getRowCount(),
                 result.getOverflow(),
-                (firstRow, rowCount) -> ResultBlocks.openRows(files, result, firstRow, rowCount),
+                (firstRow, rowCount) ->
+                        ResultBlocks.openRows(new ResultLocations(store, files, jobId), result, firstRow, rowCount),
                 () -> {});
     }
 

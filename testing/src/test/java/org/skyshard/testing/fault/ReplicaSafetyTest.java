@@ -218,6 +218,26 @@ class ReplicaSafetyTest {
     }
 
     @Test
+    void continuesDownloadAfterAllItsHoldersAreReplaced() throws Exception {
+        startCluster(4, 2);
+        String jobId = completeJob(SMALL_QUERY);
+        List<List<String>> expectedRows = client.openResult(jobId).readCsvRows();
+        List<String> holderIds = listHolders(jobId);
+        FutureTask<List<List<String>>> download =
+                new FutureTask<>(() -> client.openResult(jobId).readCsvRows());
+        try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
+            debugger.addBreakpoint("coordinator.job.store.JobFiles.openBlock");
+            Thread.startVirtualThread(download);
+            debugger.waitForBreakpoint("openBlock");
+            for (String holderId : holderIds) {
+                drainWorker(holderId);
+                cluster.stopNodes(holderId);
+            }
+        }
+        assertThat(download.get()).isEqualTo(expectedRows);
+    }
+
+    @Test
     void drainsDeadWorkerThatNoReleaseUses() throws IOException {
         startCluster(3, 3);
         var _ = completeJob(SMALL_QUERY);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.file.ReplicatedFiles;
@@ -102,9 +103,9 @@ public final class JobFiles {
     }
 
     /** A buffered part is smaller than a block, so it has only one. */
-    public InputStream openBlock(FileReference range, long offset) {
+    public InputStream openBlock(FileReference range, long offset, Supplier<List<String>> currentHolderIds) {
         byte[] frames = bufferedParts.asMap().remove(range.file().name());
-        return frames == null ? files.openRange(range, offset) : new ByteArrayInputStream(frames);
+        return frames == null ? files.openRange(range, offset, currentHolderIds) : new ByteArrayInputStream(frames);
     }
 
     public FileReferenceMessage writeMessage(String jobId, String kind, MessageLite message) {

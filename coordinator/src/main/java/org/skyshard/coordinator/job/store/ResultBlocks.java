@@ -49,10 +49,9 @@ public final class ResultBlocks {
         }
     }
 
-    public static BatchSource openRows(JobFiles files, JobResult result, long firstRow, long rowCount) {
+    public static BatchSource openRows(ResultLocations locations, JobResult result, long firstRow, long rowCount) {
         return StoredRowReader.openRows(
-                new ResultBlocks(result, firstRow, firstRow + rowCount).selectRows(firstRow, rowCount),
-                files::openBlock);
+                new ResultBlocks(result, firstRow, firstRow + rowCount).selectRows(firstRow, rowCount), locations);
     }
 
     public StoredRows selectRows(long firstRow, long rowCount) {

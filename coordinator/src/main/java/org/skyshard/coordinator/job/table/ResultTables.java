@@ -27,6 +27,7 @@ import org.skyshard.common.vector.Batches;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.ResultBlocks;
+import org.skyshard.coordinator.job.store.ResultLocations;
 import org.skyshard.coordinator.job.store.StoredTables;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobResult;
@@ -172,7 +173,8 @@ final class ResultTables {
     private AttachedTable readTable(JobRecord record, String qualifiedName) {
         JobResult result = files.readResult(record);
         List<Batch> batches = new ArrayList<>();
-        try (BatchSource rows = ResultBlocks.openRows(files, result, 0, record.getRowCount())) {
+        try (BatchSource rows = ResultBlocks.openRows(
+                new ResultLocations(store, files, record.getId()), result, 0, record.getRowCount())) {
             for (Batch batch; (batch = rows.readBatch()) != null; ) {
                 batches.add(Batches.copy(batch));
             }
