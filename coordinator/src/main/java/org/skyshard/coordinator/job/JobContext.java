@@ -38,7 +38,7 @@ record JobContext(
         PartialFetcher fetcher,
         Semaphore checkpointPermits,
         QueryMemoryBudget memoryBudget,
-        QueryMemoryBudget pinningBudget,
+        QueryMemoryBudget planningBudget,
         Supplier<JobPolicy> policy,
         ByteQuotas byteQuotas,
         PersonalTables tables) {

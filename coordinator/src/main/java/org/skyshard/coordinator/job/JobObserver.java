@@ -17,6 +17,7 @@ import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.coordinator.protocol.Payload;
 import org.skyshard.coordinator.query.ExecutionObserver;
 import org.skyshard.coordinator.query.PreparedQuery;
+import org.skyshard.coordinator.query.QueryMemory;
 import org.skyshard.coordinator.query.QueryOutput;
 import org.skyshard.coordinator.schedule.ExecutionProgress;
 import org.skyshard.coordinator.schedule.QueryExecution;
@@ -47,6 +48,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     /** The pins that the record had when the query was planned. */
     private final PinnedVersions earlierPins;
 
+    private final QueryMemory memory;
     private JobRecord started = JobRecord.getDefaultInstance();
     private boolean resumptionRecorded;
 
@@ -57,7 +59,9 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
             Checkpointer checkpointer,
             ProgressTracker tracker,
             CompletableFuture<JobRecord> creation,
-            PinnedVersions earlierPins) {
+            PinnedVersions earlierPins,
+            QueryMemory memory) {
+        this.memory = memory;
         this.creation = creation;
         this.earlierPins = earlierPins;
         this.context = context;
@@ -79,9 +83,13 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     @Override
     public void handleQueued(AdmissionQueue.Ticket ticket) {
         tracker.setTicket(ticket);
-        if (!ticket.isAdmitted()) {
+        boolean hasMemory = memory.tryBeginScan();
+        if (!hasMemory || !ticket.isAdmitted()) {
             awaitCreation();
             lease.updateRecord(this::recordRelease);
+        }
+        if (!hasMemory) {
+            throw new QueryMemory.DeferralException();
         }
     }
 
@@ -96,11 +104,6 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     }
 
     private void recordRelease(JobRecord.Builder record) {
-        recordPins(record, query, earlierPins);
-    }
-
-    /** {@code earlierPins} are those that the record had when {@code query} was planned. */
-    static void recordPins(JobRecord.Builder record, PreparedQuery query, PinnedVersions earlierPins) {
         PinnedVersions versions = query.sources().getVersions();
         PinnedVersions pins = JobStore.getPins(record.build());
         // An earlier attempt's commit with an unknown outcome may have become visible only after planning.

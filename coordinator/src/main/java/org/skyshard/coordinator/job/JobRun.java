@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.TapParameters;
 import org.skyshard.coordinator.api.UserRole;
@@ -22,9 +21,8 @@ import org.skyshard.coordinator.protocol.JobRequest;
 import org.skyshard.coordinator.protocol.Payload;
 import org.skyshard.coordinator.protocol.ProgressReport;
 import org.skyshard.coordinator.query.PreparedQuery;
-import org.skyshard.coordinator.query.QueryMemoryBudget;
+import org.skyshard.coordinator.query.QueryMemory;
 import org.skyshard.coordinator.query.QueryRegistry;
-import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,9 +40,6 @@ final class JobRun implements Runnable {
 
     /** The batches of an upload, and the rows that are routed from them. */
     private static final int UPLOAD_COPY_COUNT = 2;
-
-    /** A job with larger uploads cannot be planned before it has its memory. */
-    private static final long MAXIMUM_EARLY_UPLOAD_BYTES = 1 << 20;
 
     /** How long a new owner waits for a worker that holds the checkpoint. */
     private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(2);
@@ -171,62 +166,49 @@ final class JobRun implements Runnable {
                     ErrorCode.LIMIT_EXCEEDED,
                     "job " + id + " lost its coordinator " + MAXIMUM_CRASH_COUNT + " times without progress");
         }
-        try (AdmissionQueue.Ticket memory = requestMemory(context.memoryBudget(), record)) {
-            if (!memory.isAdmitted()) {
-                tracker.setTicket(memory);
-                pinSources(record, memory);
-                memory.awaitAdmission();
-                // A repair may have moved the request's files meanwhile.
-                record = readRecord();
+        // Only a scan has pins before it executes.
+        boolean isScan = record.getPhase() == JobRecord.Phase.QUEUED
+                && !JobStore.getPins(record).isEmpty();
+        try (QueryMemory memory = requestMemory(record, isScan)) {
+            try {
+                executeWithMemory(record, memory);
+            } catch (QueryMemory.DeferralException _) {
+                executeWithMemory(readRecord(), memory);
             }
-            if (grantNanos == null) {
-                grantNanos = System.nanoTime();
-            }
-            Checkpointer.SavedState saved =
-                    checkpointer.restoreState(record, System.nanoTime() - grantNanos < CHECKPOINT_TIMEOUT.toNanos());
-            executeQuery(record, readUploads(record, context.files().readRequest(record)), saved);
         }
+    }
+
+    private void executeWithMemory(JobRecord recentRecord, QueryMemory memory) throws InterruptedException {
+        boolean waits = !memory.getTicket().isAdmitted();
+        if (waits) {
+            tracker.setTicket(memory.getTicket());
+        }
+        memory.awaitAdmission();
+        // A repair may have moved the request's files meanwhile.
+        JobRecord record = waits ? readRecord() : recentRecord;
+        if (grantNanos == null) {
+            grantNanos = System.nanoTime();
+        }
+        Checkpointer.SavedState saved =
+                checkpointer.restoreState(record, System.nanoTime() - grantNanos < CHECKPOINT_TIMEOUT.toNanos());
+        executeQuery(record, readUploads(record, context.files().readRequest(record)), saved, memory);
     }
 
     private JobRecord readRecord() {
         return isBeingCreated() ? initialRecord : lease.updateRecord(_ -> {});
     }
 
-    /**
-     * Plans a job that waits for {@code memory} only to commit its pins, so that it keeps its tables and release however long it
-     * waits. The plan is discarded.
-     */
-    private void pinSources(JobRecord record, AdmissionQueue.Ticket memory) throws InterruptedException {
-        if (!JobStore.getPins(record).isEmpty() || readUploadBytes(record) > MAXIMUM_EARLY_UPLOAD_BYTES) {
-            return;
-        }
-        try (AdmissionQueue.Ticket ticket = requestMemory(context.pinningBudget(), record)) {
-            ticket.awaitAdmission();
-            if (memory.isAdmitted()) {
-                return;
-            }
-            QueryRequest request = readUploads(record, context.files().readRequest(record));
-            try (QueryRegistry.Registration registration = registerJob(record, request);
-                    PreparedQuery query = context.preparer()
-                            .prepareQuery(request, record.getId(), PinnedVersions.NONE, registration)) {
-                creation.join();
-                lease.updateRecord(current -> JobObserver.recordPins(current, query, PinnedVersions.NONE));
-            }
-        }
-    }
-
-    private AdmissionQueue.Ticket requestMemory(QueryMemoryBudget budget, JobRecord record) {
+    private QueryMemory requestMemory(JobRecord record, boolean isScan) {
         Payload payload = record.getRequest();
-        return budget.requestMemory(
-                record.getUser(),
-                payload.hasFile()
-                        ? payload.getFile().getSizeBytes()
-                        : payload.getInline().size(),
-                UPLOAD_COPY_COUNT * readUploadBytes(record));
-    }
-
-    private long readUploadBytes(JobRecord record) {
-        return JobRequests.sumUploadBytes(JobRequests.readSummary(context.files(), record));
+        long textBytes = payload.hasFile()
+                ? payload.getFile().getSizeBytes()
+                : payload.getInline().size();
+        long uploadBytes =
+                UPLOAD_COPY_COUNT * JobRequests.sumUploadBytes(JobRequests.readSummary(context.files(), record));
+        return new QueryMemory(
+                isScan ? context.memoryBudget() : context.planningBudget(),
+                context.memoryBudget(),
+                budget -> budget.requestMemory(record.getUser(), textBytes, uploadBytes));
     }
 
     private QueryRegistry.Registration registerJob(JobRecord record, QueryRequest request) {
@@ -234,7 +216,8 @@ final class JobRun implements Runnable {
         return context.runner().getRegistry().registerJob(record.getId(), request, ageMillis);
     }
 
-    private void executeQuery(JobRecord record, QueryRequest request, Checkpointer.@Nullable SavedState saved)
+    private void executeQuery(
+            JobRecord record, QueryRequest request, Checkpointer.@Nullable SavedState saved, QueryMemory memory)
             throws InterruptedException {
         try (QueryRegistry.Registration registration = registerJob(record, request);
                 PreparedQuery planned = context.preparer()
@@ -245,8 +228,8 @@ final class JobRun implements Runnable {
             }
             // A new plan can differ, for example in its partitions after a worker has been removed.
             PreparedQuery query = saved == null ? planned : planned.withPlan(saved.plan());
-            try (JobObserver observer =
-                    new JobObserver(context, lease, query, checkpointer, tracker, creation, JobStore.getPins(record))) {
+            try (JobObserver observer = new JobObserver(
+                    context, lease, query, checkpointer, tracker, creation, JobStore.getPins(record), memory)) {
                 context.runner()
                         .runQuery(
                                 lease.key(),

@@ -78,26 +78,28 @@ public final class ClusterClock {
     public void synchronize() {
         List<NodeInfo> nodes = new ArrayList<>(membership.getWorkers());
         Collections.shuffle(nodes);
-        List<Long> offsets = new ArrayList<>(List.of(localClock.getAsLong() - getMonotonicMillis()));
+        List<Long> offsets = new ArrayList<>();
         Set<String> domains = new HashSet<>();
-        // A worker of this failure domain may share the local clock, so it counts only in a cluster that has no other.
-        if (nodes.isEmpty()
-                || !nodes.stream().allMatch(node -> node.failureDomain().equals(configuration.failureDomain()))
-                || knownDomainCount.getAsInt() > 1) {
-            domains.add(configuration.failureDomain());
-        }
+        boolean hasLocalSample = false;
         for (NodeInfo node : nodes) {
-            if (offsets.size() < CLOCK_COUNT
+            if (offsets.size() < CLOCK_COUNT - (hasLocalSample ? 0 : 1)
                     && health.findReachableNode(node.id()).isPresent()
                     && domains.add(node.failureDomain())) {
                 try {
                     offsets.add(health.callNode(node, LeaseRequest.getDefaultInstance())
                                     .getEpochMillis()
                             - getMonotonicMillis());
+                    hasLocalSample |= node.failureDomain().equals(configuration.failureDomain())
+                            || node.host().equals(health.getLocalNode().host());
                 } catch (SkyshardException e) {
                     health.reportFailure(node.id());
                 }
             }
+        }
+        // A worker of this host or failure domain may share the local clock, so both count only in a cluster of one
+        // domain.
+        if (!hasLocalSample || (offsets.size() == 1 && knownDomainCount.getAsInt() <= 1)) {
+            offsets.add(localClock.getAsLong() - getMonotonicMillis());
         }
         if (offsets.size() > 1) {
             Collections.sort(offsets);

@@ -53,6 +53,7 @@ public final class SynchronousQueries implements QueryService {
     private final PartialFetcher fetcher;
     private final QueryGate gate;
     private final QueryMemoryBudget memoryBudget;
+    private final QueryMemoryBudget planningBudget;
 
     public SynchronousQueries(
             NodeConfiguration configuration,
@@ -72,6 +73,7 @@ public final class SynchronousQueries implements QueryService {
         this.leases = leases;
         this.fetcher = fetcher;
         this.memoryBudget = new QueryMemoryBudget(configuration.memoryBytes() / 6);
+        this.planningBudget = new QueryMemoryBudget(configuration.memoryBytes() / 8);
         this.gate = new QueryGate(configuration.coreCount(), counters.getCounter("refused_queries"));
     }
 
@@ -122,20 +124,34 @@ public final class SynchronousQueries implements QueryService {
     private @Nullable QueryResult planAndRunQuery(
             QueryKey key, QueryRequest request, QueryRegistry.Registration registration) throws InterruptedException {
         // Lookups must not wait. The HTTP layer has reserved the uploads.
-        try (AdmissionQueue.Ticket memory = request.sql().length() <= QueryPreparer.MAXIMUM_SHORT_TEXT_LENGTH
-                ? null
-                : memoryBudget.requestMemory(request.user(), request.sql().length(), 0)) {
-            if (memory != null) {
+        if (request.sql().length() <= QueryPreparer.MAXIMUM_SHORT_TEXT_LENGTH) {
+            return runPlan(key, request, registration, null);
+        }
+        try (QueryMemory memory = new QueryMemory(
+                planningBudget,
+                memoryBudget,
+                budget -> budget.requestMemory(request.user(), request.sql().length(), 0))) {
+            while (true) {
                 registration.setQueued(true);
                 memory.awaitAdmission();
                 registration.setQueued(false);
+                try {
+                    return runPlan(key, request, registration, memory);
+                } catch (QueryMemory.DeferralException _) {
+                    // The output of an interactive start stays leased under the key, and is released with the result.
+                }
             }
-            try (PreparedQuery query = preparer.prepareQuery(request, key.getId(), PinnedVersions.NONE, registration)) {
-                request.trace().endPhase(QueryTrace.Phase.PLANNING);
-                return query.tableChange() == null
-                        ? createResult(key, query.releaseName(), runQuery(key, query, registration))
-                        : null;
-            }
+        }
+    }
+
+    private @Nullable QueryResult runPlan(
+            QueryKey key, QueryRequest request, QueryRegistry.Registration registration, @Nullable QueryMemory memory)
+            throws InterruptedException {
+        try (PreparedQuery query = preparer.prepareQuery(request, key.getId(), PinnedVersions.NONE, registration)) {
+            request.trace().endPhase(QueryTrace.Phase.PLANNING);
+            return query.tableChange() == null
+                    ? createResult(key, query.releaseName(), runQuery(key, query, registration, memory))
+                    : null;
         }
     }
 
@@ -150,7 +166,8 @@ public final class SynchronousQueries implements QueryService {
                 () -> leases.release(key));
     }
 
-    private QueryOutput runQuery(QueryKey key, PreparedQuery query, QueryRegistry.Registration registration)
+    private QueryOutput runQuery(
+            QueryKey key, PreparedQuery query, QueryRegistry.Registration registration, @Nullable QueryMemory memory)
             throws InterruptedException {
         try {
             return runner.runQuery(
@@ -158,6 +175,13 @@ public final class SynchronousQueries implements QueryService {
                     query,
                     ExecutionSnapshot.getDefaultInstance(),
                     new ExecutionObserver() {
+                        @Override
+                        public void handleQueued(AdmissionQueue.Ticket ticket) {
+                            if (memory != null && !memory.tryBeginScan()) {
+                                throw new QueryMemory.DeferralException();
+                            }
+                        }
+
                         @Override
                         public void handleProgress(QueryExecution execution) {
                             checkRelease(query);

@@ -18,10 +18,19 @@ public final class TableChanges {
 
     private static final Pattern SCHEMA_NAME = Pattern.compile(SchemaNames.MYDB, Pattern.CASE_INSENSITIVE);
 
+    private static final Pattern CREATION = Pattern.compile(
+            "\\s*+(?:(?:--[^\\r\\n]*+|/\\*.*?\\*/)\\s*+)*+CREATE\\b", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
     private TableChanges() {}
 
-    /** Returns nothing for a query, and for a statement whose syntax error planning reports. */
+    /**
+     * Returns nothing for a query, and for a DROP whose syntax error planning reports. A CREATE gets an empty name, since lexing
+     * its query would take memory outside any budget.
+     */
     public static Optional<TableChange> findChange(String sql) {
+        if (CREATION.matcher(sql).lookingAt()) {
+            return Optional.of(new TableChange(TableChange.Kind.CREATE, ""));
+        }
         try {
             return POSSIBLE_CHANGE.matcher(sql).lookingAt()
                     ? Optional.ofNullable(TableStatement.extractChange(new QueryText(sql)))

@@ -100,6 +100,9 @@ class ClusterClockTest {
                 await().until(() -> membership.getWorkers().size() == 1);
                 for (long errorMillis : List.of(30 * DAY_MILLIS, -30 * DAY_MILLIS)) {
                     firstWorkerErrorMillis = errorMillis;
+                    // A coordinator with another failure domain on the worker's host.
+                    assertThatThrownBy(createClock(errorMillis)::getLatestMillis)
+                            .hasMessageContaining("confirm this coordinator's clock");
                     ClusterClock clock = createClock(machine, errorMillis);
                     clock.synchronize();
                     assertThat(clock.hasPassed(System.currentTimeMillis() + DAY_MILLIS))

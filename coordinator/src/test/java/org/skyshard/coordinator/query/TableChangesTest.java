@@ -18,6 +18,13 @@ class TableChangesTest {
     }
 
     @Test
+    void doesNotLexTheQueryOfACreation() {
+        assertThat(TableChanges.findChange("-- note\n".repeat(100_000) + "create table mydb.t AS SELECT /*"))
+                .map(TableChange::kind)
+                .contains(TableChange.Kind.CREATE);
+    }
+
+    @Test
     void leavesSyntaxErrorsToPlanning() {
         assertThat(TableChanges.findChange("DROP TABLE object")).isEmpty();
         assertThat(TableChanges.findChange("DROP TABLE mydb.t /*")).isEmpty();

@@ -289,10 +289,13 @@ class JobRequestTest {
                 "csv"));
         await().atMost(TIMEOUT).until(() -> client.getJob(endlessId).phase().equals("EXECUTING"));
         client.fetchRows("CREATE TABLE mydb.pinned AS SELECT 1 AS x");
-        String waitingId = client.submitJob(new TapQuery("SELECT COUNT(*) FROM object, mydb.pinned" + comment, "csv"));
+        String waitingId = client.submitJob(
+                new TapQuery("SELECT COUNT(*) FROM object, mydb.pinned WHERE SIN(ra) < 2" + comment, "csv"));
         await().atMost(TIMEOUT).until(() -> client.getJob(waitingId).release().equals("dr1"));
         client.fetchRows("DROP TABLE mydb.pinned");
         client.waitForJob(client.submitJob(new TapQuery("SELECT 1", "csv"))).checkCompleted();
+        String lookupId = client.submitJob(new TapQuery("SELECT ra FROM object WHERE object_id = 1" + comment, "csv"));
+        await().atMost(TIMEOUT).until(() -> client.getJob(lookupId).phase().equals("COMPLETED"));
         assertThat(client.getJob(waitingId).phase()).isEqualTo("QUEUED");
         client.abortJob(endlessId);
         client.waitForJob(waitingId).checkCompleted();
