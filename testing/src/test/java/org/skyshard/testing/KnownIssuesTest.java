@@ -148,11 +148,37 @@ class KnownIssuesTest {
     @Test
     @ExpectedToFail(value = "K2", withExceptions = AssertionError.class)
     void readsAListOfTwoWordValuesAsOneColumn() throws IOException {
-        startCluster(1, Map.of());
-        Path file = Files.writeString(directory.resolve("types.txt"), "spectral type\nG2 V\nK0 III\n");
-        assertThat(client.executeQuery(new TapQuery("SELECT * FROM TAP_UPLOAD.t", "csv").withUpload("t", file))
-                        .readCsvRows())
+        assertThat(uploadText("types.txt", "spectral type\nG2 V\nK0 III\n"))
                 .containsExactly(List.of("G2 V"), List.of("K0 III"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "INPUT10", withExceptions = AssertionError.class)
+    void keepsABackslashInAQuotedTsvValue() throws IOException {
+        assertThat(uploadText("t.tsv", "name\tra\n\"\\tau Cet\"\t1.5\n")
+                        .getFirst()
+                        .getFirst())
+                .isEqualTo("\\tau Cet");
+    }
+
+    @Test
+    @ExpectedToFail(value = "INPUT10", withExceptions = AssertionError.class)
+    void keepsDittoMarksAfterASpace() throws IOException {
+        assertThat(uploadText("t.csv", "name,note,x\nB, \",2\nC, \",3\n")).hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "INPUT10", withExceptions = AssertionError.class)
+    void keepsQuotedNumbersWithACommaAsText() throws IOException {
+        assertThat(uploadText("t.csv", "refs\n\"1,2\"\n\"3,4\"\n5\n").getFirst().getFirst())
+                .isEqualTo("1,2");
+    }
+
+    private List<List<String>> uploadText(String fileName, String text) throws IOException {
+        startCluster(1, Map.of());
+        Path file = Files.writeString(directory.resolve(fileName), text);
+        return client.executeQuery(new TapQuery("SELECT * FROM TAP_UPLOAD.t", "csv").withUpload("t", file))
+                .readCsvRows();
     }
 
     /** Only an error with {@code knownMessage} is an assertion failure. */

@@ -38,6 +38,10 @@ final class MrtRows {
             Pattern.compile(" *(?:(\\d{1,6})-)? *(\\d{1,6}) +([AIFE])[\\d.]+ +(\\S+) +(\\S+) *(.*)");
     private static final Pattern NULL_VALUE = Pattern.compile("^\\*?(?:[\\[\\]]\\S*[\\[\\]])?\\?=(\\S+) *");
     private static final Pattern NOTE = Pattern.compile("Note \\(.*|Notes: *");
+
+    /** Beyond the Bytes column, so a line with this indent continues an explanation even if it resembles a field. */
+    private static final String CONTINUATION_INDENT = " ".repeat(16);
+
     private static final int MAXIMUM_SMALLINT_WIDTH = 4;
     private static final int MAXIMUM_INTEGER_WIDTH = 9;
 
@@ -61,7 +65,8 @@ final class MrtRows {
         while (!IS_RULE.test(next)) {
             StringBuilder description = new StringBuilder(next.stripTrailing());
             next = readHeaderLine();
-            while (next.startsWith("       ") && !FIELD.matcher(next).matches()) {
+            while (next.startsWith(CONTINUATION_INDENT)
+                    || next.startsWith("       ") && !FIELD.matcher(next).matches()) {
                 description.append(' ').append(next.strip());
                 next = readHeaderLine();
             }

@@ -342,4 +342,19 @@ class CsvFormatTest {
                 .flatMap(batch -> Batches.toRows(batch).stream())
                 .toList();
     }
+
+    @Test
+    void dropsNoCompleteRowThatStartsWithAHashAndASpace() throws IOException {
+        assertThat(getRows(readTable("star,ra\n# 1,1.5\n# 12,2.5\n".getBytes(StandardCharsets.UTF_8))))
+                .containsExactly(List.of("# 1", 1.5), List.of("# 12", 2.5));
+        assertThatThrownBy(() -> readTable("star,ra\nVega,0.5\n# 1,1.5\nDeneb,2.5\n".getBytes(StandardCharsets.UTF_8)))
+                .hasMessageContaining("may be a comment or a row");
+    }
+
+    @Test
+    void skipsARowOfSolarUnits() throws IOException {
+        assertThat(getRows(readTable(
+                        "Name,M,R\n(1),(Msun),(Rsun)\nA,1.5,2.5\nB,2.5,3.5\n".getBytes(StandardCharsets.UTF_8))))
+                .containsExactly(List.of("A", 1.5, 2.5), List.of("B", 2.5, 3.5));
+    }
 }

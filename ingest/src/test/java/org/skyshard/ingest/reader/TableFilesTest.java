@@ -241,7 +241,7 @@ class TableFilesTest {
                    Bytes Format Units Label Explanations
                 %1$s
                    1-  5 F5.2   mag   x     [-10/9]?=-9 A magnitude, whose description
-                                            continues
+                                            2 A2 star continues
                    7- 11 F5.2   mag   y     ?=0 Another
                   13- 18 A6     ---   name  Designation
                 %1$s
@@ -251,7 +251,8 @@ class TableFilesTest {
                 -9.50  0.00
                 """.formatted("-".repeat(80));
         TableFiles.Table table = readTable(text);
-        assertThat(table.columns().getFirst().description()).isEqualTo("A magnitude, whose description continues");
+        assertThat(table.columns().getFirst().description())
+                .isEqualTo("A magnitude, whose description 2 A2 star continues");
         assertThat(getRows(table)).containsExactly(Arrays.asList(null, 0.5, "η Car"), Arrays.asList(-9.5, null, null));
         assertThat(getRows(readTable(text + "  \n\n"))).hasSize(2);
         assertThatThrownBy(() -> readTable(text.strip())).hasMessageContaining("the file is truncated");

@@ -14,9 +14,9 @@ public record CsvHeader(
     /** Which rows are not data although they have a field for each column. Each constant includes the previous one. */
     enum SkippedRows {
         NONE,
-        /** Rows of empty fields, repetitions of the header, and rows that start with {@code #} and a space. */
+        /** Rows of empty fields, and repetitions of the header. */
         EMPTY,
-        /** Any other row that starts with {@code #} is an error, because the first column is text and other rows do not. */
+        /** A row that starts with {@code #} is an error unless it is prose, because the first column is text and other rows do not. */
         AMBIGUOUS,
         /** Rows that start with {@code #}, because no value of the first column does. */
         COMMENTED

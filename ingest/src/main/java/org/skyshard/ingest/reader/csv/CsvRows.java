@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.commons.io.input.SequenceReader;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.ingest.reader.column.TextValues;
 import org.skyshard.ingest.reader.csv.CsvHeader.SkippedRows;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -110,7 +111,10 @@ public final class CsvRows implements AutoCloseable {
                         || SPREADSHEET_ERROR.matcher(first).matches())) {
             return false;
         }
-        if (!isComplete || header.skippedRows() == SkippedRows.COMMENTED || first.startsWith("# ")) {
+        boolean isProse = header.skippedRows() == SkippedRows.AMBIGUOUS
+                && first.startsWith("# ")
+                && row.fields().stream().noneMatch(TextValues::isNumber);
+        if (!isComplete || header.skippedRows() == SkippedRows.COMMENTED || isProse) {
             if (row.fields().stream().anyMatch(field -> field.contains("\n") || field.contains("\r"))) {
                 throw file.createError("the comment at line " + getLineNumber(row)
                         + " opens a quote that a later line closes; remove the comment or its quote");
@@ -118,8 +122,9 @@ public final class CsvRows implements AutoCloseable {
             return true;
         }
         if (header.skippedRows() == SkippedRows.AMBIGUOUS) {
-            throw file.createError("line " + getLineNumber(row) + " starts with #, and may be a comment or a row; put a"
-                    + " space after the # if it is a comment, or quote its first value if it is a row");
+            throw file.createError(
+                    "line " + getLineNumber(row) + " starts with #, and may be a comment or a row; delete"
+                            + " it if it is a comment, or quote its first value if it is a row");
         }
         return false;
     }

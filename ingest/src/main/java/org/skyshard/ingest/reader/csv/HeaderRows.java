@@ -11,7 +11,7 @@ final class HeaderRows {
     private static final Pattern RULE = Pattern.compile("[-=]*|:?-+:?");
     private static final int MINIMUM_RULE_LENGTH = 3;
     private static final Pattern UNIT = Pattern.compile(
-            "[\\[(]?(deg(rees?)?|arcsec|mas(/yr)?|mag|[num]?Jy|km/s)[\\])]?|[\\[(](-+|\\p{L}.*/.*|[kM]?pc|[dshK]|days?|yr|rad)[\\])]");
+            "[\\[(]?(deg(rees?)?|arcsec|mas(/yr)?|mag|[num]?Jy|km/s)[\\])]?|[\\[(](-+|\\p{L}.*/.*|[kM]?pc|[dshK]|days?|yr|rad|[MRL]_?(sun|earth|jup))[\\])]");
 
     /** A remark on a missing value may be written like this too. */
     private static final Pattern POSSIBLE_UNIT = Pattern.compile("[\\[(](\\p{L}.*|-+)[\\])]");
