@@ -253,15 +253,24 @@ public class ClusterRuntime implements AutoCloseable {
         }
     }
 
-    /** Returns the ID of the data directory once no other node is registered under this node's ID. */
+    /** Returns the location of the data directory once no other node is registered under this node's ID. */
     private String awaitFreeId() {
-        String directoryId = disks.getIdentity().directoryId();
-        NodeRegistration.awaitFreeId(
-                metadata,
-                getLocalNode(),
-                directoryId,
-                configuration.settings().getValue(NodeSettings.METADATA_SESSION_TIMEOUT));
-        return directoryId;
+        DirectoryIdentity identity = disks.getIdentity();
+        String location = identity.formatLocation(configuration.advertisedHost(), configuration.dataDirectory());
+        Duration sessionTimeout = configuration.settings().getValue(NodeSettings.METADATA_SESSION_TIMEOUT);
+        NodeRegistration.awaitFreeId(metadata, getLocalNode(), location, sessionTimeout)
+                .ifPresent(holder -> {
+                    // This fails with UNAVAILABLE, and is repeated, if the entry is that of a dead node with a longer
+                    // timeout.
+                    var _ = CounterService.fetchCounters(services.channels(), holder);
+                    identity.recordRefusal(configuration.dataDirectory());
+                    throw new SkyshardException(
+                            ErrorCode.CONFLICT,
+                            "node ID " + holder.id() + " belongs to a running "
+                                    + holder.role().getLowerCaseName() + " at " + holder.getAddress()
+                                    + " with another data directory; give this node its own --id");
+                });
+        return location;
     }
 
     private Membership createMembership() {

@@ -33,6 +33,9 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryIdentity.class);
     private static final String FILE_NAME = "skyshard-node";
 
+    /** Holds the node ID under which the directory was refused, so that a restart does not take it when its holder next stops. */
+    private static final String REFUSAL_FILE_NAME = "skyshard-refused-id";
+
     /** A node deletes whatever it does not know in these. */
     private static final List<String> OWNED_SUBDIRECTORIES = List.of("tmp", "partials", "http/uploads");
 
@@ -62,6 +65,14 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
 
     /** Returns the identity of a locked directory, storing a new one at its first use. Refuses another worker's directory. */
     public static DirectoryIdentity claimDirectory(Path directory, NodeRole role, String nodeId) {
+        Path refusalFile = directory.resolve(REFUSAL_FILE_NAME);
+        if (readFile(refusalFile).equals(nodeId)) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    "node ID " + nodeId
+                            + " belonged to another running node at an earlier start; give this node its own --id, or delete "
+                            + refusalFile + " if that node is gone for good");
+        }
         Optional<DirectoryIdentity> stored = readIdentity(directory)
                 .filter(identity -> identity.role() == role && identity.nodeId().equals(nodeId));
         if (stored.isPresent()) {
@@ -95,31 +106,47 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
         return new DirectoryIdentity(role, nodeId, directoryId, newClusterId).storeIdentity(directory);
     }
 
+    /** Records in {@code directory} that another running node has this node's ID. */
+    void recordRefusal(Path directory) {
+        writeFile(directory.resolve(REFUSAL_FILE_NAME), nodeId);
+    }
+
+    /** Returns what only a restart on {@code host} shares with this process; a copy of the directory has its {@code directoryId} too. */
+    String formatLocation(String host, Path directory) {
+        return directoryId + "@" + Hashing.farmHashFingerprint64().hashUnencodedChars(host + ":" + directory);
+    }
+
     private DirectoryIdentity storeIdentity(Path directory) {
-        Path file = directory.resolve(FILE_NAME);
+        writeFile(directory.resolve(FILE_NAME), formatLine());
+        return this;
+    }
+
+    /** A worker with a full disk still starts, and serves what it has. */
+    private static void writeFile(Path file, String contents) {
         try {
-            DurableFiles.writeString(file, formatLine());
+            DurableFiles.writeString(file, contents);
         } catch (IOException failure) {
             if (!LocalFileStore.isDiskFull(failure)) {
                 throw LocalFileStore.convertFailure(file.toString(), failure);
             }
             LOG.warn("cannot write {} until the next start: {}", file, failure.toString());
         }
-        return this;
     }
 
     /** Returns nothing for a damaged file, which is then replaced. */
     private static Optional<DirectoryIdentity> readIdentity(Path directory) {
-        Path file = directory.resolve(FILE_NAME);
+        String line = readFile(directory.resolve(FILE_NAME));
+        List<String> fields = Splitter.on(' ').splitToList(line);
+        return Stream.of(NodeRole.values())
+                .filter(_ -> fields.size() == 5 && Longs.tryParse(fields.get(3)) != null)
+                .map(role -> new DirectoryIdentity(role, fields.get(1), fields.get(2), Long.parseLong(fields.get(3))))
+                .filter(identity -> identity.formatLine().equals(line))
+                .findFirst();
+    }
+
+    private static String readFile(Path file) {
         try {
-            String line = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
-            List<String> fields = Splitter.on(' ').splitToList(line);
-            return Stream.of(NodeRole.values())
-                    .filter(_ -> fields.size() == 5 && Longs.tryParse(fields.get(3)) != null)
-                    .map(role ->
-                            new DirectoryIdentity(role, fields.get(1), fields.get(2), Long.parseLong(fields.get(3))))
-                    .filter(identity -> identity.formatLine().equals(line))
-                    .findFirst();
+            return Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
         } catch (IOException failure) {
             throw LocalFileStore.convertFailure(file.toString(), failure);
         }

@@ -80,8 +80,12 @@ class DirectoryIdentityTest {
 
     @ParameterizedTest
     @EnumSource(names = {"WORKER", "COORDINATOR"})
-    void refusesTheIdOfARunningNode(NodeRole role) {
+    void refusesTheIdOfARunningNode(NodeRole role) throws IOException {
         ClusterRuntime worker = cluster.startNode("worker-0");
+        // Even a copy of the worker's directory is another node.
+        Files.copy(
+                directory.resolve("worker-0/skyshard-node"),
+                Files.createDirectory(directory.resolve("duplicate")).resolve("skyshard-node"));
         NodeConfiguration duplicate = NodeConfiguration.createLocal(
                 "worker-0",
                 role,
@@ -97,6 +101,11 @@ class DirectoryIdentityTest {
                         + worker.getLocalNode().getAddress());
         assertThat(cluster.startNode("coordinator-0").getMembership().getWorkers())
                 .containsExactly(worker.getLocalNode());
+
+        cluster.stopNode("worker-0");
+        assertThatThrownBy(() -> new ClusterRuntime(duplicate).close())
+                .hasMessageContaining("belonged to another running node");
+        cluster.startNode("worker-0");
     }
 
     /** The other session stays alive, like that of a killed process until it expires. */

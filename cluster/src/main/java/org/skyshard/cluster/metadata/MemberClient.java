@@ -30,6 +30,7 @@ import org.skyshard.cluster.proto.ForceRequest;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberServiceGrpc;
 import org.skyshard.cluster.proto.MemberState;
+import org.skyshard.cluster.proto.ProbeRequest;
 import org.skyshard.cluster.proto.ShutdownRecord;
 import org.skyshard.cluster.rpc.GrpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
@@ -96,6 +97,27 @@ public final class MemberClient implements AutoCloseable {
         return Futures.inCompletionOrder(members.stream()
                 .map(member -> createFutureStub(member, timeout).updateFlag(request))
                 .toList());
+    }
+
+    /** Returns the state of one member, waiting for a connection; its phase is UNREACHABLE after {@code timeout}. */
+    MemberState fetchState(int index, Duration timeout) {
+        try {
+            return createStub(members.get(index), timeout)
+                    .withWaitForReady()
+                    .getMemberState(EmptyMessage.getDefaultInstance());
+        } catch (StatusRuntimeException _) {
+            return MemberState.getDefaultInstance();
+        }
+    }
+
+    /** Returns the state of the process that member {@code observerIndex} takes for member {@code index}, like {@link #fetchState}. */
+    MemberState probeMember(int observerIndex, int index, Duration timeout) {
+        try {
+            return createStub(members.get(observerIndex), timeout)
+                    .probeMember(ProbeRequest.newBuilder().setMemberIndex(index).build());
+        } catch (StatusRuntimeException _) {
+            return MemberState.getDefaultInstance();
+        }
     }
 
     /** Sends {@code record} to the members at {@code indexes}. Without it they only wait for more members. */

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
@@ -26,6 +27,7 @@ import org.skyshard.cluster.proto.ForceRequest;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberServiceGrpc;
 import org.skyshard.cluster.proto.MemberState;
+import org.skyshard.cluster.proto.ProbeRequest;
 import org.skyshard.cluster.proto.ShutdownRecord;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.rpc.RpcServer;
@@ -43,6 +45,7 @@ import org.slf4j.LoggerFactory;
 public final class MetadataMember implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataMember.class);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
     private static final Duration SERVING_TIMEOUT = Duration.ofMillis(500);
     private static final Duration FORCE_DURATION = Duration.ofSeconds(30);
     private static final Duration LOG_INTERVAL = Duration.ofSeconds(15);
@@ -212,17 +215,38 @@ public final class MetadataMember implements AutoCloseable {
     /** A member may be replaced while it is paused or cut off, and then return without a restart. */
     private void detectReplacement() {
         if (zooKeeper != null && !replaced) {
-            StartupChecks.checkMembership(
-                            configuration.index(),
-                            getState(),
-                            client.fetchStates(POLL_TIMEOUT),
-                            state -> state.getPhase() == MemberPhase.MEMBER_PHASE_LEADING)
+            List<MemberState> states = client.fetchStates(POLL_TIMEOUT);
+            Predicate<MemberState> isLeader = state -> state.getPhase() == MemberPhase.MEMBER_PHASE_LEADING;
+            StartupChecks.checkMembership(configuration.index(), getState(), states, isLeader)
+                    .or(() -> checkRecognition(states, isLeader, false))
                     .ifPresent(reason -> {
                         LOG.error("leaving the quorum: {}", reason);
                         replaced = true;
                         supervisor.requestRun();
                     });
         }
+    }
+
+    /**
+     * Checks that the other members that {@code isObserver} accepts reach this process at its address. A host name may have moved to a
+     * replacement, and still resolve to this machine here. A member of an earlier version has no incarnation, and cannot tell.
+     */
+    private Optional<String> checkRecognition(
+            List<MemberState> states, Predicate<MemberState> isObserver, boolean requiresAnswer) {
+        for (int index = 0; index < states.size(); index++) {
+            if (index != configuration.index()
+                    && states.get(index).getIncarnation() != 0
+                    && isObserver.test(states.get(index))) {
+                MemberState seen = client.probeMember(index, configuration.index(), POLL_TIMEOUT);
+                if (seen.getIncarnation() != incarnation && (requiresAnswer || StartupChecks.isReachable(seen))) {
+                    return Optional.of("metadata-" + index + " reaches "
+                            + (StartupChecks.isReachable(seen) ? "another" : "no")
+                            + " process at " + configuration.getOwnAddress().formatClientAddress()
+                            + "; if this member was replaced, stop it for good");
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     private void startIfAllowed() throws IOException {
@@ -246,6 +270,8 @@ public final class MetadataMember implements AutoCloseable {
         boolean forced = System.nanoTime() - forcedUntilNanos < 0;
         waitReason = StartupChecks.checkMembership(configuration.index(), getState(), states, _ -> true)
                 .or(() -> StartupPolicy.findWaitReason(configuration.index(), states, forced))
+                .or(() -> checkRecognition(
+                        states, state -> leader.isEmpty() || leader.get().equals(state), true))
                 .orElse("");
         StartupPolicy.Action action = waitReason.isEmpty()
                 ? StartupPolicy.chooseAction(configuration.index(), states, forced)
@@ -353,6 +379,11 @@ public final class MetadataMember implements AutoCloseable {
                 forcedUntilNanos = System.nanoTime() + FORCE_DURATION.toNanos();
                 return EmptyMessage.getDefaultInstance();
             });
+        }
+
+        @Override
+        public void probeMember(ProbeRequest request, StreamObserver<MemberState> observer) {
+            RpcErrors.sendResponse(observer, () -> client.fetchState(request.getMemberIndex(), PROBE_TIMEOUT));
         }
 
         @Override

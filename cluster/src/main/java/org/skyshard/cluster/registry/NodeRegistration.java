@@ -13,8 +13,6 @@ import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.proto.NodeMessage;
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
 
 /**
  * Keeps a node's ephemeral entry {@code /nodes/ID} present across session expiries.
@@ -53,10 +51,11 @@ public final class NodeRegistration implements Subscription {
     }
 
     /**
-     * Waits until an entry that has the node's ID, but another data directory, has expired, as after a lost disk. Fails with
-     * CONFLICT if its process is alive.
+     * Waits until an entry that has the node's ID, but another data directory, has expired, as after a lost disk. Returns its
+     * node if it does not expire.
      */
-    public static void awaitFreeId(ZooKeeperStore store, NodeInfo node, String directoryId, Duration sessionTimeout) {
+    public static Optional<NodeInfo> awaitFreeId(
+            ZooKeeperStore store, NodeInfo node, String directoryId, Duration sessionTimeout) {
         // An election renews every session.
         AtomicLong startNanos = new AtomicLong(System.nanoTime());
         try (Subscription _ = store.addConnectionListener(() -> startNanos.set(System.nanoTime()))) {
@@ -64,16 +63,9 @@ public final class NodeRegistration implements Subscription {
                 Optional<NodeInfo> other = store.getValue(getPath(node.id()))
                         .filter(value -> !isPredecessor(value.data(), node, directoryId))
                         .map(value -> NodeInfo.parseBytes(value.data()));
-                if (other.isEmpty()) {
-                    return;
-                }
-                if (System.nanoTime() - startNanos.get() > EXPIRY_TIMEOUT_COUNT * sessionTimeout.toNanos()) {
-                    throw new SkyshardException(
-                            ErrorCode.CONFLICT,
-                            "node ID " + node.id() + " belongs to a running "
-                                    + other.get().role().getLowerCaseName() + " at "
-                                    + other.get().getAddress()
-                                    + " with another data directory; give this node its own --id");
+                if (other.isEmpty()
+                        || System.nanoTime() - startNanos.get() > EXPIRY_TIMEOUT_COUNT * sessionTimeout.toNanos()) {
+                    return other;
                 }
                 Concurrency.sleepFor(Duration.ofMillis(100));
             }

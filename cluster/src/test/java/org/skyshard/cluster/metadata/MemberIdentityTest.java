@@ -3,6 +3,7 @@ package org.skyshard.cluster.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.proto.EmptyMessage;
+import org.skyshard.cluster.proto.MemberPhase;
+import org.skyshard.cluster.proto.MemberServiceGrpc;
+import org.skyshard.cluster.proto.MemberState;
+import org.skyshard.cluster.proto.ProbeRequest;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.cluster.rpc.RpcServer;
 
 /** Starts members with directories or addresses that are not theirs. */
 class MemberIdentityTest extends MemberFixture {
@@ -162,6 +170,36 @@ class MemberIdentityTest extends MemberFixture {
         createStore("own");
         members.put(3, new MetadataMember(replaced));
         awaitWaitReason(3, "if this member was replaced, stop it for good");
+    }
+
+    /** The leader is simulated, because one process cannot resolve a host name in two ways. */
+    @Test
+    void refusesMemberWhoseHostNameHasMovedToAReplacement() throws IOException {
+        MemberState leader = MemberState.newBuilder()
+                .setPhase(MemberPhase.MEMBER_PHASE_LEADING)
+                .setIncarnation(1)
+                .build();
+        MemberState replacement = MemberState.newBuilder()
+                .setPhase(MemberPhase.MEMBER_PHASE_FOLLOWING)
+                .setIncarnation(2)
+                .build();
+        MemberAddress address = configureMember(0).getOwnAddress();
+        try (RpcServer server = new RpcServer(
+                address.getNodeId(), address.host(), address.getControlAddress().getPort(), null)) {
+            server.addService(new MemberServiceGrpc.MemberServiceImplBase() {
+                @Override
+                public void getMemberState(EmptyMessage request, StreamObserver<MemberState> observer) {
+                    RpcErrors.sendResponse(observer, () -> leader);
+                }
+
+                @Override
+                public void probeMember(ProbeRequest request, StreamObserver<MemberState> observer) {
+                    RpcErrors.sendResponse(observer, () -> replacement);
+                }
+            });
+            startMembers(2);
+            awaitWaitReason(2, "metadata-0 reaches another process at");
+        }
     }
 
     @Test
