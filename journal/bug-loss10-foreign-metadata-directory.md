@@ -10,7 +10,7 @@ its own log.
 
 **Fix.** A store's ID is the creation time of its first entry, so it is replicated and checksummed with the data, and existing stores
 already have one. A restore gives a new ID. A member waits, and says why, if the IDs differ, if its log is ahead of the leader's, or if
-a majority is empty (`StartupChecks`). A forced start skips 1,000 epochs, so that an omitted member cannot overrule it later, and that
+a majority is empty (`StartupChecks`). A forced start skips over 1,000 epochs, so that an omitted member cannot overrule it later, and that
 member keeps its log in `replaced/`. The tests also found that a member could report that it had joined, and still return to waiting if
 the leader stopped within 100 ms; joining is now final.
 

@@ -260,8 +260,12 @@ public class ClusterRuntime implements AutoCloseable {
         Duration sessionTimeout = configuration.settings().getValue(NodeSettings.METADATA_SESSION_TIMEOUT);
         NodeRegistration.awaitFreeId(metadata, getLocalNode(), location, sessionTimeout)
                 .ifPresent(holder -> {
-                    // This fails with UNAVAILABLE, and is repeated, if the entry is that of a dead node with a longer
+                    // The check is repeated if the entry is that of a dead node with a longer
                     // timeout.
+                    if (holder.getAddress().equals(getLocalNode().getAddress())) {
+                        throw new SkyshardException(
+                                ErrorCode.UNAVAILABLE, "the former process at this address is still registered");
+                    }
                     var _ = CounterService.fetchCounters(services.channels(), holder);
                     identity.recordRefusal(configuration.dataDirectory());
                     throw new SkyshardException(

@@ -111,7 +111,7 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
         writeFile(directory.resolve(REFUSAL_FILE_NAME), nodeId);
     }
 
-    /** Returns what only a restart on {@code host} shares with this process; a copy of the directory has its {@code directoryId} too. */
+    /** Returns what only a restart on {@code host} shares with this process; a copy of the directory has the same identity. */
     String formatLocation(String host, Path directory) {
         return directoryId + "@" + Hashing.farmHashFingerprint64().hashUnencodedChars(host + ":" + directory);
     }

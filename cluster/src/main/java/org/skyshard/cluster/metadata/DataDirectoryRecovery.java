@@ -66,7 +66,7 @@ final class DataDirectoryRecovery {
                     "{} lacks transactions after zxid 0x{}; its files are kept in {}",
                     directory,
                     Long.toHexString(Math.max(0, image.getLastZxid())),
-                    keepCopy(directory, copyRoot));
+                    keepCopy(directory, copyRoot, false));
             writeNumber(missingZxidFile, missingZxid);
         }
         if (image.isDamaged()) {
@@ -84,12 +84,31 @@ final class DataDirectoryRecovery {
         return state.build();
     }
 
-    /** Links the files of a data directory into a new subdirectory of {@code copyRoot}, named by the time, and returns that. */
-    static Path keepCopy(Path directory, Path copyRoot) throws IOException {
+    /** Keeps a log that a leader may be about to truncate or replace, and returns the directory of the copy. */
+    static Path keepReplacedCopy(Path directory) throws IOException {
+        return keepCopy(directory, directory.resolveSibling("replaced"), true);
+    }
+
+    /**
+     * Links the files of a data directory into a new subdirectory of {@code copyRoot}, named by the time, and returns that.
+     *
+     * @param copiesLogs whether ZooKeeper may still truncate the log files, which would change a link too
+     */
+    private static Path keepCopy(Path directory, Path copyRoot, boolean copiesLogs) throws IOException {
         Path copy = copyRoot.resolve(Instant.now().toString());
         Path versionCopy = Files.createDirectories(copy.resolve(VERSION_DIRECTORY));
-        for (File file : TransactionLogCursor.listFiles(directory.resolve(VERSION_DIRECTORY))) {
-            Files.createLink(versionCopy.resolve(file.getName()), file.toPath());
+        try {
+            for (File file : TransactionLogCursor.listFiles(directory.resolve(VERSION_DIRECTORY))) {
+                Path destination = versionCopy.resolve(file.getName());
+                if (copiesLogs && Util.isLogFileName(file.getName())) {
+                    LocalFileStore.syncPath(Files.copy(file.toPath(), destination));
+                } else {
+                    Files.createLink(destination, file.toPath());
+                }
+            }
+        } catch (IOException failure) {
+            LocalFileStore.deleteTree(copy);
+            throw failure;
         }
         for (Path path : new Path[] {versionCopy, copy, copyRoot, copyRoot.resolve("..")}) {
             LocalFileStore.syncPath(path);

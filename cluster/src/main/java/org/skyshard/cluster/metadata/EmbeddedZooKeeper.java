@@ -227,6 +227,13 @@ final class EmbeddedZooKeeper implements AutoCloseable {
 
         @Override
         public void setAcceptedEpoch(long epoch) throws IOException {
+            // A forced start may have omitted this member while it ran. The leader's state is about to replace its own.
+            if (hasServed && epoch - getAcceptedEpoch() > StartupPolicy.MIN_FORCED_EPOCH_INCREMENT / 2) {
+                LOG.warn(
+                        "the store was started by force; this member's earlier log is kept in {}",
+                        DataDirectoryRecovery.keepReplacedCopy(
+                                log.getDataLogDir().toPath().resolveSibling("")));
+            }
             super.setAcceptedEpoch(epoch);
             log.syncDirectory();
         }

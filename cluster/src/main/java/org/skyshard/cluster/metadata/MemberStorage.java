@@ -86,11 +86,11 @@ public final class MemberStorage {
 
     /** Returns the directory of a permanent copy of the data. */
     Path keepReplacedData() throws IOException {
-        return DataDirectoryRecovery.keepCopy(current, root.resolve("replaced"));
+        return DataDirectoryRecovery.keepReplacedCopy(current);
     }
 
-    /** Deletes a store to which nothing has been written. */
-    void deleteUnusedData() throws IOException {
+    /** See {@link StartupPolicy#isDataRedundant}. */
+    void deleteRedundantData() throws IOException {
         deleteTree(current);
     }
 

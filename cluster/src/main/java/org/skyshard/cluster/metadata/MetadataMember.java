@@ -54,9 +54,6 @@ public final class MetadataMember implements AutoCloseable {
     private static final Duration LOG_DELAY = Duration.ofSeconds(3);
     private static final Duration MEMBERSHIP_CHECK_INTERVAL = Duration.ofMillis(500);
 
-    /** The members that a forced start omits may have later epochs, which must be neither reused nor preferred. */
-    private static final long FORCED_EPOCH_INCREMENT = 1000;
-
     private static final int BACKUP_BUFFER_BYTES = 1 << 20;
 
     private final long incarnation = new SecureRandom().nextLong();
@@ -212,18 +209,25 @@ public final class MetadataMember implements AutoCloseable {
         return StartupPolicy.findLeader(client.fetchStates(POLL_TIMEOUT)).isPresent();
     }
 
-    /** A member may be replaced while it is paused or cut off, and then return without a restart. */
+    /**
+     * A member may be replaced while it is paused or cut off, and then return without a restart. It believes the leader, or else a
+     * majority: its votes could keep the others from electing one.
+     */
     private void detectReplacement() {
         if (zooKeeper != null && !replaced) {
             List<MemberState> states = client.fetchStates(POLL_TIMEOUT);
-            Predicate<MemberState> isLeader = state -> state.getPhase() == MemberPhase.MEMBER_PHASE_LEADING;
-            StartupChecks.checkMembership(configuration.index(), getState(), states, isLeader)
-                    .or(() -> checkRecognition(states, isLeader, false))
-                    .ifPresent(reason -> {
-                        LOG.error("leaving the quorum: {}", reason);
-                        replaced = true;
-                        supervisor.requestRun();
-                    });
+            Optional<MemberState> leader = StartupPolicy.findLeader(states);
+            List<String> reasons = leader.map(List::of).orElse(states).stream()
+                    .flatMap(observer -> StartupChecks.checkMembership(
+                            configuration.index(), getState(), states, observer::equals, this::isReachedBy)
+                            .or(() -> checkRecognition(states, observer::equals, false))
+                            .stream())
+                    .toList();
+            if (reasons.size() > (leader.isPresent() ? 0 : states.size() / 2)) {
+                LOG.error("leaving the quorum: {}", reasons.getFirst());
+                replaced = true;
+                supervisor.requestRun();
+            }
         }
     }
 
@@ -249,18 +253,20 @@ public final class MetadataMember implements AutoCloseable {
         return Optional.empty();
     }
 
+    private boolean isReachedBy(int observerIndex) {
+        return client.probeMember(observerIndex, configuration.index(), POLL_TIMEOUT)
+                        .getIncarnation()
+                == incarnation;
+    }
+
     private void startIfAllowed() throws IOException {
         if (catchingUp) {
             storedState = storage.recoverState();
             catchingUp = false;
         }
         List<MemberState> states = client.fetchStates(POLL_TIMEOUT);
-        if (storedState.getLastZxid() >= 0
-                && !StartupChecks.hasChanges(storedState)
-                && !storedState.getDamaged()
-                && states.stream().anyMatch(state -> state.getStoreId() != StoreIdentity.UNUSED)) {
-            // Its epoch could otherwise win the election.
-            storage.deleteUnusedData();
+        if (StartupPolicy.isDataRedundant(configuration.index(), storedState, states)) {
+            storage.deleteRedundantData();
             storedState = storage.recoverState();
             return;
         }
@@ -268,7 +274,8 @@ public final class MetadataMember implements AutoCloseable {
         wasAheadOfLeader |= leader.filter(state -> StartupPolicy.LOG_ORDER.compare(storedState, state) > 0)
                 .isPresent();
         boolean forced = System.nanoTime() - forcedUntilNanos < 0;
-        waitReason = StartupChecks.checkMembership(configuration.index(), getState(), states, _ -> true)
+        waitReason = StartupChecks.checkMembership(
+                        configuration.index(), getState(), states, _ -> true, this::isReachedBy)
                 .or(() -> StartupPolicy.findWaitReason(configuration.index(), states, forced))
                 .or(() -> checkRecognition(
                         states, state -> leader.isEmpty() || leader.get().equals(state), true))
@@ -294,7 +301,7 @@ public final class MetadataMember implements AutoCloseable {
                 }
                 storage.prepareVote(storedState);
                 if (forced) {
-                    storage.raiseAcceptedEpoch(newest.getEpoch() + FORCED_EPOCH_INCREMENT);
+                    storage.raiseAcceptedEpoch(StartupPolicy.computeForcedEpoch(newest.getEpoch(), forceId));
                 }
             }
         }

@@ -6,6 +6,7 @@ import static org.skyshard.cluster.metadata.StoreIdentity.describeStore;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,9 +26,15 @@ final class StartupChecks {
     /**
      * Checks that the members with a state that {@code isRelevant} accepts take the process with state {@code own} for member
      * {@code ownIndex}. ZooKeeper counts acknowledgments by index, so two processes with one index allow two quorums.
+     *
+     * @param reachesOwnProcess whether the member at an index, which spells the address differently, reaches this process there
      */
     static Optional<String> checkMembership(
-            int ownIndex, MemberState own, List<MemberState> states, Predicate<MemberState> isRelevant) {
+            int ownIndex,
+            MemberState own,
+            List<MemberState> states,
+            Predicate<MemberState> isRelevant,
+            IntPredicate reachesOwnProcess) {
         String ownAddress = own.getMemberAddresses(ownIndex);
         if (isReachable(states.get(ownIndex)) && states.get(ownIndex).getIncarnation() != own.getIncarnation()) {
             return Optional.of("another process answers as metadata-" + ownIndex + " at " + ownAddress
@@ -39,7 +46,8 @@ final class StartupChecks {
                     return isRelevant.test(states.get(index))
                             && !addresses.isEmpty()
                             && (addresses.size() != states.size()
-                                    || !addresses.get(ownIndex).equalsIgnoreCase(ownAddress));
+                                    || !(addresses.get(ownIndex).equalsIgnoreCase(ownAddress)
+                                            || reachesOwnProcess.test(index)));
                 })
                 .mapToObj(
                         index -> "this member is metadata-" + ownIndex + " of --metadata "

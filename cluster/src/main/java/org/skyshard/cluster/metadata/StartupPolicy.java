@@ -32,7 +32,31 @@ final class StartupPolicy {
     static final Comparator<MemberState> LOG_ORDER =
             Comparator.comparingLong(MemberState::getEpoch).thenComparingLong(MemberState::getLastZxid);
 
+    /** The members that a forced start omits may have later epochs, which must be neither reused nor preferred. */
+    static final long MIN_FORCED_EPOCH_INCREMENT = 1000;
+
     private StartupPolicy() {}
+
+    /** The random {@code forceId} keeps apart the epochs of two forced starts from one log. */
+    static long computeForcedEpoch(long newestEpoch, long forceId) {
+        return newestEpoch + MIN_FORCED_EPOCH_INCREMENT + Math.floorMod(forceId, 100_000);
+    }
+
+    /**
+     * Returns whether the member should start empty: its store is unused, and its epoch could win against a used one, or the same
+     * backup was restored into an earlier member too.
+     */
+    static boolean isDataRedundant(int ownIndex, MemberState own, List<MemberState> states) {
+        if (own.getLastZxid() < 0 || own.getDamaged()) {
+            return false;
+        }
+        return own.getRestored()
+                ? states.stream()
+                        .limit(ownIndex)
+                        .anyMatch(state -> state.getRestored() && state.getLastZxid() == own.getLastZxid())
+                : !StartupChecks.hasChanges(own)
+                        && states.stream().anyMatch(state -> state.getStoreId() != StoreIdentity.UNUSED);
+    }
 
     /** Returns the leader of the highest epoch; a deposed one reports its former phase for a few seconds. */
     static Optional<MemberState> findLeader(List<MemberState> states) {

@@ -2,6 +2,7 @@ package org.skyshard.cluster.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.proto.EmptyMessage;
@@ -164,6 +166,40 @@ class MemberIdentityTest extends MemberFixture {
     }
 
     @Test
+    void startsFromOneBackupRestoredIntoEveryMember() throws IOException {
+        createStore("own");
+        Path backup = writeBackup();
+        unmountDirectories("before", 0, 1, 2);
+        for (int index = 0; index < 3; index++) {
+            new MemberStorage(configureMember(index).dataDirectory()).restoreBackup(backup);
+        }
+        assertRestartRecovers("own");
+    }
+
+    @Test
+    void acceptsAnotherSpellingOfTheAddressesInARollingRestart() throws IOException {
+        createStore("own");
+        addresses = addresses.replace("127.0.0.1", "localhost");
+        for (int index = 0; index < 3; index++) {
+            stopMember(index);
+            startMembers(index);
+            awaitQuorum();
+        }
+        assertThat(listJobs(0)).containsExactly("own");
+    }
+
+    @Test
+    void runningMemberKeepsItsLogAtAForcedStart() throws IOException {
+        createStore("own");
+        unmountDirectories("own", 0, 1);
+        startMembers(0, 1);
+        forceStart();
+        assertThat(listJobs(0)).containsExactly("own");
+        assertThat(configureMember(2).dataDirectory().resolve("replaced"))
+                .isDirectoryRecursivelyContaining("glob:**/log.*");
+    }
+
+    @Test
     void refusesReplacedMember() throws IOException {
         MemberConfiguration replaced = MemberConfiguration.createLocal(addresses, 2, directory.resolve("replaced"));
         addresses = addresses.substring(0, addresses.lastIndexOf(',') + 1) + MemberAddress.allocateLocalAddresses(1);
@@ -210,8 +246,12 @@ class MemberIdentityTest extends MemberFixture {
         stopMember(1);
         addresses = addresses.substring(0, addresses.lastIndexOf(',') + 1) + MemberAddress.allocateLocalAddresses(1);
         startMembers(0, 1);
+        awaitWaitReason(3, "if this member was replaced, stop it for good");
         members.put(
                 2, new MetadataMember(MemberConfiguration.createLocal(addresses, 2, directory.resolve("replacement"))));
+        await().atMost(TIMEOUT)
+                .until(() -> IntStream.range(0, 3)
+                        .allMatch(index -> members.get(index).isServing()));
         awaitWaitReason(3, "if this member was replaced, stop it for good");
         members.remove(3).close();
         awaitQuorum();
