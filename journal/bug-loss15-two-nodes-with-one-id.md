@@ -12,8 +12,8 @@ only an entry with its own directory ID. It waits for any other to expire, and e
 keeps its worker's ID, also on a renamed host, and is refused under another. Existing directories get their identity at the next start.
 
 A model-run test of that fix found two gaps. A copy of a directory had its ID and displaced the running worker, so the registration now
-includes the host and path. A refused worker that its supervisor restarted took the ID at the holder's next restart, so the refusal is now
-stored in its directory.
+includes the host and path. A refused worker that its supervisor restarted took the ID at the holder's next restart, so it is now refused
+as soon as the holder answers, and the refusal is stored in its directory.
 
 **Cost.** A node that restarts with an empty disk waits up to `metadata.session_timeout` for its former entry. Until it restarts, a
 node of an earlier version can still be displaced by one of its role.

@@ -258,16 +258,12 @@ public class ClusterRuntime implements AutoCloseable {
         DirectoryIdentity identity = disks.getIdentity();
         String location = identity.formatLocation(configuration.advertisedHost(), configuration.dataDirectory());
         Duration sessionTimeout = configuration.settings().getValue(NodeSettings.METADATA_SESSION_TIMEOUT);
-        NodeRegistration.awaitFreeId(metadata, getLocalNode(), location, sessionTimeout)
+        NodeRegistration.awaitFreeId(metadata, getLocalNode(), location, sessionTimeout, this::isRunning)
                 .ifPresent(holder -> {
-                    // The check is repeated if the entry is that of a dead node with a longer
-                    // timeout.
-                    if (holder.getAddress().equals(getLocalNode().getAddress())) {
-                        throw new SkyshardException(
-                                ErrorCode.UNAVAILABLE, "the former process at this address is still registered");
+                    // Only a worker's ID names data.
+                    if (holder.role() == NodeRole.WORKER && isRunning(holder)) {
+                        identity.recordRefusal(configuration.dataDirectory());
                     }
-                    var _ = CounterService.fetchCounters(services.channels(), holder);
-                    identity.recordRefusal(configuration.dataDirectory());
                     throw new SkyshardException(
                             ErrorCode.CONFLICT,
                             "node ID " + holder.id() + " belongs to a running "
@@ -275,6 +271,16 @@ public class ClusterRuntime implements AutoCloseable {
                                     + " with another data directory; give this node its own --id");
                 });
         return location;
+    }
+
+    /** This process itself would answer for a predecessor with the same address. */
+    private boolean isRunning(NodeInfo node) {
+        try {
+            var _ = CounterService.fetchCounters(services.channels(), node);
+            return !node.getAddress().equals(getLocalNode().getAddress());
+        } catch (SkyshardException _) {
+            return false;
+        }
     }
 
     private Membership createMembership() {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
@@ -52,10 +53,14 @@ public final class NodeRegistration implements Subscription {
 
     /**
      * Waits until an entry that has the node's ID, but another data directory, has expired, as after a lost disk. Returns its
-     * node if it does not expire.
+     * node as soon as {@code isRunning} accepts it, or if it does not expire.
      */
     public static Optional<NodeInfo> awaitFreeId(
-            ZooKeeperStore store, NodeInfo node, String directoryId, Duration sessionTimeout) {
+            ZooKeeperStore store,
+            NodeInfo node,
+            String directoryId,
+            Duration sessionTimeout,
+            Predicate<NodeInfo> isRunning) {
         // An election renews every session.
         AtomicLong startNanos = new AtomicLong(System.nanoTime());
         try (Subscription _ = store.addConnectionListener(() -> startNanos.set(System.nanoTime()))) {
@@ -64,6 +69,7 @@ public final class NodeRegistration implements Subscription {
                         .filter(value -> !isPredecessor(value.data(), node, directoryId))
                         .map(value -> NodeInfo.parseBytes(value.data()));
                 if (other.isEmpty()
+                        || isRunning.test(other.get())
                         || System.nanoTime() - startNanos.get() > EXPIRY_TIMEOUT_COUNT * sessionTimeout.toNanos()) {
                     return other;
                 }
