@@ -181,6 +181,23 @@ class KnownIssuesTest {
                 .readCsvRows();
     }
 
+    @Test
+    @ExpectedToFail(value = "FAIL17", withExceptions = AssertionError.class)
+    void evaluatesNoSubqueryForRowsThatAnEarlierOneExcludes() throws IOException {
+        startCluster(1, Map.of());
+        generateRelease(300);
+        // The fourth subquery has no rows.
+        assertAnswered(
+                "SELECT COUNT(*) FROM object AS o"
+                        + IntStream.rangeClosed(1, 4)
+                                .mapToObj(index ->
+                                        " CROSS JOIN LATERAL (SELECT TOP 1 CAST(v.band || o.object_class AS VARCHAR) AS x, CAST(v.mjd + o.ra AS INTEGER) AS y FROM visit AS v WHERE v.visit_id + o.ra < %d ORDER BY v.visit_id) AS s%d"
+                                                .formatted(index == 4 ? -5 : 370, index))
+                                .collect(Collectors.joining())
+                        + " CROSS JOIN LATERAL (SELECT TOP 1 CAST(o.object_class || v.band AS INTEGER) AS x FROM visit AS v WHERE v.visit_id < 3 ORDER BY 1) AS t",
+                "cannot CAST");
+    }
+
     /** Only an error with {@code knownMessage} is an assertion failure. */
     private void assertAnswered(String sql, String knownMessage) {
         try {

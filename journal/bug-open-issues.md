@@ -1,4 +1,4 @@
-# Open: FAIL1, K8, K17, K18, K20, K21, FAIL15 and FAIL16
+# Open: FAIL1, K8, K17, K18, K20, K21, and FAIL15 to FAIL17
 
 | ID | found by | cause | state |
 | --- | --- | --- | --- |
@@ -8,6 +8,7 @@
 | K21 | the project's own records | The pairs are enumerated. | Not attempted. |
 | FAIL15 | an independent model-run test of the planner's fixes | The remainder of CRASH2: a subquery that reads the one before repeats it. | An error before any task runs. |
 | FAIL16 | the same test | The remainder of FAIL2: the guard of a subquery cannot read both inputs of an outer join. | An error, never a wrong answer. |
+| FAIL17 | the author of the fix of CRASH2 | That fix evaluates a subquery for a superset of its rows once the exact input repeats 60 operators. | A regression, kept because CRASH2 ended every worker. A bound of 600 only moved it from the fifth subquery to the seventh. A shared input that counts once in the plan would remove it and FAIL15. |
 
 `KnownIssuesTest` has the tests that are expected to fail.
 
