@@ -27,9 +27,13 @@ public final class QueryPreparer {
     /** A longer statement reserves memory, and is planned on its own thread. */
     static final int MAXIMUM_SHORT_TEXT_LENGTH = 4096;
 
+    /** Up to this length, as of an ordinary list of IDs, a statement never waits for the planning of a longer one. */
+    private static final int MAXIMUM_MEDIUM_TEXT_LENGTH = 64 << 10;
+
     private static final long HEAP_BYTES_PER_PLANNING_THREAD = 256 << 20;
 
     private final PlanningThreads planningThreads;
+    private final PlanningThreads mediumTextThreads;
     private final Membership membership;
     private final ReleaseCatalog catalog;
     private final Planner planner;
@@ -43,6 +47,7 @@ public final class QueryPreparer {
                 configuration.memoryBytes() / HEAP_BYTES_PER_PLANNING_THREAD,
                 2,
                 Math.max(2, configuration.coreCount() / 2)));
+        mediumTextThreads = new PlanningThreads(Math.max(4, configuration.coreCount() / 2));
         tapSchema = new TapSchemaCache(catalog);
         planner = new Planner(
                 PlannerOptions.scaleTo(configuration.settings().getValue(NodeSettings.PLANNER_EXCHANGE_BYTES)));
@@ -71,8 +76,10 @@ public final class QueryPreparer {
         if (request.sql().length() <= MAXIMUM_SHORT_TEXT_LENGTH) {
             return planQuery(request, queryId, earlierVersions);
         }
+        PlanningThreads threads =
+                request.sql().length() <= MAXIMUM_MEDIUM_TEXT_LENGTH ? mediumTextThreads : planningThreads;
         try {
-            return planningThreads.runPlanning(
+            return threads.runPlanning(
                     request.user(),
                     (double) estimateTokenCount(request.sql()) / (double) QueryText.MAXIMUM_TOKEN_COUNT,
                     registration.getTimeLimit(),

@@ -19,8 +19,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -300,6 +302,29 @@ class JobRequestTest {
         client.abortJob(endlessId);
         client.waitForJob(waitingId).checkCompleted();
         assertThat(client.openResult(waitingId).readCsvRows()).containsExactly(List.of("2000"));
+    }
+
+    /** The polygons are disjoint, so folding their test compares billions of edges. */
+    @Test
+    void plansAListOfIdsBesideACostlyStatement() {
+        TapClient client = signIn("user");
+        String costlyId = client.submitJob(
+                new TapQuery("SELECT INTERSECTS(" + formatPolygon(100) + ", " + formatPolygon(120.5) + ")", "csv"));
+        await().atMost(TIMEOUT)
+                .until(() -> signIn("admin").getText("/admin/queries").contains(costlyId));
+        String lookupId = client.submitJob(
+                new TapQuery("SELECT ra FROM object WHERE object_id IN (" + "1, ".repeat(2000) + "2)", "csv"));
+        await().atMost(TIMEOUT).until(() -> client.getJob(lookupId).phase().equals("COMPLETED"));
+        client.abortJob(costlyId);
+    }
+
+    private static String formatPolygon(double centerRa) {
+        int vertexCount = 90_000;
+        return IntStream.range(0, vertexCount)
+                .mapToDouble(index -> 2 * Math.PI * index / vertexCount)
+                .mapToObj(angle ->
+                        String.format(Locale.ROOT, "%.6f,%.6f", centerRa + 10 * Math.cos(angle), 10 * Math.sin(angle)))
+                .collect(Collectors.joining(",", "POLYGON(", ")"));
     }
 
     @Test
