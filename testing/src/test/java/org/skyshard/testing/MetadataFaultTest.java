@@ -23,11 +23,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.metadata.MemberAddress;
+import org.skyshard.cluster.metadata.MemberClient;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.common.SkyshardException;
 
@@ -132,6 +136,25 @@ class MetadataFaultTest {
                                 "/entry", new byte[10_000], MetadataOperation.ANY_VERSION));
                         return cluster.getNode("metadata-0").findProcess().isEmpty();
                     });
+        }
+    }
+
+    /** The crashed member cannot prove that its disk is current; see journal/bug-k11-restart-while-a-member-is-down.md. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void resumesAfterACrashWhileAnotherMemberIsDown() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.startCluster(directory, 3, 1, 1, Map.of());
+                MemberClient client =
+                        new MemberClient(MemberAddress.parseAddresses(cluster.getMetadataAddresses()), null)) {
+            cluster.killNodes("metadata-2", "metadata-1");
+            cluster.launchNodes("metadata-1");
+            assertThat(Concurrency.waitUntil(
+                            () -> Set.of(MemberPhase.MEMBER_PHASE_FOLLOWING, MemberPhase.MEMBER_PHASE_LEADING)
+                                    .contains(client.fetchStates(Duration.ofSeconds(1))
+                                            .get(1)
+                                            .getPhase()),
+                            Duration.ofSeconds(15)))
+                    .isTrue();
         }
     }
 
