@@ -135,7 +135,7 @@ public final class TapServer implements AutoCloseable {
                         configuration.publicUrl(),
                         uploadDirectory,
                         new BufferBudget(Runtime.getRuntime().maxMemory() / 16),
-                        new BufferBudget(Runtime.getRuntime().maxMemory() / 8),
+                        new BufferBudget(Runtime.getRuntime().maxMemory() / 8, 2),
                         maxUploadBytes),
                 new ErrorDocuments(),
                 context.recorder()::countResponse);

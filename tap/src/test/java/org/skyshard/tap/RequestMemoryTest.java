@@ -95,6 +95,26 @@ class RequestMemoryTest extends ServerFixture {
         }
     }
 
+    @Test
+    void readsFormsWhileEarlierQueriesRun() throws Exception {
+        startServer(null);
+        String form = "QUERY=block&unknown=" + "x".repeat(1 << 20);
+        long queryCount = Math.min(400, Runtime.getRuntime().maxMemory() / 16 / form.length());
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            while (sockets.size() < queryCount) {
+                sockets.add(openSocket("POST /tap/sync HTTP/1.1\r\nHost: localhost\r\n"
+                        + "Content-Type: application/x-www-form-urlencoded\r\nContent-Length: " + form.length()
+                        + "\r\n\r\n" + form));
+            }
+            await().atMost(Duration.ofMinutes(1)).until(() -> backend.blockedCount.get() == queryCount);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
     private static int countAnswered(List<Socket> sockets) throws IOException {
         int count = 0;
         for (Socket socket : sockets) {

@@ -24,8 +24,10 @@ public final class ResultStreamer implements AutoCloseable {
     /** About 4 ms of encoding in the slowest format, which is less than the wait behind a download's segment. */
     private static final long MAX_INLINE_VALUE_COUNT = 64 << 10;
 
-    /** A value in its batch and as text. */
-    private static final int INLINE_BYTES_PER_VALUE = 48;
+    /** A result whose values are longer on average is streamed, unless it is below {@link #MIN_INLINE_SEGMENT_BYTES}. */
+    private static final int INLINE_BYTES_PER_VALUE = 24;
+
+    private static final int MIN_INLINE_SEGMENT_BYTES = 1 << 20;
 
     /** A socket write first copies all of its bytes, however few of them the socket accepts. */
     private static final int MAX_WRITE_BYTES = 512 << 10;
@@ -114,25 +116,39 @@ public final class ResultStreamer implements AutoCloseable {
     /** Writes nothing, and returns null, if the values are too long for one segment. */
     private @Nullable ResultLayout tryStreamInline(String user, QueryResult result, ResultFormat format, Output output)
             throws IOException {
-        long maxBytes = Math.max(
-                BufferBudget.MAX_UNRESERVED_BYTES,
+        long segmentBytes = Math.max(
+                MIN_INLINE_SEGMENT_BYTES,
                 INLINE_BYTES_PER_VALUE
                         * result.getRowCount()
                         * result.getColumns().size());
-        try (BufferBudget.Reservation reservation = pipeline.reserveInline(user, maxBytes)) {
-            ByteBuffer bytes = tryEncodeInline(result, format, maxBytes / 2);
-            if (bytes == null) {
-                return null;
-            } else if (maxBytes == BufferBudget.MAX_UNRESERVED_BYTES) {
-                writeSlices(bytes, output, true);
-            } else {
-                try (BackgroundWriter writer = new BackgroundWriter(reservation, stallTimeout)) {
-                    writer.startWrite(() -> writeSlices(bytes, output, true));
-                    writer.waitForWrites(0);
-                }
-            }
+        ByteBuffer bytes = tryEncodeInline(result, format, segmentBytes);
+        if (bytes == null) {
+            return null;
+        } else if (bytes.remaining() <= BufferBudget.MAX_UNRESERVED_BYTES) {
+            writeSlices(bytes, output, true);
             return createInlineLayout(bytes);
         }
+        int heapBytes = bytes.capacity();
+        try (BufferBudget.Reservation reservation = pipeline.tryReserveInline(user, heapBytes)) {
+            if (reservation != null) {
+                return writeInline(bytes, reservation, output);
+            }
+        }
+        // A queued result must hold no buffer, so it is encoded again.
+        bytes = null;
+        try (BufferBudget.Reservation reservation = pipeline.reserveInline(user, heapBytes)) {
+            bytes = tryEncodeInline(result, format, segmentBytes);
+            return bytes == null ? null : writeInline(bytes, reservation, output);
+        }
+    }
+
+    private ResultLayout writeInline(ByteBuffer bytes, BufferBudget.Reservation reservation, Output output)
+            throws IOException {
+        try (BackgroundWriter writer = new BackgroundWriter(reservation, stallTimeout)) {
+            writer.startWrite(() -> writeSlices(bytes, output, true));
+            writer.waitForWrites(0);
+        }
+        return createInlineLayout(bytes);
     }
 
     private static @Nullable ByteBuffer tryEncodeInline(QueryResult result, ResultFormat format, long segmentBytes)

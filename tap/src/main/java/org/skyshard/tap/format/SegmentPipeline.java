@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.BatchSource;
@@ -48,7 +49,7 @@ final class SegmentPipeline implements AutoCloseable {
     SegmentPipeline(int threadCount, BufferBudget memory, Duration stallTimeout) {
         this.stallTimeout = stallTimeout;
         this.memory = memory;
-        interactiveMemory = new BufferBudget(memory.getTotalBytes() / 2);
+        interactiveMemory = new BufferBudget(memory.getTotalBytes() / 2, 2);
         maxTaskCount = Math.clamp(threadCount + 1, EncodingPlan.MIN_TASK_COUNT, MAX_TASK_COUNT);
         encoderPool = Executors.newFixedThreadPool(
                 threadCount,
@@ -80,6 +81,11 @@ final class SegmentPipeline implements AutoCloseable {
     /** Blocks until the memory for a result that is encoded in one piece is free. */
     BufferBudget.Reservation reserveInline(String user, long byteCount) {
         return interactiveMemory.reserveBytes(user, byteCount);
+    }
+
+    /** As {@link #reserveInline}, but returns null instead of waiting. */
+    BufferBudget.@Nullable Reservation tryReserveInline(String user, long byteCount) {
+        return interactiveMemory.tryReserveBytes(user, byteCount, Duration.ZERO);
     }
 
     /** The memory of one download, for one thread. */

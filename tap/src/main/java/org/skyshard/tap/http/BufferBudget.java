@@ -25,9 +25,14 @@ public final class BufferBudget {
     private final AdmissionQueue smallQueue;
 
     public BufferBudget(long totalBytes) {
+        this(totalBytes, 8);
+    }
+
+    /** Small transfers get {@code totalBytes / smallDivisor} instead of an eighth. */
+    public BufferBudget(long totalBytes, int smallDivisor) {
         slotCount = Math.clamp(totalBytes / SLOT_BYTES, 16, Integer.MAX_VALUE / 2);
         largeQueue = new AdmissionQueue(() -> slotCount, Integer.MAX_VALUE);
-        smallQueue = new AdmissionQueue(() -> slotCount / 8, Integer.MAX_VALUE);
+        smallQueue = new AdmissionQueue(() -> slotCount / smallDivisor, Integer.MAX_VALUE);
     }
 
     public long getTotalBytes() {

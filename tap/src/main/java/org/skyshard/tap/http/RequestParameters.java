@@ -58,10 +58,14 @@ public final class RequestParameters {
     private final ListMultimap<String, MultiPart.Part> undecodedParts = ArrayListMultimap.create();
 
     private final List<BufferBudget.Reservation> reservations = new ArrayList<>(0);
+    private final BufferBudget textMemory;
+    private final String user;
     private MultiPartFormData.@Nullable Parts parts;
     private long decodedPartBytes;
 
     RequestParameters(Request request, RequestSettings settings, String user) {
+        this.user = user;
+        textMemory = settings.textMemory();
         String contentType = String.valueOf(request.getHeaders().get(HttpHeader.CONTENT_TYPE));
         boolean isMultipart = contentType.regionMatches(true, 0, "multipart/form-data", 0, 19);
         long maxBytes = isMultipart ? settings.maxUploadBytes() : MAX_TEXT_BYTES;
@@ -78,9 +82,9 @@ public final class RequestParameters {
             }
             addFields(Request.extractQueryParameters(request));
             if (isMultipart) {
-                readParts(request, contentType, settings, user);
+                readParts(request, contentType, settings);
             } else {
-                readForm(request, settings, user);
+                readForm(request);
             }
         } catch (IOException | RuntimeException e) {
             releaseParts();
@@ -128,7 +132,7 @@ public final class RequestParameters {
                     "with " + part.getName() + ", the parameters have " + decodedPartBytes + " bytes; the limit is "
                             + MAX_TEXT_BYTES);
         }
-        try {
+        try (BufferBudget.Reservation _ = textMemory.reserveBytes(user, TEXT_COPY_COUNT * part.getLength())) {
             return UTF_8.newDecoder()
                     .decode(Content.Source.asByteBuffer(part.createContentSource()))
                     .toString();
@@ -159,7 +163,7 @@ public final class RequestParameters {
         reservations.forEach(BufferBudget.Reservation::close);
     }
 
-    private void readForm(Request request, RequestSettings settings, String user) throws IOException {
+    private void readForm(Request request) throws IOException {
         Charset charset = FormFields.getFormEncodedCharset(request);
         if (charset == null) {
             return;
@@ -174,14 +178,13 @@ public final class RequestParameters {
             length = start.length < maxUnreservedLength ? start.length : MAX_TEXT_BYTES;
             body = Content.Source.from(new SequenceInputStream(new ByteArrayInputStream(start), stream));
         }
-        BufferBudget.Reservation reservation = settings.textMemory().reserveBytes(user, TEXT_COPY_COUNT * length);
-        reservations.add(reservation);
-        addFields(FormFields.getFields(body, request, charset, MAX_FIELD_COUNT, MAX_TEXT_BYTES));
-        reservation.shrinkTo(Character.BYTES * Request.getContentBytesRead(request));
+        // A reservation that lasted through a queued scan would block other users' forms.
+        try (BufferBudget.Reservation _ = textMemory.reserveBytes(user, TEXT_COPY_COUNT * length)) {
+            addFields(FormFields.getFields(body, request, charset, MAX_FIELD_COUNT, MAX_TEXT_BYTES));
+        }
     }
 
-    private void readParts(Request request, String contentType, RequestSettings settings, String user)
-            throws IOException {
+    private void readParts(Request request, String contentType, RequestSettings settings) throws IOException {
         long length = request.getLength();
         boolean inMemory = length >= 0 && length <= MAX_MEMORY_PART_BYTES;
         if (length > MAX_MEMORY_PART_BYTES
@@ -202,18 +205,14 @@ public final class RequestParameters {
         String quotedType = contentType.replaceFirst("(?i)boundary=([^\";\\s]+)", "boundary=\"$1\"");
         parts = MultiPartFormData.getParts(request, request, quotedType, config);
         Set<MultiPart.Part> tableParts = findTableParts(parts);
-        long textBytes = 0;
         for (MultiPart.Part part : parts) {
             // Beside the result's FORMAT, astroquery sends the format of an uploaded table as "format".
             boolean isUploadFormat = "format".equals(part.getName()) && getPart("FORMAT") != null;
             // Python's requests gives a file name to every field in its argument "files".
             if (!isUploadFormat && part.getName() != null && !tableParts.contains(part)) {
                 undecodedParts.put(part.getName().toUpperCase(Locale.ROOT), part);
-                textBytes += part.getLength();
             }
         }
-        reservations.add(
-                settings.textMemory().reserveBytes(user, TEXT_COPY_COUNT * Math.min(textBytes, MAX_TEXT_BYTES)));
     }
 
     /** Returns the parts that UPLOAD refers to. A table's part may itself be named "upload", and may be binary. */

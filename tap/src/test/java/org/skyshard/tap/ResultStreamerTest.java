@@ -1,0 +1,60 @@
+package org.skyshard.tap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.skyshard.common.DataType;
+import org.skyshard.tap.format.ResultFormat;
+import org.skyshard.tap.format.ResultStreamer;
+import org.skyshard.tap.http.BufferBudget;
+
+class ResultStreamerTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final int STALLED_COUNT = 100;
+
+    @Test
+    void boundsStalledSmallResultsAndSendsALookupMeanwhile() {
+        CompletableFuture<Void> reading = new CompletableFuture<>();
+        AtomicInteger writingCount = new AtomicInteger();
+        FakeResult megabyteResult = createResult(60);
+        List<Future<?>> transfers = new ArrayList<>();
+        try (ResultStreamer streamer = new ResultStreamer(1, new BufferBudget(256 << 20), Duration.ofDays(1));
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                while (transfers.size() < STALLED_COUNT) {
+                    transfers.add(executor.submit(
+                            () -> streamer.streamResult("anonymous", megabyteResult, ResultFormat.CSV, (_, _) -> {
+                                writingCount.incrementAndGet();
+                                reading.join();
+                            })));
+                }
+                await().atMost(TIMEOUT).until(() -> writingCount.get() >= 20);
+                assertThat(executor.submit(() ->
+                                streamer.streamResult("anonymous", createResult(10), ResultFormat.CSV, (_, _) -> {})))
+                        .succeedsWithin(TIMEOUT);
+                await().during(Duration.ofSeconds(1)).atMost(TIMEOUT).until(() -> writingCount.get() <= 50);
+            } finally {
+                reading.complete(null);
+            }
+            transfers.forEach(transfer -> assertThat(transfer).succeedsWithin(TIMEOUT));
+        }
+    }
+
+    /** A batch has 17 kB as CSV. */
+    private static FakeResult createResult(int batchCount) {
+        FakeResult batch = SampleResults.createSingleColumn(
+                DataType.BIGINT, Collections.nCopies(1000, 9007199254740993L).toArray());
+        return new FakeResult(
+                batch.columns(), Collections.nCopies(batchCount, batch.batches().getFirst()));
+    }
+}
