@@ -1,4 +1,4 @@
-# Open: FAIL1, K8, K17, K18, K20, K21, and FAIL15 to FAIL17
+# Open: FAIL1, FAIL15 to FAIL18, CRASH12, K8, K17, K18, K20 and K21
 
 | ID | found by | cause | state |
 | --- | --- | --- | --- |
@@ -9,6 +9,8 @@
 | FAIL15 | an independent model-run test of the planner's fixes | The remainder of CRASH2: a subquery that reads the one before repeats it. | An error before any task runs. |
 | FAIL16 | the same test | The remainder of FAIL2: the guard of a subquery cannot read both inputs of an outer join. | An error, never a wrong answer. |
 | FAIL17 | the author of the fix of CRASH2 | That fix evaluates a subquery for a superset of its rows once the exact input repeats 60 operators. | A regression, kept because CRASH2 ended every worker. A bound of 600 only moved it from the fifth subquery to the seventh. A shared input that counts once in the plan would remove it and FAIL15. |
+| FAIL18 | an independent model-run test of the fix of LOSS12 | `PlacementRebalancer.canHold` refuses every worker for a replica that already shares its domain, when no other domain is free. | Not attempted, and without a test. The replica should move within its domain. |
+| CRASH12 | an independent model-run test of the fix of CRASH9 | The accumulator of `ARG_MIN` and `ARG_MAX` copies its value for each frame. | Not attempted. |
 
 `KnownIssuesTest` has the tests that are expected to fail.
 

@@ -139,3 +139,5 @@ SELECT d = n * INTERVAL '1' HOUR, d = INTERVAL '1' MINUTE * 60 * n, d = INTERVAL
 =SELECT TRUE, TRUE, TRUE, TRUE, TRUE FROM visit
 SELECT object_id FROM object WHERE flags = '2.0' OR flags = ' 3 '
 =SELECT object_id FROM object WHERE flags IN (2, 3)
+SELECT ROUND(MAX(IN_UNIT(x, 'deg'))) FROM (SELECT CAST(IN_UNIT(ra, 'rad') AS REAL) AS x FROM object) s
+=SELECT ROUND(MAX(ra)) FROM object

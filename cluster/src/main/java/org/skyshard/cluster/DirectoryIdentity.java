@@ -153,10 +153,10 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
     }
 
     private static boolean containsFile(Path path) {
-        if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+        if (!Files.exists(path)) {
             return false;
         }
-        try (Stream<Path> paths = Files.walk(path)) {
+        try (Stream<Path> paths = Files.walk(path.toRealPath())) {
             return paths.anyMatch(entry -> !Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS));
         } catch (IOException failure) {
             throw LocalFileStore.convertFailure(path.toString(), failure);

@@ -59,6 +59,17 @@ class DirectoryIdentityTest {
     }
 
     @Test
+    void acceptsALinkOnlyToAnEmptyScratchDirectory() throws IOException {
+        Path file = createFile("scratch/input.csv");
+        Path link = Files.createDirectories(directory.resolve("worker-0")).resolve("partials");
+        Files.createSymbolicLink(link, file.getParent());
+        assertThatThrownBy(() -> cluster.startNode("worker-0")).hasMessageContaining("did not create");
+        Files.delete(file);
+        cluster.startNode("worker-0");
+        assertThat(link).isSymbolicLink();
+    }
+
+    @Test
     void opensDirectoryOfAnEarlierVersionOrWithADamagedIdentity() throws IOException {
         cluster.startNode("worker-0");
         Path identityFile = directory.resolve("worker-0/skyshard-node");

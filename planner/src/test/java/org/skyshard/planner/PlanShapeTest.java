@@ -119,6 +119,7 @@ class PlanShapeTest implements PlanningContext {
             C | interval index | SELECT visit_id FROM (SELECT MJD_TO_TIMESTAMP(mjd) AS t FROM detection) d JOIN (SELECT visit_id, MJD_TO_TIMESTAMP(60000 + ra) AS t FROM visit) v ON d.t BETWEEN v.t AND v.t + 1
             C | interval index | SELECT visit_id FROM (SELECT MJD_TO_TIMESTAMP(mjd) AS t FROM detection) d JOIN (SELECT visit_id, MJD_TO_TIMESTAMP(60000 + ra) AS t FROM visit) v ON ABS(d.t - v.t) < INTERVAL '1' MINUTE
             C | interval index | SELECT visit_id FROM (SELECT MJD_TO_TIMESTAMP(mjd) AS t FROM detection) d JOIN (SELECT visit_id, MJD_TO_TIMESTAMP(60000 + ra) AS t FROM visit) v ON TIMESTAMP_TO_MJD(d.t) > TIMESTAMP_TO_MJD(v.t)
+            C | interval index | SELECT visit_id FROM (SELECT MJD_TO_TIMESTAMP(mjd) AS t FROM detection) d JOIN (SELECT visit_id, MJD_TO_TIMESTAMP(60000 + ra) AS t FROM visit) v ON d.t - v.t >= 0
             C | interval index | SELECT v.ra FROM object o JOIN visit v ON o.object_id BETWEEN v.visit_id - 5 AND v.visit_id + 5
             C C S | PartialLimit 5 | SELECT TOP 5 a.ra, b.mjd FROM object a, detection b
             C S | Filter | SELECT ra FROM object QUALIFY RANK() OVER (ORDER BY flux) <= 3

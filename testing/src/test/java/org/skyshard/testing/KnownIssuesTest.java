@@ -198,10 +198,28 @@ class KnownIssuesTest {
                 "cannot CAST");
     }
 
-    /** Only an error with {@code knownMessage} is an assertion failure. */
+    @Test
+    @ExpectedToFail(value = "CRASH12", withExceptions = AssertionError.class)
+    void computesARunningArgumentMaximumOfLongText() throws IOException {
+        startCluster(1, Map.of());
+        Path file = Files.writeString(
+                directory.resolve("t.csv"),
+                IntStream.range(0, 200_000)
+                        .mapToObj(index -> index + "," + "z".repeat(index == 5 ? 20_000 : 1))
+                        .collect(Collectors.joining("\n", "id,note\n", "\n")));
+        String sql =
+                "SELECT MAX(m) FROM (SELECT ARG_MAX(note, CHAR_LENGTH(note)) OVER (ORDER BY id) AS m FROM TAP_UPLOAD.t) AS s";
+        assertAnswered(new TapQuery(sql, "csv").withUpload("t", file), "exhausted the heap");
+    }
+
     private void assertAnswered(String sql, String knownMessage) {
+        assertAnswered(new TapQuery(sql, "csv"), knownMessage);
+    }
+
+    /** Only an error with {@code knownMessage} is an assertion failure. */
+    private void assertAnswered(TapQuery query, String knownMessage) {
         try {
-            var _ = client.fetchRows(sql);
+            var _ = client.executeQuery(query).readCsvRows();
         } catch (SkyshardException failure) {
             if (!failure.getMessage().contains(knownMessage)) {
                 throw failure;

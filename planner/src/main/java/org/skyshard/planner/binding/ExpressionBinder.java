@@ -125,6 +125,11 @@ final class ExpressionBinder {
                 visibleFields.addAll(owner.fields);
             }
             Field coordinate = source == null ? null : FieldAnnotations.convertCoordinate(source, visibleFields);
+            String targetUnit = new UnitBinder(this).getTargetUnit(node);
+            if (coordinate != null && !targetUnit.isEmpty()) {
+                coordinate = coordinate.withAnnotations(
+                        targetUnit, coordinate.schema().ucd(), "", Field.Position.OTHER);
+            }
             return coordinate == null ? null : coordinate.withColumn(new Column(value.type()), null);
         }
         return geometries.findComputedCoordinate(call, value);

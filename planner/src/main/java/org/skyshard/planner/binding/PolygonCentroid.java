@@ -19,7 +19,7 @@ final class PolygonCentroid {
     private static final int DIMENSIONS = 3;
     private static final Constant ZERO = Constant.of(0.0);
 
-    /** The apex of the triangles that give the orientation: a unit vector whose antipode is no likely vertex. */
+    /** This unit vector or its antipode, neither of which is a likely vertex, is the apex of the triangles that give the orientation. */
     private static final List<Scalar> APEX =
             List.of(Constant.of(12.0 / 25), Constant.of(15.0 / 25), Constant.of(16.0 / 25));
 
@@ -37,6 +37,9 @@ final class PolygonCentroid {
                     multiply(cosine, apply(Function.SIN, ra)),
                     apply(Function.SIN, dec)));
         }
+        // The triangles lose their precision near the apex's antipode, so that is kept away from a small polygon.
+        Scalar side = apply(Function.SIGN, computeDotProduct(APEX, points.getFirst()));
+        List<Scalar> apex = scale(APEX, apply(Function.SIGN, apply(Function.ADD, side, Constant.of(0.5))));
         List<Scalar> moment = Collections.nCopies(DIMENSIONS, ZERO);
         Scalar halfArea = ZERO;
         for (int index = 0; index < points.size(); index++) {
@@ -63,8 +66,8 @@ final class PolygonCentroid {
                     halfArea,
                     apply(
                             Function.ATAN2,
-                            computeDotProduct(APEX, normal),
-                            computeDotProduct(combine(Function.ADD, start, APEX), combine(Function.ADD, end, APEX))));
+                            computeDotProduct(apex, normal),
+                            computeDotProduct(combine(Function.ADD, start, apex), combine(Function.ADD, end, apex))));
         }
         // The moment is that of the area left of the edges, which is the interior if it is less than a hemisphere.
         List<Scalar> center = scale(moment, apply(Function.SIGN, apply(Function.SIN, halfArea)));

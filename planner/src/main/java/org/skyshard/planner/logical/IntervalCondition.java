@@ -109,10 +109,11 @@ public record IntervalCondition(Scalar leftMinimum, Scalar leftMaximum, Scalar r
             addDifferences(join, first, maximum, true, inequalities);
         } else if (call.function() == Function.DIVIDE
                 && call.type() == ValueType.DOUBLE
-                && Constant.getNumber(last) >= 1
-                && Math.abs(maximum) >= Double.MIN_NORMAL) {
+                && Constant.getNumber(last) >= 1) {
             // A difference of timestamps is one of microseconds, divided by the length of a day.
-            addDifferences(join, first, maximum * Constant.getNumber(last), negated, inequalities);
+            // A quotient may underflow to 0, so a bound near 0 is widened.
+            double bound = Math.abs(maximum) < Double.MIN_NORMAL ? Double.MIN_NORMAL : maximum;
+            addDifferences(join, first, bound * Constant.getNumber(last), negated, inequalities);
         } else if (call.function() == Function.SUBTRACT
                 && !Failures.canFail(join, first)
                 && !Failures.canFail(join, last)) {

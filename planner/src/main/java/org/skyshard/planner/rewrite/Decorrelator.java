@@ -39,6 +39,9 @@ public final class Decorrelator {
     /** Beyond this number of repeated operators, a source that cannot be reduced is evaluated once and stored. */
     private static final int MAXIMUM_EVALUATED_OPERATORS = 100;
 
+    /** The evaluations of the first table after four subqueries that have each doubled the plan. */
+    private static final int MINIMUM_DOUBLED_EVALUATIONS = 16;
+
     /** A join with global aggregates, and the value of each aggregate's column as an expression over it. */
     public record AggregateJoin(Relation relation, Map<Column, Scalar> values) {}
 
@@ -115,7 +118,8 @@ public final class Decorrelator {
         sourceColumns.retainAll(left.getColumns());
         sourceColumns.addAll(outerColumns);
         Relation source = findDomainSource(left, sourceColumns, !canFail);
-        if (countRepeatedOperators(Determinism.isRepeatable(source) ? source : left) > MAXIMUM_EXACT_DOMAIN_OPERATORS) {
+        Relation repeated = Determinism.isRepeatable(source) ? source : left;
+        if (countRepeatedOperators(repeated) > MAXIMUM_EXACT_DOMAIN_OPERATORS && hasDoubledRepeatedly(repeated)) {
             source = findDomainSource(left, outerColumns, true);
         }
         Relation probe = left;
@@ -243,6 +247,24 @@ public final class Decorrelator {
             default -> false;
         };
         return isSkipped ? skipOperators(left.getInputs().getFirst(), columns, threshold) : left;
+    }
+
+    /** Earlier subqueries repeat the first table of their left input, whereas a reused WITH query usually repeats others. */
+    private static boolean hasDoubledRepeatedly(Relation relation) {
+        Relation first = relation;
+        while (!first.getInputs().isEmpty()) {
+            first = first.getInputs().getFirst();
+        }
+        return countEvaluations(relation, first) >= MINIMUM_DOUBLED_EVALUATIONS;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static int countEvaluations(Relation relation, Relation leaf) {
+        return relation == leaf
+                ? 1
+                : relation.getInputs().stream()
+                        .mapToInt(input -> countEvaluations(input, leaf))
+                        .sum();
     }
 
     /** Returns the number of evaluations of operators beyond the first of each. */
