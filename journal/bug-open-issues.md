@@ -1,4 +1,4 @@
-# Open: FAIL1, FAIL15 to FAIL20, CRASH12, K8, K17, K18, K20 and K21
+# Open: FAIL1, FAIL15 to FAIL21, CRASH12, K8, K17, K18, K20 and K21
 
 | ID | found by | cause | state |
 | --- | --- | --- | --- |
@@ -12,6 +12,7 @@
 | FAIL18 | an independent model-run test of the fix of LOSS12 | `PlacementRebalancer.canHold` refuses every worker for a replica that already shares its domain, when no other domain is free. | Not attempted, and without a test. The replica should move within its domain. |
 | FAIL19 | an independent model-run test of the fix of LOSS10 | A directory of an earlier version takes the ID of whichever store it meets first, even an empty one. | A regression, kept because LOSS10 erased the store. No test. The ID should be recorded only once the store knows one of the directory's releases. |
 | FAIL20 | an independent model-run test of the fix of FAIL3 | The grace period after a planned stop exists only in the memory of the job that saw the stop. | Not attempted, and without a test. |
+| FAIL21 | an independent model-run test, which saw it once | Such a request is stored on workers before the job is created, and submissions are not forwarded. | Not attempted, and without a test. |
 | CRASH12 | an independent model-run test of the fix of CRASH9 | The accumulator of `ARG_MIN` and `ARG_MAX` copies its value for each frame. | Not attempted. |
 
 `KnownIssuesTest` has the tests that are expected to fail.
