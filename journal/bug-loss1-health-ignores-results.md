@@ -10,7 +10,7 @@
   file is repaired on its own and has an outcome; a damaged holder leaves the record, and a reported file is checksummed until it
   is safe. Sweeps handle 16 jobs at a time, and repeat without a pause while a backlog shrinks.
 - **Cost.** Health takes up to 10 s longer. It fails during a drain, until a new coordinator has verified its share, and for lost
-  results unless `--ignore-lost` is given. One new RPC; coordinators of earlier versions lack it, and health says that their share
-  is unchecked.
+  results unless `--ignore-lost` is given. One new RPC; coordinators of earlier versions lack it, so the command then checks all
+  jobs itself.
 - **Test.** `ReplicaSafetyTest.healthSucceedsOnlyAfterResultsAndTablesAreRestored`,
   `ReplicatedFilesTest.reportsRepairThatRestoresNothing`.

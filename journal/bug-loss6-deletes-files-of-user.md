@@ -11,7 +11,7 @@ leader's directory.
 refuses a `current` or `previous` that is not ZooKeeper's. A coordinator or worker refuses a directory that no node has used if it has
 files in `tmp`, `partials` or `http/uploads`; the file `skyshard-node` marks a used one.
 
-**Cost.** None. Files that are put into those three subdirectories after a node has used the directory are still deleted.
+**Cost.** None. See also bug-remainders-of-directory-identities.md.
 
 **Test.** `DirectoryIdentityTest`, `MemberIdentityTest.deletesNoFileOfAnotherProgram` and
 `ClusterLifecycleTest.deletesOnlyItsOwnLibraries`.

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.proto.DrainProgress;
 import org.skyshard.cluster.proto.DrainRequest;
@@ -26,6 +27,8 @@ import org.skyshard.cluster.rpc.GrpcChannels;
 import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.security.NodeCredentials;
+import org.skyshard.cluster.transfer.GrpcRemoteFiles;
+import org.skyshard.cluster.transfer.WorkerReplicatedFiles;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
@@ -101,6 +104,18 @@ public final class ClusterAdministration implements AutoCloseable {
         return ImmutableMap.copyOf(Concurrency.mapInParallel(
                 membership.getCoordinators(),
                 coordinator -> Map.entry(coordinator.id(), fetchJobReplication(coordinator))));
+    }
+
+    public MetadataStore getMetadataStore() {
+        return metadata;
+    }
+
+    /** Returns access to the replicated files on the workers that are registered now. */
+    public WorkerReplicatedFiles createReplicatedFiles() {
+        List<String> drainingIds =
+                new CatalogStore(metadata).readLatestCatalog().catalog().getDrainingWorkerIdsList();
+        return new WorkerReplicatedFiles(
+                new GrpcRemoteFiles(channels, membership), membership, metadata, drainingIds::contains, "");
     }
 
     private Optional<JobReplication> fetchJobReplication(NodeInfo coordinator) {

@@ -30,6 +30,7 @@ import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.registry.OnDemandMembership;
 import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.registry.WatchedMembership;
+import org.skyshard.cluster.release.CatalogStore;
 import org.skyshard.cluster.release.LeasedReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseServices;
@@ -120,7 +121,9 @@ public class ClusterRuntime implements AutoCloseable {
             registerGauges(files);
             // A worker starts to store replicas under its ID before it registers.
             retryUntilAvailable(this::awaitFreeId);
-            disks.joinCluster(retryUntilAvailable(() -> NodeRegistration.readClusterId(metadata)));
+            disks.joinCluster(
+                    retryUntilAvailable(() -> NodeRegistration.readClusterId(metadata)),
+                    retryUntilAvailable(() -> new CatalogStore(metadata).hasLocalRelease(files)));
             startReleaseComponents();
         } catch (RuntimeException failure) {
             close();

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * The coordinator or worker that uses a data directory, stored in it as one line with a checksum.
  *
  * @param directoryId random, so that it tells a restart from another node with the same {@code nodeId}
- * @param clusterId see {@code NodeRegistration.readClusterId}; 0 until the node has reached the metadata store
+ * @param clusterId see {@code NodeRegistration.readClusterId}; 0 until the node has reached a metadata store that its files can belong to
  */
 public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId, long clusterId) {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryIdentity.class);
@@ -36,13 +36,13 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
     /** Holds the node ID under which the directory was refused, so that a restart does not take it when its holder next stops. */
     private static final String REFUSAL_FILE_NAME = "skyshard-refused-id";
 
-    /** A node deletes whatever it does not know in these. */
+    /** A node deletes the entries in these whose names it could have chosen. */
     private static final List<String> OWNED_SUBDIRECTORIES = List.of("tmp", "partials", "http/uploads");
 
     /** Refuses a directory that no node has used, if a node would delete files in it. It must precede the directory's lock. */
     public static void checkForeignFiles(Path directory) {
         // The directories of earlier versions have no identity.
-        boolean isUsed = Files.exists(directory.resolve(FILE_NAME))
+        boolean isUsed = hasIdentityFile(directory)
                 || Files.exists(directory.resolve("files/releases"))
                 || (Files.isRegularFile(directory.resolve("lock")) && Files.isDirectory(directory.resolve("files")));
         for (String name : OWNED_SUBDIRECTORIES) {
@@ -54,6 +54,10 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
                                 + " move them, or choose another --dir");
             }
         }
+    }
+
+    static boolean hasIdentityFile(Path directory) {
+        return Files.exists(directory.resolve(FILE_NAME));
     }
 
     /** Returns the ID of the worker whose replicas {@code directory} holds. */
@@ -90,11 +94,16 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
     }
 
     /** Returns this identity with {@code newClusterId}, stored in {@code directory}. Refuses the replicas of another cluster. */
-    DirectoryIdentity joinCluster(Path directory, long newClusterId) {
+    DirectoryIdentity joinCluster(Path directory, long newClusterId, boolean knowsLocalRelease) {
         if (clusterId == newClusterId) {
             return this;
         }
-        if (clusterId != 0 && findWorkerId(directory).isPresent()) {
+        boolean hasReplicas = findWorkerId(directory).isPresent();
+        if (hasReplicas && clusterId == 0 && !knowsLocalRelease) {
+            // The replicas are from an earlier version, and nothing shows that they belong to this store.
+            return this;
+        }
+        if (hasReplicas && clusterId != 0) {
             throw new SkyshardException(
                     ErrorCode.CONFLICT,
                     directory + " holds replicas of the cluster created at " + Instant.ofEpochMilli(clusterId)

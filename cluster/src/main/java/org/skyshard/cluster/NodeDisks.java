@@ -58,9 +58,13 @@ final class NodeDisks implements Subscription {
         return identities.values().iterator().next();
     }
 
-    /** Records the cluster in each directory, and refuses one with the replicas of another. */
-    void joinCluster(long clusterId) {
-        identities.replaceAll((path, identity) -> identity.joinCluster(path, clusterId));
+    /**
+     * Records the cluster in each directory, and refuses one with the replicas of another.
+     *
+     * @param knowsLocalRelease whether the metadata store lists a release of which this node has files
+     */
+    void joinCluster(long clusterId, boolean knowsLocalRelease) {
+        identities.replaceAll((path, identity) -> identity.joinCluster(path, clusterId, knowsLocalRelease));
     }
 
     List<DataDirectory> getDirectories() {
@@ -116,8 +120,12 @@ final class NodeDisks implements Subscription {
     private void addDirectory(Path path, NodeRole role, String nodeId) {
         DirectoryIdentity.checkForeignFiles(path);
         resources.push(DirectoryLock.lockDirectory(path));
+        DataDirectory directory = new DataDirectory(path);
+        if (!DirectoryIdentity.hasIdentityFile(path)) {
+            directory.deleteUnprefixedTemporaryFiles();
+        }
         DirectoryIdentity claimed = DirectoryIdentity.claimDirectory(path, role, nodeId);
-        directories.add(new DataDirectory(path).prepareDirectories());
+        directories.add(directory.prepareDirectories());
         identities.put(path, claimed);
     }
 }

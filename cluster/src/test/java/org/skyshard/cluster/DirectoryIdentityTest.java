@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +23,7 @@ import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.release.TestReleases;
 
 class DirectoryIdentityTest {
     @TempDir
@@ -80,13 +82,53 @@ class DirectoryIdentityTest {
             } else {
                 Files.delete(identityFile);
             }
-            Path leftover = createFile("worker-0/tmp/leftover");
+            Path leftover = createFile(isDamaged ? "worker-0/tmp/skyshard-17" : "worker-0/tmp/17");
             createFile("worker-0/files/replica-" + isDamaged);
             cluster.startNode("worker-0");
             assertThat(leftover).doesNotExist();
             assertThat(DirectoryIdentity.findWorkerId(directory.resolve("worker-0")))
                     .contains("worker-0");
         }
+    }
+
+    @Test
+    void keepsOtherFilesInTheTemporaryDirectoryOfAUsedNode() throws IOException {
+        Path leftover =
+                Files.createFile(cluster.startNode("worker-0").getFileStore().createTemporaryPath());
+        cluster.stopNode("worker-0");
+        List<Path> files = List.of(createFile("worker-0/tmp/input.csv"), createFile("worker-0/tmp/2027/input.csv"));
+        cluster.startNode("worker-0");
+        assertThat(leftover).doesNotExist();
+        assertThat(files).allMatch(Files::exists);
+    }
+
+    @Test
+    void recordsOnlyAClusterThatKnowsTheReplicasOfAnEarlierVersion() throws IOException {
+        cluster.startNode("coordinator-0");
+        cluster.startNode("worker-1");
+        TestReleases.loadRelease(cluster, "dr1", 1, 1, 10);
+        cluster.stopNode("coordinator-0");
+        cluster.stopNode("worker-1");
+        Files.delete(directory.resolve("worker-1/skyshard-node"));
+        Files.createDirectory(directory.resolve("empty"));
+
+        swapMetadataDirectory("empty", "volume");
+        cluster.startNode("worker-1");
+        cluster.stopNode("worker-1");
+        swapMetadataDirectory("volume", "empty");
+        cluster.startNode("worker-1");
+        cluster.stopNode("worker-1");
+        swapMetadataDirectory("empty", "volume");
+        assertThatThrownBy(() -> cluster.startNode("worker-1"))
+                .hasMessageContaining("holds replicas of the cluster created at");
+    }
+
+    /** Restarts the metadata member with the directory {@code mountedName}, and keeps its former one as {@code unmountedName}. */
+    private void swapMetadataDirectory(String mountedName, String unmountedName) throws IOException {
+        cluster.stopMetadata();
+        Files.move(directory.resolve("metadata"), directory.resolve(unmountedName));
+        Files.move(directory.resolve(mountedName), directory.resolve("metadata"));
+        cluster.startMetadata();
     }
 
     @ParameterizedTest

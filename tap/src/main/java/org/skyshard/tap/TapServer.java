@@ -1,13 +1,12 @@
 package org.skyshard.tap;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -110,7 +109,12 @@ public final class TapServer implements AutoCloseable {
             TapOptions options, TapConfiguration configuration, Authenticator authenticator, TapBackend backend)
             throws IOException {
         Path uploadDirectory = Files.createDirectories(options.directory().resolve("uploads"));
-        MoreFiles.deleteDirectoryContents(uploadDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+        // Jetty names the file of a part with this prefix.
+        try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(uploadDirectory, "MultiPart*")) {
+            for (Path leftover : leftovers) {
+                Files.delete(leftover);
+            }
+        }
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new JvmMemoryMetrics().bindTo(registry);
         new JvmThreadMetrics().bindTo(registry);

@@ -48,7 +48,7 @@ final class HealthCommand implements Callable<Integer> {
         JobHealth jobs;
         try (ClusterAdministration administration = address.openAdministration()) {
             report = administration.fetchReplicationReport();
-            jobs = new JobHealth(administration.fetchJobReplication());
+            jobs = JobHealth.fetchHealth(administration);
         }
         printReleases(report);
         printWorkers(report);

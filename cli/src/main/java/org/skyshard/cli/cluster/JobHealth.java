@@ -1,5 +1,6 @@
 package org.skyshard.cli.cluster;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -8,30 +9,33 @@ import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.skyshard.cluster.ClusterAdministration;
 import org.skyshard.cluster.proto.JobReplication;
+import org.skyshard.coordinator.job.store.JobReplicaAudit;
 
 /** The part of {@code cluster health} about the files of jobs, from the result of {@code fetchJobReplication}. */
-record JobHealth(Map<String, Optional<JobReplication>> sharesByCoordinator) {
+record JobHealth(Map<String, JobReplication> sharesByCoordinator) {
+    /** A coordinator of an earlier version has no report on its share. While one remains, this process checks all jobs. */
+    static JobHealth fetchHealth(ClusterAdministration administration) {
+        Map<String, Optional<JobReplication>> shares = administration.fetchJobReplication();
+        return new JobHealth(
+                shares.containsValue(Optional.empty())
+                        ? Map.of("this command", new JobReplicaAudit(administration).checkAllJobs())
+                        : Maps.transformValues(shares, Optional::orElseThrow));
+    }
+
     void printSummary() {
         System.out.printf(
                 "%nJobs and personal tables: %d with files, %d under-replicated or unverified, %d lost%n",
                 sumCounts(JobReplication::getJobCount),
                 sumCounts(JobReplication::getUnsafeJobCount),
                 sumCounts(JobReplication::getLostJobCount));
-        sharesByCoordinator.forEach((id, share) -> {
-            if (share.isEmpty()) {
-                System.out.println(
-                        "The jobs that " + id + " maintains are not checked, because it runs an earlier version.");
-            }
-        });
     }
 
     List<String> listProblems(boolean ignoresLostJobs) {
         List<String> problems = new ArrayList<>();
         List<String> incompleteIds = sharesByCoordinator.entrySet().stream()
-                .filter(entry -> entry.getValue()
-                        .filter(share -> share.getCoordinatorCount() != sharesByCoordinator.size())
-                        .isPresent())
+                .filter(entry -> entry.getValue().getCoordinatorCount() != sharesByCoordinator.size())
                 .map(Map.Entry::getKey)
                 .toList();
         if (sharesByCoordinator.isEmpty()) {
@@ -56,7 +60,7 @@ record JobHealth(Map<String, Optional<JobReplication>> sharesByCoordinator) {
     }
 
     private Stream<JobReplication> streamShares() {
-        return sharesByCoordinator.values().stream().flatMap(Optional::stream);
+        return sharesByCoordinator.values().stream();
     }
 
     private int sumCounts(ToIntFunction<JobReplication> field) {

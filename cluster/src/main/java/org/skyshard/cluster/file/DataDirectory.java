@@ -1,8 +1,10 @@
 package org.skyshard.cluster.file;
 
+import com.google.common.io.MoreFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
@@ -13,8 +15,11 @@ import org.slf4j.LoggerFactory;
 public final class DataDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
+    /** Distinguishes the node's entries in {@code tmp} from those of other programs. */
+    private static final String TEMPORARY_PREFIX = "skyshard-";
+
     final Path root;
-    final Path temporaryDirectory;
+    private final Path temporaryDirectory;
     private final Path path;
     private volatile boolean writable = true;
     private volatile boolean hung;
@@ -34,8 +39,12 @@ public final class DataDirectory {
     public DataDirectory prepareDirectories() {
         try {
             Files.createDirectories(root);
-            LocalFileStore.deleteTree(temporaryDirectory);
+            // A file is committed by a rename, which a link to another file system would prevent.
+            if (Files.isSymbolicLink(temporaryDirectory)) {
+                Files.delete(temporaryDirectory);
+            }
             Files.createDirectories(temporaryDirectory);
+            deleteTemporaryEntries(TEMPORARY_PREFIX + ".*");
             LocalFileStore.syncPath(path);
             LocalFileStore.syncPath(path.resolve(".."));
             return this;
@@ -44,11 +53,34 @@ public final class DataDirectory {
         }
     }
 
+    /** Discards the uncommitted files of an earlier version, whose names have no prefix. */
+    public void deleteUnprefixedTemporaryFiles() {
+        try {
+            if (Files.isDirectory(temporaryDirectory, LinkOption.NOFOLLOW_LINKS)) {
+                deleteTemporaryEntries("[1-9][0-9]*|probe");
+            }
+        } catch (IOException failure) {
+            throw LocalFileStore.convertFailure(temporaryDirectory.toString(), failure);
+        }
+    }
+
+    private void deleteTemporaryEntries(String namePattern) throws IOException {
+        for (Path entry : MoreFiles.listFiles(temporaryDirectory)) {
+            if (entry.getFileName().toString().matches(namePattern)) {
+                LocalFileStore.deleteTree(entry);
+            }
+        }
+    }
+
+    Path resolveTemporaryPath(String name) {
+        return temporaryDirectory.resolve(TEMPORARY_PREFIX + name);
+    }
+
     /** Makes a small synchronous write. A disk that fails it gets no new files, but may still serve its replicas. */
     public void writeProbe() {
         try {
             Files.write(
-                    temporaryDirectory.resolve("probe"),
+                    resolveTemporaryPath("probe"),
                     new byte[1],
                     StandardOpenOption.CREATE,
                     StandardOpenOption.WRITE,

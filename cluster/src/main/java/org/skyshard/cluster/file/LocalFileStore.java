@@ -157,7 +157,7 @@ public final class LocalFileStore implements FileStore {
     @Override
     public Path createTemporaryPath() {
         long number = temporaryFileCount.incrementAndGet();
-        return chooseDirectory().temporaryDirectory.resolve(Long.toString(number));
+        return chooseDirectory().resolveTemporaryPath(Long.toString(number));
     }
 
     @Override

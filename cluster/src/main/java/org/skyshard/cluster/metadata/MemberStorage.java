@@ -7,6 +7,7 @@ import static org.skyshard.cluster.metadata.StoreImage.VERSION_DIRECTORY;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.file.DurableFiles;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.node.DirectoryLock;
 import org.skyshard.cluster.proto.MemberState;
@@ -41,6 +43,7 @@ public final class MemberStorage {
     private final Path previous;
     private final Path damaged;
     private final Path forceIdFile;
+    private final Path addressesFile;
     private final Path backupScratch;
 
     public MemberStorage(Path root) {
@@ -49,6 +52,7 @@ public final class MemberStorage {
         previous = root.resolve("previous");
         damaged = root.resolve("damaged");
         forceIdFile = root.resolve("force-start-id");
+        addressesFile = root.resolve("skyshard-members");
         backupScratch = root.resolve("skyshard-backup.tmp");
     }
 
@@ -82,6 +86,19 @@ public final class MemberStorage {
 
     void writeForceId(long forceId) throws IOException {
         DataDirectoryRecovery.writeNumber(forceIdFile, forceId);
+    }
+
+    /** Returns whether the last quorum of this directory had another address for most members. */
+    boolean isRelocated(List<String> addresses) throws IOException {
+        if (!Files.exists(addressesFile)) {
+            return false;
+        }
+        List<String> recorded = Files.readAllLines(addressesFile, StandardCharsets.ISO_8859_1);
+        return addresses.stream().filter(recorded::contains).count() <= addresses.size() / 2;
+    }
+
+    void recordAddresses(List<String> addresses) throws IOException {
+        DurableFiles.writeString(addressesFile, String.join("\n", addresses) + "\n");
     }
 
     /** Returns the directory of a permanent copy of the data. */

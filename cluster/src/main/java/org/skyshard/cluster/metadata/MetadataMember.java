@@ -6,6 +6,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -73,6 +74,7 @@ public final class MetadataMember implements AutoCloseable {
     private volatile long forceId;
     private volatile String waitReason = "";
     private volatile boolean replaced;
+    private volatile boolean relocated;
     private boolean oldDataDiscarded;
     private boolean wasAheadOfLeader;
     private long nextLogNanos = System.nanoTime() + LOG_DELAY.toNanos();
@@ -85,6 +87,7 @@ public final class MetadataMember implements AutoCloseable {
         try {
             storedState = storage.recoverState();
             forceId = storage.readForceId();
+            relocated = storage.isRelocated(listAddresses());
         } catch (IOException | RuntimeException failure) {
             directoryLock.close();
             throw failure;
@@ -125,12 +128,17 @@ public final class MetadataMember implements AutoCloseable {
             }
         }
         return state.setForceId(forceId)
-                .addAllMemberAddresses(configuration.members().stream()
-                        .map(MemberAddress::formatClientAddress)
-                        .toList())
+                .addAllMemberAddresses(listAddresses())
+                .setRelocated(relocated)
                 .setIncarnation(incarnation)
                 .setWaitReason(waitReason)
                 .build();
+    }
+
+    private List<String> listAddresses() {
+        return configuration.members().stream()
+                .map(MemberAddress::formatClientAddress)
+                .toList();
     }
 
     @Override
@@ -168,6 +176,8 @@ public final class MetadataMember implements AutoCloseable {
                 }
                 if (!oldDataDiscarded) {
                     storage.discardOldData();
+                    storage.recordAddresses(listAddresses());
+                    relocated = false;
                     oldDataDiscarded = true;
                     catchingUp = false;
                     LOG.info(
@@ -301,7 +311,8 @@ public final class MetadataMember implements AutoCloseable {
                 }
                 storage.prepareVote(storedState);
                 if (forced) {
-                    storage.raiseAcceptedEpoch(StartupPolicy.computeForcedEpoch(newest.getEpoch(), forceId));
+                    storage.raiseAcceptedEpoch(
+                            StartupPolicy.computeForcedEpoch(newest.getEpoch(), forceId, Instant.now()));
                 }
             }
         }
@@ -318,7 +329,7 @@ public final class MetadataMember implements AutoCloseable {
     /** Keeps a copy of a log that may have writes which the leader lacks. */
     private void keepDivergentData(MemberState leader) throws IOException {
         boolean missedForcedStart = leader.getForceId() != forceId;
-        if (StartupChecks.hasChanges(storedState) && (wasAheadOfLeader || missedForcedStart)) {
+        if (StartupChecks.hasChanges(storedState) && (wasAheadOfLeader || missedForcedStart || relocated)) {
             LOG.warn(
                     "the leader may lack writes of this member's log, which is kept in {}", storage.keepReplacedData());
         }

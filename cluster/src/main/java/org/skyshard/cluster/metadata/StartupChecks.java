@@ -100,6 +100,14 @@ final class StartupChecks {
                             .collect(Collectors.joining(", and "))
                     + "; stop the members whose --dir is wrong, and correct it or, after a restore, empty it");
         }
+        Predicate<MemberState> isRelocated = state -> state.getRelocated() && hasChanges(state);
+        if (reachable.stream().anyMatch(isRelocated)
+                && reachable.stream().anyMatch(state -> !state.getRelocated() && hasChanges(state))) {
+            return Optional.of(
+                    "the directory of " + listMembers(states, isRelocated)
+                            + " was last used at the addresses in its file skyshard-members, so it may be a copy from another cluster;"
+                            + " correct its --dir or empty it, or, if only the addresses have changed, delete that file and restart the member");
+        }
         if (!hasChanges(newest) && reachable.stream().anyMatch(MemberState::getDamaged)) {
             return Optional.of("the data of " + listMembers(states, MemberState::getDamaged)
                     + " is unreadable, and no member has any other; restore a backup");

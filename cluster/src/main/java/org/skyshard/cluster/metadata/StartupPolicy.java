@@ -1,5 +1,7 @@
 package org.skyshard.cluster.metadata;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -35,11 +37,23 @@ final class StartupPolicy {
     /** The members that a forced start omits may have later epochs, which must be neither reused nor preferred. */
     static final long MIN_FORCED_EPOCH_INCREMENT = 1000;
 
+    private static final Instant FORCED_EPOCH_ORIGIN = Instant.parse("2025-01-01T00:00:00Z");
+
+    /** An epoch has 31 bits, of which a wrong clock must not use up the last. */
+    private static final long MAX_CLOCK_EPOCH = 1L << 30;
+
     private StartupPolicy() {}
 
-    /** The random {@code forceId} keeps apart the epochs of two forced starts from one log. */
-    static long computeForcedEpoch(long newestEpoch, long forceId) {
-        return newestEpoch + MIN_FORCED_EPOCH_INCREMENT + Math.floorMod(forceId, 100_000);
+    /**
+     * Returns the seconds since {@link #FORCED_EPOCH_ORIGIN}, so that a forced start has a higher epoch than an earlier one whose log it
+     * omits. If that is not far enough above {@code newestEpoch}, the random {@code forceId} keeps two forced starts from one log apart.
+     */
+    static long computeForcedEpoch(long newestEpoch, long forceId, Instant now) {
+        long minimumEpoch = newestEpoch + MIN_FORCED_EPOCH_INCREMENT;
+        long clockEpoch = Duration.between(FORCED_EPOCH_ORIGIN, now).toSeconds();
+        return clockEpoch >= minimumEpoch && clockEpoch <= MAX_CLOCK_EPOCH
+                ? clockEpoch
+                : minimumEpoch + Math.floorMod(forceId, 100_000);
     }
 
     /**

@@ -130,6 +130,15 @@ public final class CatalogStore {
         }
     }
 
+    /** Returns whether {@code files} has the directory of a release in the catalog. */
+    public boolean hasLocalRelease(FileStore files) {
+        List<String> names = files.listDirectory(RELEASES_DIRECTORY);
+        return !names.isEmpty()
+                && readCatalog().catalog().getReleasesList().stream()
+                        .anyMatch(release ->
+                                names.contains(release.getDirectory().substring(RELEASES_DIRECTORY.length() + 1)));
+    }
+
     /** Deletes the local release directories that have a tombstone, and returns their names. */
     public List<String> deleteDroppedDirectories(CatalogSnapshot snapshot, FileStore files) {
         Set<String> liveDirectories = snapshot.catalog().getReleasesList().stream()

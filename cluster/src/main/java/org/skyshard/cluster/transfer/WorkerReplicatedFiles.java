@@ -158,6 +158,14 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         }
     }
 
+    /** Compares the size of each replica with {@code reference}, and repairs nothing. */
+    public ReplicaState inspectFile(FileReference reference) {
+        return classifyReplicas(
+                reference,
+                inspectReplicas(reference, false),
+                reference.holderIds().size());
+    }
+
     /** Another worker has the file if it keeps a surplus replica, or if the reference is from a backup and the file has moved since. */
     private List<NodeInfo> findUnlistedHolders(FileReference reference) {
         List<String> otherIds = membership.getWorkers().stream()

@@ -80,6 +80,25 @@ class MemberIdentityTest extends MemberFixture {
     }
 
     @Test
+    void refusesCopyThatHasRunInAnotherCluster() throws IOException {
+        createStore("own");
+        stopAllMembers();
+        for (int index = 0; index < 3; index++) {
+            copyTree(configureMember(index).dataDirectory(), directory.resolve("own" + index));
+        }
+        String ownAddresses = addresses;
+        addresses = MemberAddress.allocateLocalAddresses(3);
+        createStore("staging");
+        stopAllMembers();
+        addresses = ownAddresses;
+        mountDirectories("own", 0, 1);
+        startMembers(0, 1, 2);
+        awaitWaitReason(0, "the directory of metadata-2 was last used at");
+        mountDirectories("own", 2);
+        assertRestartRecovers("own");
+    }
+
+    @Test
     void keepsLogIfMembersOnceStartedWithoutTheirVolumes() throws IOException {
         createStore("own");
         unmountDirectories("own", 0, 1, 2);

@@ -2,6 +2,7 @@ package org.skyshard.cluster.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -51,6 +52,16 @@ class StartupPolicyTest {
             assertThat(Collections.max(voters, StartupPolicy.LOG_ORDER))
                     .usingComparator(StartupPolicy.LOG_ORDER)
                     .isEqualTo(Collections.max(states, StartupPolicy.LOG_ORDER));
+        }
+    }
+
+    @Test
+    void ordersForcedEpochsByTime() {
+        Instant first = Instant.parse("2027-01-01T00:00:00Z");
+        assertThat(StartupPolicy.computeForcedEpoch(5, 0, first.plusSeconds(1)))
+                .isGreaterThan(StartupPolicy.computeForcedEpoch(9, 99_999, first));
+        for (Instant wrongTime : List.of(Instant.EPOCH, Instant.parse("2200-01-01T00:00:00Z"))) {
+            assertThat(StartupPolicy.computeForcedEpoch(5, 7, wrongTime)).isEqualTo(1012);
         }
     }
 

@@ -15,7 +15,7 @@ import org.skyshard.storage.proto.TableEntry;
 import org.skyshard.storage.release.ReleaseManifest;
 
 /** Stages releases of small files on an {@link InProcessCluster} that has coordinator-0 and worker-1. */
-final class TestReleases {
+public final class TestReleases {
     private TestReleases() {}
 
     static FileEntry writeFile(FileStore store, String directory, String name, int fileBytes) {
@@ -30,7 +30,7 @@ final class TestReleases {
     }
 
     /** Writes each file on one worker only, and stages the release. */
-    static ReleaseManifest loadRelease(
+    public static ReleaseManifest loadRelease(
             InProcessCluster cluster, String name, int unitCount, int replicationFactor, int fileBytes) {
         ReleaseCatalog catalog = cluster.getNode("coordinator-0").getReleaseCatalog();
         Placement placement =

@@ -22,8 +22,10 @@ import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.proto.JobReplication;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
+import org.skyshard.coordinator.job.store.JobReplicaAudit;
 import org.skyshard.coordinator.job.store.ResultPins;
 import org.skyshard.coordinator.release.GenerateRequest;
 import org.skyshard.coordinator.release.LoadOptions;
@@ -349,6 +351,26 @@ class ReplicaSafetyTest {
             }
             drainWorker(drainedId);
             assertThat(listHolders(jobId)).hasSize(3);
+        }
+    }
+
+    /** {@code cluster health} makes this check while a coordinator of an earlier version remains. */
+    @Test
+    void auditFindsMissingReplicasWithoutACoordinator() throws IOException {
+        startCluster(2, 2);
+        String jobId = completeJob("CREATE TABLE mydb.names AS " + SMALL_QUERY);
+        cluster.stopNodes("coordinator-0");
+        try (ClusterAdministration administration = new ClusterAdministration(cluster.getMetadataAddresses(), null)) {
+            JobReplicaAudit audit = new JobReplicaAudit(administration);
+            JobReplication.Builder expected =
+                    JobReplication.newBuilder().setCoordinatorCount(1).setJobCount(1);
+            assertThat(audit.checkAllJobs()).isEqualTo(expected.build());
+            LocalFileStore.deleteTree(getJobDirectory("worker-0", jobId));
+            assertThat(audit.checkAllJobs())
+                    .isEqualTo(expected.clone().setUnsafeJobCount(1).build());
+            LocalFileStore.deleteTree(getJobDirectory("worker-1", jobId));
+            assertThat(audit.checkAllJobs())
+                    .isEqualTo(expected.setLostJobCount(1).addLostJobIds(jobId).build());
         }
     }
 }

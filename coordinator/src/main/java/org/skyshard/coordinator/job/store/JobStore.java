@@ -342,7 +342,7 @@ public final class JobStore {
         return found;
     }
 
-    private static JobRecord parseRecord(String id, byte[] data) {
+    static JobRecord parseRecord(String id, byte[] data) {
         try {
             JobRecord record = JobRecord.parseFrom(data);
             if (record.getFormatVersion() != FORMAT_VERSION
