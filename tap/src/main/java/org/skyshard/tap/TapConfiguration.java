@@ -39,11 +39,20 @@ public record TapConfiguration(
         @Nullable Long maxUploadBytes,
         @Nullable Long maxUploadRows,
         @Nullable Long downloadMemoryBytes,
+        @Nullable Long downloadBytesPerSecond,
         @Nullable Integer idleTimeoutSeconds,
         @Nullable Quota quota,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Quota> userQuotas) {
     public static final TapConfiguration DEFAULT =
-            new TapConfiguration(null, null, List.of(), null, false, null, null, null, null, null, Map.of());
+            new TapConfiguration(null, null, List.of(), null, false, null, null, null, null, null, null, Map.of());
+
+    public TapConfiguration {
+        if (downloadBytesPerSecond != null && downloadBytesPerSecond < 0) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    "download_bytes_per_second is " + downloadBytesPerSecond + "; expected a rate, or 0 for no limit");
+        }
+    }
 
     public static TapConfiguration readFile(Path file) {
         try {
@@ -82,9 +91,20 @@ public record TapConfiguration(
                 downloadMemoryBytes, Runtime.getRuntime().maxMemory() / 4);
     }
 
+    /** Returns 0 for no limit. The default suits a link of 1 Gbit/s, unless all clients are on this machine. */
+    public long getDownloadRateLimit(boolean listensOnLoopback) {
+        return Objects.requireNonNullElse(
+                downloadBytesPerSecond, listensOnLoopback && publicUrl == null ? 0 : 100_000_000L);
+    }
+
     /** Applies to an unused connection and to a blocked read or write, not to a request that waits for its query. */
     public Duration getIdleTimeout() {
         return Duration.ofSeconds(Objects.requireNonNullElse(idleTimeoutSeconds, 600));
+    }
+
+    /** Applies to a blocked transfer whose memory another one waits for. */
+    public Duration getStallTimeout() {
+        return getIdleTimeout().dividedBy(40);
     }
 
     public Quota getQuota(String userName) {

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,8 @@ import org.skyshard.tap.admin.ReleaseRoutes;
 import org.skyshard.tap.backend.ClusterBackend;
 import org.skyshard.tap.backend.TapBackend;
 import org.skyshard.tap.console.ConsoleRoutes;
+import org.skyshard.tap.format.DocumentStreamer;
+import org.skyshard.tap.format.DownloadPacer;
 import org.skyshard.tap.format.ResultStreamer;
 import org.skyshard.tap.http.BufferBudget;
 import org.skyshard.tap.http.DisconnectMonitor;
@@ -65,7 +68,7 @@ public final class TapServer implements AutoCloseable {
             streamer = addResource(new ResultStreamer(
                     Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
                     new BufferBudget(configuration.getDownloadMemoryLimit()),
-                    configuration.getIdleTimeout().dividedBy(40)));
+                    configuration.getStallTimeout()));
             Router router = createRouter(options, configuration, authenticator, backend);
             additionalRoutes.forEach(routes -> routes.addRoutes(router));
             HttpListener listener = addResource(new HttpListener(options, configuration, router));
@@ -126,7 +129,11 @@ public final class TapServer implements AutoCloseable {
                         disconnectMonitor,
                         maxUploadBytes,
                         configuration.getUploadRowLimit())),
-                new ResultSender(streamer, backend.getJobService()),
+                new ResultSender(
+                        streamer,
+                        DownloadPacer.createPacer(configuration.getDownloadRateLimit(
+                                InetAddress.getByName(options.host()).isLoopbackAddress())),
+                        backend.getJobService()),
                 new QuotaEnforcer(configuration::getQuota, authenticator::limitRole, backend.getJobService()),
                 new QueryRecorder(
                         registry, addResource(new QueryLog(options.directory().resolve("queries.log")))));
@@ -145,7 +152,11 @@ public final class TapServer implements AutoCloseable {
                 context.recorder()::countResponse);
         List.of(
                         new SyncRoutes(backend.getQueryService(), disconnectMonitor, context),
-                        new JobReadRoutes(backend.getJobService()),
+                        new JobReadRoutes(
+                                backend.getJobService(),
+                                new DocumentStreamer(
+                                        new BufferBudget(Runtime.getRuntime().maxMemory() / 8),
+                                        configuration.getStallTimeout())),
                         new ResultRoutes(backend, context),
                         new JobWriteRoutes(backend.getJobService(), context),
                         new VosiRoutes(

@@ -85,6 +85,14 @@ class AsyncQueryTest extends ServerFixture {
     }
 
     @Test
+    void endsAnUnlimitedWaitBeforeAProxyTimesOut() throws Exception {
+        client.submitJob(new TapQuery("one", "csv"));
+        assertThat(sendGet(JOB + "?WAIT=-1").body()).contains("COMPLETED");
+        assertThat(((FakeJobService) backend.getJobService()).lastWaitTimeout)
+                .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(29));
+    }
+
+    @Test
     void filtersTheJobList() throws Exception {
         for (String sql : List.of("one", "hold", "bad", "one")) {
             client.submitJob(new TapQuery(sql, "csv"));

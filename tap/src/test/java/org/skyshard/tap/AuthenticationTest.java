@@ -153,6 +153,12 @@ class AuthenticationTest extends ServerFixture {
     }
 
     @Test
+    void listsAllColumnsUnderThePrefixThatRequiresCredentials() throws Exception {
+        startServer(USERS + "allow_anonymous: true\n");
+        assertThat(signIn("first").getText("/auth/tap/tables?detail=min")).contains("<name>RAJ2000</name>");
+    }
+
+    @Test
     void countsNoQueryWhoseResponseIsComplete() throws Exception {
         startServer("quota: {max_sync_queries: 1}");
         CompletableFuture<Void> closing = new CompletableFuture<>();

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.skyshard.common.ErrorCode;
@@ -48,6 +49,9 @@ final class FakeJobService implements JobService {
     static final int STORED_ROW_BYTES = 1000;
 
     final Map<String, byte[]> attachments = new ConcurrentHashMap<>();
+    final AtomicInteger parameterReadCount = new AtomicInteger();
+    volatile boolean abbreviates;
+    volatile Duration lastWaitTimeout;
     private final QueryService queryService;
     private final LinkedHashMap<String, Job> jobs = new LinkedHashMap<>();
     private int createdCount;
@@ -63,7 +67,15 @@ final class FakeJobService implements JobService {
 
     @Override
     public Map<String, String> readParameters(String id) {
+        parameterReadCount.incrementAndGet();
         return getJob(id).parameters();
+    }
+
+    @Override
+    public long getParameterBytes(String id) {
+        return getJob(id).parameters().values().stream()
+                .mapToLong(String::length)
+                .sum();
     }
 
     @Override
@@ -131,7 +143,7 @@ final class FakeJobService implements JobService {
                 job.user,
                 job.phase,
                 Map.copyOf(job.parameters),
-                false,
+                abbreviates,
                 job.creationTime,
                 null,
                 null,
@@ -150,6 +162,7 @@ final class FakeJobService implements JobService {
 
     @Override
     public synchronized JobStatus waitForPhaseChange(String id, JobPhase phase, Duration timeout) {
+        lastWaitTimeout = timeout;
         long deadline = System.nanoTime() + timeout.toNanos();
         JobPhase initialPhase = phase == null ? findJob(id).phase : phase;
         try {

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.common.client.TapResult;
@@ -108,6 +110,39 @@ class RequestMemoryTest extends ServerFixture {
                         + "\r\n\r\n" + form));
             }
             await().atMost(Duration.ofMinutes(1)).until(() -> backend.blockedCount.get() == queryCount);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    /** The clients read nothing, and no socket buffers the whole document. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "/parameters", "/parameters/query"})
+    void queuesTheDocumentsOfAJobWithALongQuery(String suffix) throws Exception {
+        startServer("idle_timeout_seconds: 100000");
+        FakeJobService jobs = (FakeJobService) backend.getJobService();
+        jobs.abbreviates = true;
+        String query = "x".repeat(15 << 20);
+        String path = URI.create(sendPost("/tap/async", "QUERY=" + query)
+                                .headers()
+                                .firstValue("Location")
+                                .orElseThrow())
+                        .getPath()
+                + suffix;
+        assertThat(sendGet(path).body().contains(query)).isTrue();
+        jobs.parameterReadCount.set(0);
+        int fittingCount = Math.toIntExact(Runtime.getRuntime().maxMemory() / 8 / query.length());
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            while (sockets.size() < fittingCount + 5) {
+                sockets.add(openSocket("GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n"));
+            }
+            await().during(Duration.ofSeconds(1))
+                    .atMost(Duration.ofMinutes(1))
+                    .untilAsserted(
+                            () -> assertThat(jobs.parameterReadCount.get()).isBetween(1, fittingCount));
         } finally {
             for (Socket socket : sockets) {
                 socket.close();

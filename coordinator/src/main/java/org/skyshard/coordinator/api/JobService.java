@@ -38,6 +38,9 @@ public interface JobService {
     /** Returns the unabbreviated parameters. Throws a retryable exception if a long request is unreachable. */
     Map<String, String> readParameters(String jobId);
 
+    /** Returns the stored size of the unabbreviated parameters. */
+    long getParameterBytes(String jobId);
+
     JobProgress getProgress(String jobId);
 
     /**

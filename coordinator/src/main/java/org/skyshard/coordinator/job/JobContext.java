@@ -39,6 +39,7 @@ record JobContext(
         Semaphore checkpointPermits,
         QueryMemoryBudget memoryBudget,
         QueryMemoryBudget planningBudget,
+        PartPacker partPacker,
         Supplier<JobPolicy> policy,
         ByteQuotas byteQuotas,
         PersonalTables tables) {

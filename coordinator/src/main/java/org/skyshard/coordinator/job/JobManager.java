@@ -63,6 +63,7 @@ import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
 import org.skyshard.coordinator.protocol.JobResult;
+import org.skyshard.coordinator.protocol.Payload;
 import org.skyshard.coordinator.query.PartialLeases;
 import org.skyshard.coordinator.query.QueryMemoryBudget;
 import org.skyshard.coordinator.query.QueryPreparer;
@@ -144,6 +145,7 @@ public final class JobManager implements JobService, AutoCloseable {
                 new Semaphore(Checkpointer.CONCURRENT_WRITE_COUNT, true),
                 new QueryMemoryBudget(configuration.memoryBytes() / 3),
                 new QueryMemoryBudget(configuration.memoryBytes() / 8),
+                new PartPacker(configuration.memoryBytes() / 4),
                 () -> policy,
                 new ByteQuotas(lister),
                 new PersonalTables(
@@ -263,6 +265,12 @@ public final class JobManager implements JobService, AutoCloseable {
     @Override
     public Map<String, String> readParameters(String jobId) {
         return files.readRequest(store.getRecentRecord(jobId)).getParametersMap();
+    }
+
+    @Override
+    public long getParameterBytes(String jobId) {
+        Payload request = store.getRecentRecord(jobId).getRequest();
+        return request.getFile().getSizeBytes() + request.getInline().size();
     }
 
     @Override

@@ -71,7 +71,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         this.tracker = tracker;
         TableChange change = query.tableChange();
         this.tableChange = change == null ? null : new TableChangeRun(context, lease, query.user(), change);
-        this.resultWriter = new ResultWriter(context, lease.key());
+        this.resultWriter = new ResultWriter(context, lease.key(), query.user());
         this.usage = context.byteQuotas()
         .new JobUsage(
                 lease,

@@ -1,6 +1,5 @@
 package org.skyshard.coordinator.job;
 
-import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,10 +10,10 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,6 @@ import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.coordinator.job.store.JobFiles;
@@ -47,7 +45,6 @@ import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PersistPartialRequest;
 import org.skyshard.exchange.protocol.PersistPartialResponse;
 import org.skyshard.exchange.protocol.QueryKey;
-import org.skyshard.executor.api.FrameCodec;
 
 /**
  * Makes a job's result durable. A large partial stays on the worker that produced it and is copied from there, while
@@ -56,7 +53,6 @@ import org.skyshard.executor.api.FrameCodec;
 final class ResultWriter implements AutoCloseable {
     static final String DIRECTORY_PREFIX = "result-";
     static final int MINIMUM_UNPACKED_BYTES = 1 << 20;
-    private static final int PACKED_PART_BYTES = 4 << 20;
     private static final int CONCURRENT_PART_COUNT = 16;
 
     private record StoredPart(FileReference reference, FrameIndex index) {}
@@ -69,11 +65,10 @@ final class ResultWriter implements AutoCloseable {
     private final RpcChannels channels;
     private final JobFiles files;
     private final PartialFetcher fetcher;
+    private final PartPacker packer;
     private final QueryKey key;
+    private final String user;
     private final ExecutorService threads;
-
-    /** Bounds the packed parts in memory. */
-    private final Semaphore packedPartPermits = new Semaphore(CONCURRENT_PART_COUNT);
 
     private final Map<String, LargePart> partsByPartialName = new HashMap<>();
 
@@ -85,7 +80,9 @@ final class ResultWriter implements AutoCloseable {
 
     private volatile boolean closed;
 
-    ResultWriter(JobContext context, QueryKey key) {
+    ResultWriter(JobContext context, QueryKey key, String user) {
+        this.packer = context.partPacker();
+        this.user = user;
         this.membership = context.membership();
         this.catalog = context.catalog();
         this.channels = context.channels();
@@ -218,7 +215,9 @@ final class ResultWriter implements AutoCloseable {
                         .computeIfAbsent(partial.getName(), _ -> {
                             List<NodeInfo> workers = catalog.getPlacementWorkers();
                             return new LargePart(
-                                    startPart(name -> replicatePartial(partial, holder, name)), workers, false);
+                                    startPart(threads, name -> replicatePartial(partial, holder, name)),
+                                    workers,
+                                    false);
                         })
                         .file();
     }
@@ -226,39 +225,27 @@ final class ResultWriter implements AutoCloseable {
     /** One reader overlaps the transfers. The last {@code excessRowCount} rows are omitted. */
     private List<CompletableFuture<StoredPart>> packPartials(List<Partial> partials, long excessRowCount)
             throws InterruptedException {
-        List<CompletableFuture<StoredPart>> parts = new ArrayList<>();
-        ByteString frames = ByteString.EMPTY;
         long rowCount = partials.stream().mapToLong(Partial::getRowCount).sum() - excessRowCount;
-        BatchSource allRows = new PartialReader(fetcher, key.getId(), partials, 0);
-        try (BatchSource reader = excessRowCount > 0 ? new RowRangeSource(allRows, 0, rowCount) : allRows) {
-            for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
-                frames = frames.concat(FrameCodec.encodeFrame(batch));
-                if (frames.size() >= PACKED_PART_BYTES) {
-                    parts.add(startPackedPart(frames.toByteArray()));
-                    frames = ByteString.EMPTY;
-                }
-            }
-        }
-        if (!frames.isEmpty()) {
-            parts.add(startPackedPart(frames.toByteArray()));
-        }
-        return parts;
+        return packer.packRows(
+                user,
+                partials.stream().mapToLong(Partial::getByteCount).sum(),
+                () -> {
+                    BatchSource allRows = new PartialReader(fetcher, key.getId(), partials, 0);
+                    return excessRowCount > 0 ? new RowRangeSource(allRows, 0, rowCount) : allRows;
+                },
+                this::startPackedPart);
     }
 
-    private CompletableFuture<StoredPart> startPackedPart(byte[] frames) throws InterruptedException {
-        packedPartPermits.acquire();
-        return startPart(name -> {
-            try {
-                FrameIndexer indexer = new FrameIndexer();
-                indexer.addFrames(ByteBuffer.wrap(frames));
-                return new StoredPart(files.writePart(name, frames), indexer.buildIndex());
-            } finally {
-                packedPartPermits.release();
-            }
+    /** The part holds memory that all jobs share, so it must not queue behind this job's large parts. */
+    private CompletableFuture<StoredPart> startPackedPart(byte[] frames) {
+        return startPart(Thread::startVirtualThread, name -> {
+            FrameIndexer indexer = new FrameIndexer();
+            indexer.addFrames(ByteBuffer.wrap(frames));
+            return new StoredPart(files.writePart(name, frames), indexer.buildIndex());
         });
     }
 
-    private CompletableFuture<StoredPart> startPart(Function<String, StoredPart> writing) {
+    private CompletableFuture<StoredPart> startPart(Executor executor, Function<String, StoredPart> writing) {
         String name = JobFiles.createName(key.getId(), DIRECTORY_PREFIX + key.getEpoch());
         CompletableFuture<StoredPart> part = CompletableFuture.supplyAsync(
                 () -> {
@@ -267,7 +254,7 @@ final class ResultWriter implements AutoCloseable {
                     }
                     return writing.apply(name);
                 },
-                threads);
+                executor);
         unlistedPartsByName.put(name, part);
         return part;
     }

@@ -32,6 +32,7 @@ import org.skyshard.executor.api.FragmentContext;
 import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.PlanCodec;
+import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
 import org.slf4j.Logger;
@@ -49,6 +50,9 @@ public final class RunningTask implements FragmentContext {
     private static final long BATCH_BYTES_PER_VALUE = 2 * Long.BYTES;
 
     private static final long MINIMUM_WIDE_BATCH_BYTES = 4 << 20;
+
+    /** A scan permit covers one batch of this many columns for each thread. */
+    private static final int SCAN_COLUMNS_PER_MEBIBYTE = (1 << 20) / Float.BYTES / Batch.TARGET_ROW_COUNT;
 
     private final TaskExecutor executor;
     private final TaskRequest request;
@@ -117,8 +121,16 @@ public final class RunningTask implements FragmentContext {
         sendEvent(TaskEvent.newBuilder());
     }
 
-    /** Waits until the node has memory for one more scan task. */
+    /** Waits until the node has memory for one more scan task. A wide one waits in a queue of its own, and delays no other. */
     void acquireScanPermit() {
+        int columnCount = Stages.streamNodes(stage.getRoot())
+                .mapToInt(PlanNode::getOutputTypesCount)
+                .max()
+                .orElseThrow();
+        if (columnCount > SCAN_COLUMNS_PER_MEBIBYTE) {
+            wideBatchPermit = acquirePermits(
+                    executor.wideScanMemory, executor.coreCount * columnCount / SCAN_COLUMNS_PER_MEBIBYTE);
+        }
         scanPermit = acquirePermits(executor.scanPermits, 1);
     }
 

@@ -57,6 +57,10 @@ public final class TaskExecutor implements AutoCloseable {
     /** The mebibytes for the wide batches of interactive tasks, whose slots do not bound them. */
     final AdmissionQueue wideBatchMemory;
 
+    /** The mebibytes for the wide batches of scan tasks, which a scan permit does not cover. */
+    final AdmissionQueue wideScanMemory;
+
+    final int coreCount;
     private final InputBuffers inputBuffers;
     private final ChunkTaskRunner chunkRunner;
     private final PartialFetcher fetcher;
@@ -84,13 +88,15 @@ public final class TaskExecutor implements AutoCloseable {
             ReplicatedFiles replicatedFiles,
             TableProvider tables,
             ChunkTaskRunner chunkRunner) {
-        int coreCount = configuration.coreCount();
+        this.coreCount = configuration.coreCount();
         this.scopes = new QueryScopes(configuration, localNode, membership, channels, fileStore);
         this.tables = tables;
         int scanPermitCount =
                 Math.max(MINIMUM_SCAN_PERMIT_COUNT, (int) (configuration.memoryBytes() >> 20) / (1 + coreCount));
         this.scanPermits = new AdmissionQueue(() -> scanPermitCount, Integer.MAX_VALUE);
         this.wideBatchMemory =
+                new AdmissionQueue(() -> (int) (configuration.memoryBytes() / 4 >> 20), Integer.MAX_VALUE);
+        this.wideScanMemory =
                 new AdmissionQueue(() -> (int) (configuration.memoryBytes() / 4 >> 20), Integer.MAX_VALUE);
         this.inputBuffers = new InputBuffers(configuration.memoryBytes() / 4, coreCount);
         this.chunkRunner = chunkRunner;

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,10 +26,14 @@ import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
+import org.skyshard.common.DataType;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.Stage;
 
 /** One user's tasks ask for more permits than a node has, and keep them. */
 class UserSharesTest {
@@ -36,6 +41,7 @@ class UserSharesTest {
 
     private final CountDownLatch endOfTasks = new CountDownLatch(1);
     private TaskExecutor executor;
+    private Stage stage = Stage.getDefaultInstance();
 
     @BeforeEach
     void createExecutor(@TempDir Path directory) throws IOException {
@@ -91,6 +97,19 @@ class UserSharesTest {
                 .succeedsWithin(TIMEOUT);
     }
 
+    @Test
+    void queuesWideScansBeyondAQuarterOfTheHeapButNoNarrowScan() {
+        stage = Stage.newBuilder()
+                .setRoot(PlanNode.newBuilder()
+                        .addAllOutputTypes(Collections.nCopies(1000, PlanTypes.toValueType(DataType.REAL))))
+                .build();
+        occupyPermits(100, 0, RunningTask::acquireScanPermit);
+        assertThat(executor.scanPermits.getRunningCount()).isBetween(1, 10);
+        stage = Stage.getDefaultInstance();
+        assertThat(CompletableFuture.runAsync(createTask("alice", 0)::acquireScanPermit, Thread::startVirtualThread))
+                .succeedsWithin(TIMEOUT);
+    }
+
     private void occupyPermits(int taskCount, long inputBytes, Consumer<RunningTask> acquisition) {
         List<Thread> threads = Stream.generate(() -> createTask("alice", inputBytes))
                 .limit(taskCount)
@@ -106,6 +125,7 @@ class UserSharesTest {
         TaskRequest request = TaskRequest.newBuilder()
                 .setQuery(QueryKey.newBuilder().setId(user))
                 .setUser(user)
+                .setStage(stage.toByteString())
                 .putInputs(
                         0,
                         PartialList.newBuilder()

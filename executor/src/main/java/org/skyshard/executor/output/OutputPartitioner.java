@@ -15,6 +15,7 @@ import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
 import org.skyshard.executor.operator.UnaggregatedBatch;
+import org.skyshard.executor.spill.MemoryReservation;
 import org.skyshard.executor.spill.PartitionBuffer;
 import org.skyshard.executor.spill.RowCopier;
 import org.skyshard.plan.Aggregate;
@@ -43,6 +44,8 @@ public final class OutputPartitioner implements Operator {
     private final boolean writesStates;
     /** The rows of an output with one partition. */
     private final BatchBuilder pendingRows;
+
+    private final MemoryReservation pendingMemory;
     /** The rows of an output with several partitions. */
     private final @Nullable PartitionBuffer buffer;
 
@@ -65,6 +68,7 @@ public final class OutputPartitioner implements Operator {
                 stage.getRoot().hasAggregate() && stage.getRoot().getAggregate().getMode() == Aggregate.Mode.PARTIAL;
         types = PlanTypes.getOutputTypes(stage.getRoot());
         pendingRows = new BatchBuilder(types);
+        pendingMemory = new MemoryReservation(context.getMemory());
         groupSize = Math.max(1, stage.getOutput().getGroupSize());
         StageOutput output = stage.getOutput();
         buffer = output.getKind() == StageOutput.Kind.GATHER || output.getPartitionCount() <= 1
@@ -113,6 +117,11 @@ public final class OutputPartitioner implements Operator {
                 writePendingRows();
             }
         }
+        if (buffer == null && !pendingMemory.tryResize(pendingRows.getRetainedBytes())) {
+            writePendingRows();
+            var _ = pendingRows.build();
+            pendingMemory.close();
+        }
     }
 
     @Override
@@ -136,6 +145,7 @@ public final class OutputPartitioner implements Operator {
 
     @Override
     public void close() {
+        pendingMemory.close();
         if (buffer != null) {
             buffer.close();
         }

@@ -6,12 +6,14 @@ import static org.skyshard.executor.spill.TestRows.ALL_TYPES;
 import com.google.common.collect.Lists;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +56,31 @@ class OutputPartitionerTest {
             operator.flush();
         }
         assertThat(batches).isEqualTo(Lists.partition(rows, 16_384));
+    }
+
+    @Test
+    void keepsNoMoreRowsThanItsMemoryBudgetAllows() {
+        List<DataType> types = Collections.nCopies(500, DataType.BIGINT);
+        List<List<Object>> rows = Collections.nCopies(10, Collections.nCopies(types.size(), 1L));
+        long rowBytes = (long) Long.BYTES * types.size();
+        SpillTestContext context = new SpillTestContext(directory, 400_000);
+        AtomicLong pendingBytes = new AtomicLong();
+        try (Operator operator = new OutputPartitioner(
+                Stage.newBuilder().setRoot(TestRows.createNode(types)).build(),
+                null,
+                context,
+                (_, batch) -> pendingBytes.addAndGet(-rowBytes * batch.rowCount()))) {
+            for (int index = 0; index < 100; index++) {
+                pendingBytes.addAndGet(rowBytes * rows.size());
+                operator.consume(new PlainRowBatch(Batches.fromRows(types, rows)));
+                assertThat(pendingBytes.get())
+                        .isLessThanOrEqualTo(context.getMemory().getReservedBytes())
+                        .isLessThan(400_000);
+            }
+            operator.flush();
+        }
+        assertThat(pendingBytes).hasValue(0);
+        context.verifyResourcesReleased();
     }
 
     @Test

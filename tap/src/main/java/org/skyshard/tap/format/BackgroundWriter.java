@@ -17,13 +17,15 @@ final class BackgroundWriter implements AutoCloseable {
 
     private final BufferBudget.Reservation reservation;
     private final Duration stallTimeout;
+    private final ResultStreamer.Output output;
 
     /** One for each write, oldest first. Each waits for its predecessor. */
     private final Deque<Thread> threads = new ArrayDeque<>();
 
     private volatile @Nullable Throwable failure;
 
-    BackgroundWriter(BufferBudget.Reservation reservation, Duration stallTimeout) {
+    BackgroundWriter(BufferBudget.Reservation reservation, Duration stallTimeout, ResultStreamer.Output output) {
+        this.output = output;
         this.reservation = reservation;
         this.stallTimeout = stallTimeout;
     }
@@ -62,7 +64,7 @@ final class BackgroundWriter implements AutoCloseable {
             Uninterruptibles.joinUninterruptibly(thread, stallTimeout);
             if (!thread.isAlive()) {
                 threads.remove();
-            } else if (reservation.isContended()) {
+            } else if (reservation.isContended() && output.isClientStalled(stallTimeout)) {
                 thread.interrupt();
             }
         }

@@ -42,9 +42,13 @@ record EncodingPlan(
     /** Columns exist as vectors and as pages, and the last batch exceeds the nominal size. */
     private static final int COLUMN_TASK_BUFFER_RATIO = 3;
 
+    static boolean isInteractive(long rowCount, int columnCount) {
+        return rowCount * columnCount <= MAX_INTERACTIVE_VALUE_COUNT;
+    }
+
     static EncodingPlan createPlan(long rowCount, int columnCount, ResultFormat format) {
         long valueCount = rowCount * columnCount;
-        boolean interactive = valueCount <= MAX_INTERACTIVE_VALUE_COUNT;
+        boolean interactive = isInteractive(rowCount, columnCount);
         if (format != ResultFormat.PARQUET) {
             return new EncodingPlan(ROW_SEGMENT_BYTES, Long.MAX_VALUE, 1, ROW_TASK_BYTES, 0, interactive);
         } else if (interactive) {

@@ -38,6 +38,11 @@ public final class ResultStreamer implements AutoCloseable {
 
         /** Receives the format's error marker. A resumable download omits it, since it would remain in the client's file. */
         default void writeErrorMarker(ByteBuffer bytes) throws IOException {}
+
+        /** Called once a segment's write has lasted {@code timeout}. Returns false if the client is not the cause. */
+        default boolean isClientStalled(Duration timeout) {
+            return true;
+        }
     }
 
     private final SegmentPipeline pipeline;
@@ -107,6 +112,7 @@ public final class ResultStreamer implements AutoCloseable {
                         start.getRowIndex(),
                         range.getRowCount(),
                         encoder,
+                        output,
                         () -> range.writeRows(buffer.drainBytes()));
             }
         }
@@ -144,7 +150,7 @@ public final class ResultStreamer implements AutoCloseable {
 
     private ResultLayout writeInline(ByteBuffer bytes, BufferBudget.Reservation reservation, Output output)
             throws IOException {
-        try (BackgroundWriter writer = new BackgroundWriter(reservation, stallTimeout)) {
+        try (BackgroundWriter writer = new BackgroundWriter(reservation, stallTimeout, output)) {
             writer.startWrite(() -> writeSlices(bytes, output, true));
             writer.waitForWrites(0);
         }
@@ -182,7 +188,7 @@ public final class ResultStreamer implements AutoCloseable {
             throws IOException {
         ByteString header = ByteString.copyFrom(buffer.drainBytes());
         LayoutRecorder recorder = new LayoutRecorder(encoder, header);
-        run.encodeRows(result, 0, result.getRowCount(), encoder, new SegmentPipeline.Listener() {
+        run.encodeRows(result, 0, result.getRowCount(), encoder, output, new SegmentPipeline.Listener() {
             // The header waits for the first rows, so that an unreadable result gets an error status.
             private boolean headerWritten;
 
@@ -223,7 +229,7 @@ public final class ResultStreamer implements AutoCloseable {
     }
 
     /** Leaves the position of {@code bytes} unchanged. */
-    private static void writeSlices(ByteBuffer bytes, Output output, boolean last) throws IOException {
+    static void writeSlices(ByteBuffer bytes, Output output, boolean last) throws IOException {
         for (int offset = bytes.position(); offset < bytes.limit(); ) {
             int length = Math.min(MAX_WRITE_BYTES, bytes.limit() - offset);
             output.writeBytes(bytes.slice(offset, length), last && offset + length == bytes.limit());

@@ -106,10 +106,16 @@ final class SegmentPipeline implements AutoCloseable {
             }
         }
 
-        void encodeRows(QueryResult result, long firstRow, long rowCount, ResultEncoder encoder, Listener listener)
+        void encodeRows(
+                QueryResult result,
+                long firstRow,
+                long rowCount,
+                ResultEncoder encoder,
+                ResultStreamer.Output output,
+                Listener listener)
                 throws IOException {
             try (BatchSource source = result.openRows(firstRow, rowCount);
-                    BackgroundWriter writer = new BackgroundWriter(reservation, stallTimeout)) {
+                    BackgroundWriter writer = new BackgroundWriter(reservation, stallTimeout, output)) {
                 SegmentReader reader =
                         new SegmentReader(source, firstRow, rowCount, plan.segmentBytes(), plan.sectionRowCount());
                 for (boolean last = false; !last; ) {

@@ -31,6 +31,9 @@ import org.skyshard.tap.security.User;
 
 /** One request and its response, for one thread. Writes block. The status is 200 unless it is set. */
 public final class HttpCall {
+    public static final String TEXT_TYPE = "text/plain;charset=utf-8";
+    public static final String XML_TYPE = "text/xml;charset=utf-8";
+
     private static final long MAX_DISCARDED_BYTES = 1L << 30;
 
     /** Python's HTTP client refuses a header line above 64 KiB. */
@@ -66,7 +69,7 @@ public final class HttpCall {
         return Request.getPathInContext(request).substring(getPathPrefix().length());
     }
 
-    boolean requiresCredentials() {
+    public boolean requiresCredentials() {
         return !getPathPrefix().isEmpty();
     }
 
@@ -152,7 +155,7 @@ public final class HttpCall {
     }
 
     public void sendText(String text) throws IOException {
-        sendText("text/plain;charset=utf-8", text);
+        sendText(TEXT_TYPE, text);
     }
 
     public void sendText(String contentType, String text) throws IOException {
@@ -160,7 +163,7 @@ public final class HttpCall {
     }
 
     public void sendXml(String document) throws IOException {
-        sendText("text/xml;charset=utf-8", document);
+        sendText(XML_TYPE, document);
     }
 
     /** Sends the headers and the whole body in one write. */

@@ -42,6 +42,11 @@ public record JobAccess(JobService jobService) {
         return job.abbreviated() ? job.withParameters(jobService.readParameters(job.id())) : job;
     }
 
+    /** Returns the job with all parameters, of which QUERY may be abbreviated. */
+    JobStatus completeOptions(JobStatus job) {
+        return job.parameters().isEmpty() ? completeParameters(job) : job;
+    }
+
     /** Like {@link #completeParameters}, but leaves them abbreviated if the request is unreachable. */
     JobStatus tryCompleteParameters(JobStatus job) {
         try {

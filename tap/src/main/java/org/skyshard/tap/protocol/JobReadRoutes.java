@@ -5,12 +5,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.TapParameters;
+import org.skyshard.tap.format.DocumentStreamer;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.format.VoTableDocument;
 import org.skyshard.tap.http.Access;
@@ -23,10 +25,15 @@ import org.skyshard.tap.http.Routes;
 public final class JobReadRoutes implements Routes {
     private static final long MAX_WAIT_SECONDS = 60;
 
+    /** For WAIT=-1. Proxies commonly give up on a response after 30 or 60 s. */
+    private static final long DEFAULT_WAIT_SECONDS = 25;
+
     private final JobService jobService;
     private final JobAccess jobs;
+    private final DocumentStreamer documents;
 
-    public JobReadRoutes(JobService jobService) {
+    public JobReadRoutes(JobService jobService, DocumentStreamer documents) {
+        this.documents = documents;
         this.jobService = jobService;
         jobs = new JobAccess(jobService);
     }
@@ -47,10 +54,7 @@ public final class JobReadRoutes implements Routes {
         addTextRoute(router, "destruction", job -> UwsTimes.formatTime(job.destructionTime()));
         addTextRoute(router, "owner", JobStatus::user);
         addRoute(router, "/{id}/error", this::sendError);
-        addRoute(
-                router,
-                "/{id}/parameters",
-                call -> call.sendXml(UwsDocuments.formatParameters(jobs.completeParameters(jobs.getOwnJob(call)))));
+        addRoute(router, "/{id}/parameters", this::sendParameters);
         addRoute(router, "/{id}/parameters/{name}", this::sendParameter);
         addRoute(
                 router,
@@ -79,9 +83,13 @@ public final class JobReadRoutes implements Routes {
                 : jobService.waitForPhaseChange(
                         jobs.getRecentOwnJob(call).id(),
                         phase,
-                        Duration.ofSeconds(seconds < 0 ? MAX_WAIT_SECONDS : Math.min(seconds, MAX_WAIT_SECONDS)));
-        call.sendXml(
-                UwsDocuments.formatJob(jobs.tryCompleteParameters(job), jobs.findProgress(job), call.getBaseUrl()));
+                        Duration.ofSeconds(seconds < 0 ? DEFAULT_WAIT_SECONDS : Math.min(seconds, MAX_WAIT_SECONDS)));
+        sendDocument(
+                call,
+                job,
+                HttpCall.XML_TYPE,
+                () -> UwsDocuments.formatJob(
+                        jobs.tryCompleteParameters(job), jobs.findProgress(job), call.getBaseUrl()));
     }
 
     private void sendError(HttpCall call) throws IOException {
@@ -95,13 +103,35 @@ public final class JobReadRoutes implements Routes {
                 VoTableDocument.formatError(job.error().getMessage()));
     }
 
+    private void sendParameters(HttpCall call) throws IOException {
+        JobStatus job = jobs.getOwnJob(call);
+        sendDocument(call, job, HttpCall.XML_TYPE, () -> UwsDocuments.formatParameters(jobs.completeParameters(job)));
+    }
+
     private void sendParameter(HttpCall call) throws IOException {
         String name = call.getPathParameter("name");
-        String value =
-                jobs.completeParameters(jobs.getOwnJob(call)).parameters().get(name.toUpperCase(Locale.ROOT));
-        if (value == null) {
-            throw new SkyshardException(ErrorCode.NOT_FOUND, "the job has no parameter " + name);
+        JobStatus job = jobs.getOwnJob(call);
+        sendDocument(call, job, HttpCall.TEXT_TYPE, () -> {
+            String value = jobs.completeParameters(job).parameters().get(name.toUpperCase(Locale.ROOT));
+            if (value == null) {
+                throw new SkyshardException(ErrorCode.NOT_FOUND, "the job has no parameter " + name);
+            }
+            return value;
+        });
+    }
+
+    /** Sends a document that has the job's whole query. */
+    private void sendDocument(HttpCall call, JobStatus job, String contentType, Supplier<String> document)
+            throws IOException {
+        if (!job.abbreviated()) {
+            call.sendText(contentType, document.get());
+            return;
         }
-        call.sendText(value);
+        documents.streamDocument(job.user(), jobService.getParameterBytes(job.id()), document, (bytes, last) -> {
+            if (!call.hasStartedBody()) {
+                call.setHeader("Content-Type", contentType);
+            }
+            call.writeBody(bytes, last);
+        });
     }
 }

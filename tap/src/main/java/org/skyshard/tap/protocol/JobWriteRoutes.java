@@ -168,7 +168,7 @@ public final class JobWriteRoutes implements Routes {
     }
 
     private void startJob(HttpCall call, JobStatus job) {
-        String parameterError = findParameterError(jobs.completeParameters(job).parameters());
+        String parameterError = findParameterError(jobs.completeOptions(job).parameters());
         if (parameterError == null) {
             jobService.startJob(job.id(), call.getUserRole());
         } else {

@@ -168,6 +168,6 @@ public final class ResultRoutes implements Routes {
                     "job " + job.id() + " is " + job.phase() + " and has no result"
                             + (job.error() == null ? "" : ": " + job.error().getMessage()));
         }
-        return job.parameters().isEmpty() ? jobs.completeParameters(job) : job;
+        return jobs.completeOptions(job);
     }
 }

@@ -11,6 +11,7 @@ import org.skyshard.common.client.TapHeaders;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.protocol.ResultLayout;
+import org.skyshard.tap.format.DownloadPacer;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.format.ResultStreamer;
 import org.skyshard.tap.http.HttpCall;
@@ -25,9 +26,11 @@ public final class ResultSender {
     private static final Duration LAYOUT_PREFETCH_DELAY = Duration.ofSeconds(10);
 
     private final ResultStreamer streamer;
+    private final DownloadPacer pacer;
     private final ResultLayouts layouts;
 
-    public ResultSender(ResultStreamer streamer, JobService jobService) {
+    public ResultSender(ResultStreamer streamer, DownloadPacer pacer, JobService jobService) {
+        this.pacer = pacer;
         this.streamer = streamer;
         layouts = new ResultLayouts(streamer, jobService);
     }
@@ -41,8 +44,8 @@ public final class ResultSender {
                     Long.toString(ResultStreamer.getLength(
                             streamer.streamResult(call.getUser().name(), result, format, (_, _) -> {}))));
         }
-        return ResultStreamer.getLength(
-                streamer.streamResult(call.getUser().name(), result, format, new ResultStreamer.Output() {
+        return ResultStreamer.getLength(streamer.streamResult(
+                call.getUser().name(), result, format, pacer.paceOutput(result, new ResultStreamer.Output() {
                     @Override
                     public void writeBytes(ByteBuffer bytes, boolean last) throws IOException {
                         call.writeBody(bytes, last);
@@ -52,7 +55,7 @@ public final class ResultSender {
                     public void writeErrorMarker(ByteBuffer bytes) throws IOException {
                         call.writeBody(bytes, false);
                     }
-                }));
+                })));
     }
 
     /** Sends a file or the requested range of it, and returns the bytes sent. {@code result} has the file's rows. */
@@ -91,7 +94,13 @@ public final class ResultSender {
             return 0;
         }
         streamer.streamRange(
-                call.getUser().name(), result, file.format(), layout, range.first(), range.last() + 1, call::writeBody);
+                call.getUser().name(),
+                result,
+                file.format(),
+                layout,
+                range.first(),
+                range.last() + 1,
+                pacer.paceOutput(result, call::writeBody));
         return range.getLength();
     }
 
@@ -105,8 +114,8 @@ public final class ResultSender {
     }
 
     private long sendInChunks(HttpCall call, ResultFile file, QueryResult result) throws IOException {
-        ResultLayout layout =
-                streamer.streamResult(call.getUser().name(), result, file.format(), new ResultStreamer.Output() {
+        ResultLayout layout = streamer.streamResult(
+                call.getUser().name(), result, file.format(), pacer.paceOutput(result, new ResultStreamer.Output() {
                     private long writeNanos;
                     // The workers measure a Parquet file quickly enough on demand.
                     private boolean prefetched = file.format() == ResultFormat.PARQUET;
@@ -121,7 +130,7 @@ public final class ResultSender {
                                     && layouts.tryPrefetchLayout(call.getUser().name(), file);
                         }
                     }
-                });
+                }));
         layouts.addLayout(file, layout);
         return ResultStreamer.getLength(layout);
     }

@@ -48,8 +48,9 @@ public record VosiRoutes(TapBackend backend, CapabilitiesDocument capabilities, 
     private void sendTableSet(HttpCall call) throws IOException {
         String name = call.getParameters().getValue("TABLES");
         // pyvo requests missing columns without its credentials.
-        boolean includeColumns =
-                !allowsAnonymous || !"min".equals(call.getParameters().getValue("DETAIL"));
+        boolean includeColumns = !allowsAnonymous
+                || call.requiresCredentials()
+                || !"min".equals(call.getParameters().getValue("DETAIL"));
         List<PublishedSchema> schemas = name == null ? describeSchemas(call) : List.of(selectTable(call, name));
         call.sendXml(createTablesDocument(call).formatTableSet(schemas, includeColumns));
     }
