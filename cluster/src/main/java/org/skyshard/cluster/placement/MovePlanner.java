@@ -41,7 +41,14 @@ public final class MovePlanner {
     }
 
     /** Returns the next moves. A placement that needs no change is returned as the same instance. */
-    public ReplicaMoves planMoves(ReplicaMoves published, Inputs inputs, long nowNanos) {
+    public ReplicaMoves planMoves(ReplicaMoves stored, Inputs inputs, long nowNanos) {
+        // A changed domain is stored even if nothing moves, because only the placement has it once the worker is down.
+        Placement current = stored.current().withDomainsOf(inputs.receivers().keySet());
+        ReplicaMoves published = new ReplicaMoves(
+                current,
+                stored.target().equals(stored.current())
+                        ? current
+                        : stored.target().withDomainsOf(inputs.receivers().keySet()));
         ReplicaMoves committed = published.commitFinishedMoves(inputs.index());
         updateFailedWorkers(committed.current(), inputs, nowNanos);
         PlacementRebalancer rebalancer = new PlacementRebalancer(

@@ -7,12 +7,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.PlacementMessage;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -152,6 +154,16 @@ public final class Placement {
             domainsById.put(workerIds.get(worker), failureDomains.get(worker));
         }
         return domainsById;
+    }
+
+    /** Returns this placement with the present failure domains of {@code workers}, or this instance if it has them. */
+    Placement withDomainsOf(Collection<NodeInfo> workers) {
+        SortedMap<String, String> domainsById = mapFailureDomains();
+        workers.forEach(worker -> domainsById.replace(worker.id(), worker.failureDomain()));
+        List<String> domains = List.copyOf(domainsById.values());
+        return domains.equals(failureDomains)
+                ? this
+                : new Placement(workerIds, domains, replicationFactor, replicaCount, workerIndexes);
     }
 
     /** Returns {@code slotsPerUnit} indexes into {@code sortedIds} for each unit, padded with {@link #UNASSIGNED}. */

@@ -20,7 +20,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 /**
  * Builds a target placement that differs from the current one as little as possible. A move of the previous target is
  * kept if its reason still holds, and is otherwise omitted, which cancels it. A unit without a verified replica does not
- * move, and a replica keeps its worker if no other failure domain can take it.
+ * move, and no move reduces the number of a unit's failure domains.
  *
  * <p>A <em>slot</em> is one replica of one unit. Units of one copyset move to the same worker until that one has its
  * share, which keeps the number of copysets low.
@@ -39,6 +39,7 @@ final class PlacementRebalancer {
     private final List<String> workerIds;
     private final List<String> failureDomains;
     private final int[] eligibleWorkers;
+    private final Set<String> eligibleDomains;
     private final int replicaCount;
     private final int[] slots;
     private final long[] storedBytes;
@@ -62,13 +63,11 @@ final class PlacementRebalancer {
                 .mapToInt(worker -> findWorker(worker.id()))
                 .sorted()
                 .toArray();
-        long domainCount = receivers.keySet().stream()
-                .map(NodeInfo::failureDomain)
-                .distinct()
-                .count();
+        eligibleDomains =
+                receivers.keySet().stream().map(NodeInfo::failureDomain).collect(Collectors.toSet());
         replicaCount = IntStream.range(0, unitBytes.length).anyMatch(unit -> index.countHolders(unit) == 0)
                 ? current.getReplicaCount()
-                : Math.max(current.getReplicaCount(), (int) Math.min(domainCount, current.getReplicationFactor()));
+                : Math.max(current.getReplicaCount(), Math.min(eligibleDomains.size(), current.getReplicationFactor()));
         slots = current.createSlots(workerIds, replicaCount);
         storedBytes = new long[workerIds.size()];
         incomingBytes = new long[workerIds.size()];
@@ -120,6 +119,7 @@ final class PlacementRebalancer {
                         .filter(slot -> IntStream.range(slot - slot % replicaCount, slot)
                                 .anyMatch(other -> slots[other] != UNASSIGNED
                                         && failureDomains.get(slots[other]).equals(failureDomains.get(slots[slot]))))
+                        .filter(this::hasUnusedDomain)
                         .toArray(),
                 Double.POSITIVE_INFINITY);
     }
@@ -329,16 +329,50 @@ final class PlacementRebalancer {
                 && canHold(worker, slot);
     }
 
+    /**
+     * A replica moves to a failure domain that the unit's other replicas lack. If it shares its domain and no such domain exists,
+     * it moves within its domain, or to any domain while a verified replica stays in its own.
+     */
     private boolean canHold(int worker, int slot) {
+        if (!hasOtherReplicaIn(failureDomains.get(worker), slot)) {
+            return true;
+        }
+        if (slots[slot] == UNASSIGNED) {
+            return false;
+        }
+        String domain = failureDomains.get(slots[slot]);
+        return hasOtherReplicaIn(domain, slot)
+                && !hasUnusedDomain(slot)
+                && streamOtherWorkers(slot).noneMatch(other -> other == worker)
+                && (domain.equals(failureDomains.get(worker))
+                        || streamOtherWorkers(slot)
+                                .anyMatch(other -> domain.equals(failureDomains.get(other))
+                                        && isEligible(other)
+                                        && index.hasReplica(slot / replicaCount, workerIds.get(other))));
+    }
+
+    /** Returns whether an eligible worker is in a failure domain that the other replicas of the slot's unit lack. */
+    private boolean hasUnusedDomain(int slot) {
+        return eligibleDomains.stream().anyMatch(domain -> !hasOtherReplicaIn(domain, slot));
+    }
+
+    private boolean hasOtherReplicaIn(String domain, int slot) {
         int first = slot - slot % replicaCount;
         for (int other = first; other < first + replicaCount; other++) {
             if (other != slot
                     && slots[other] != UNASSIGNED
-                    && failureDomains.get(slots[other]).equals(failureDomains.get(worker))) {
-                return false;
+                    && failureDomains.get(slots[other]).equals(domain)) {
+                return true;
             }
         }
-        return true;
+        return false;
+    }
+
+    private IntStream streamOtherWorkers(int slot) {
+        int first = slot - slot % replicaCount;
+        return IntStream.range(first, first + replicaCount)
+                .filter(other -> other != slot && slots[other] != UNASSIGNED)
+                .map(other -> slots[other]);
     }
 
     private void assignSlot(int slot, int worker) {

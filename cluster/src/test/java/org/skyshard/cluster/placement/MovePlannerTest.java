@@ -15,6 +15,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.CopyHint;
 
@@ -207,5 +209,31 @@ class MovePlannerTest {
             }
             assertThat(simulation.finishAllMoves()).as("seed %d", seed).isLessThanOrEqualTo(3);
         }
+    }
+
+    /** Four workers are regrouped into two racks, so each unit keeps two of its three replicas in one rack. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void movesReplicasThatShareFailureDomainOffDrainedOrDeadWorker(boolean isDead) {
+        List<NodeInfo> regrouped = createWorkers(6, 2);
+        SimulatedReplicas racks = new SimulatedReplicas(unitBytes, workers.subList(0, 4), 3);
+        for (NodeInfo worker : regrouped.subList(0, 4)) {
+            racks.replaceWorker(worker);
+            racks.finishAllMoves();
+        }
+        (isDead ? racks.downIds : racks.drainingIds).add("worker-3");
+        racks.addWorker(NodeInfo.fromMessage(regrouped.get(4).toMessage().toBuilder()
+                .setFailureDomain(regrouped.get(3).failureDomain())
+                .build()));
+        racks.finishAllMoves();
+
+        Placement placement = racks.moves.current();
+        Map<String, String> domainsById = placement.mapFailureDomains();
+        assertThat(placement.getWorkerIds()).doesNotContain("worker-3");
+        assertThat(IntStream.range(0, unitBytes.length).mapToObj(placement::getReplicas))
+                .allSatisfy(ids -> {
+                    assertThat(ids).hasSize(3).doesNotHaveDuplicates();
+                    assertThat(ids.stream().map(domainsById::get).distinct()).hasSize(2);
+                });
     }
 }

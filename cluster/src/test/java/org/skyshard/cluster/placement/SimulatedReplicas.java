@@ -47,6 +47,13 @@ final class SimulatedReplicas {
         unitsByWorker.put(worker, new BitSet());
     }
 
+    /** Restarts the worker of the same ID as {@code worker}, with its disk. */
+    void replaceWorker(NodeInfo worker) {
+        BitSet units = mapLiveDisks().get(worker.id());
+        unitsByWorker.keySet().removeIf(other -> other.id().equals(worker.id()));
+        unitsByWorker.put(worker, units);
+    }
+
     ReplicaIndex createIndex() {
         Map<String, VerifiedReplicas> replicasByWorker = new TreeMap<>();
         mapLiveDisks().forEach((id, units) -> {
