@@ -62,7 +62,7 @@ final class LoadJob {
     private static final int SEGMENTS_PER_CORE_MEMORY = 12;
 
     private enum Interruption {
-        /** Workers were stopped or drained by an operator, or the metadata store has no quorum. */
+        /** Workers were stopped or drained by an operator, the metadata store has no quorum, or a resumed load has no worker yet. */
         MAINTENANCE,
         CRASH,
         UNKNOWN
@@ -78,6 +78,7 @@ final class LoadJob {
     private final String fingerprint;
     private final LoadProgress progress;
     private boolean wasListed;
+    private boolean isResumed;
     /** Set once a file may be damaged. Until then a retry does not reread the files that earlier attempts wrote. */
     private boolean verifyChecksums;
 
@@ -147,6 +148,12 @@ final class LoadJob {
         reservedDirectory = record.directory();
     }
 
+    /** Runs the load of a coordinator that is gone. The cluster may be starting, so it waits for workers without a timeout. */
+    void resumeLoad(LoadRecord record) {
+        isResumed = true;
+        runLoad(record);
+    }
+
     void runLoad(LoadRecord record) {
         try {
             runAttempts(record.directory(), parseSettings(record));
@@ -172,7 +179,7 @@ final class LoadJob {
 
     private void runAttempts(String directory, LoadSettings settings) throws InterruptedException {
         long bestUnitCount = 0;
-        long graceDeadlineNanos = System.nanoTime();
+        long graceDeadlineNanos = System.nanoTime() + (isResumed ? MAINTENANCE_GRACE.toNanos() : 0);
         Set<NodeInfo> attemptedWorkers = new HashSet<>();
         for (int failureCount = 1; ; failureCount++) {
             PhaseRunner runner = new PhaseRunner(
@@ -252,7 +259,8 @@ final class LoadJob {
         Thread.sleep(RETRY_DELAY_STEP);
         Set<NodeInfo> lostWorkers = Sets.difference(Set.copyOf(workers), Set.copyOf(listCandidates()));
         try {
-            if (!membership.isConnected()) {
+            if (!membership.isConnected()
+                    || (isResumed && membership.getWorkers().isEmpty())) {
                 return Interruption.MAINTENANCE;
             }
             if (lostWorkers.isEmpty()) {

@@ -182,7 +182,7 @@ final class LoadSupervisor implements AutoCloseable {
         counters.getCounter("resumed_loads").increment();
         replaceJob(load.getRelease(), job);
         unattendedNames.add(load.getRelease());
-        executor.execute(() -> job.runLoad(record));
+        executor.execute(() -> job.resumeLoad(record));
     }
 
     /** Interrupts the running loads, which pass to another coordinator once this one has left the membership. */

@@ -67,6 +67,10 @@ final class LoadCluster implements AutoCloseable {
         return releases;
     }
 
+    ClusterRuntime getCoordinator() {
+        return coordinator;
+    }
+
     /** The listener is called with the worker's ID before each unit starts. */
     void setUnitListener(BiConsumer<String, Phase> listener) {
         unitListener = listener;

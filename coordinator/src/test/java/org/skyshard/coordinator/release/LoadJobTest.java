@@ -1,0 +1,71 @@
+package org.skyshard.coordinator.release;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.reflect.Reflection;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cluster.ClusterRuntime;
+import org.skyshard.cluster.registry.PlannedShutdowns;
+import org.skyshard.cluster.release.LoadRecord;
+import org.skyshard.cluster.release.ReleaseCatalog;
+import org.skyshard.coordinator.protocol.StoredLoad;
+
+class LoadJobTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    /** Each attempt lists the workers twice, and 10 failed attempts end a load. */
+    private static final int LISTING_COUNT = 26;
+
+    private static LoadJob createJob(ClusterRuntime runtime, ReleaseCatalog catalog, String manifestPath) {
+        return new LoadJob(
+                runtime.getConfiguration(),
+                runtime.getMembership(),
+                runtime.getChannels(),
+                new PlannedShutdowns(runtime.getMetadataStore()),
+                catalog,
+                StoredLoads.createSource(
+                        StoredLoad.newBuilder().setManifestPath(manifestPath).build(), catalog));
+    }
+
+    @Test
+    void resumedLoadWaitsForItsWorkers(@TempDir Path directory) throws IOException {
+        try (LoadCluster cluster = new LoadCluster(directory)) {
+            ClusterRuntime runtime = cluster.getCoordinator();
+            AtomicInteger listingCount = new AtomicInteger();
+            ReleaseCatalog catalog = Reflection.newProxy(ReleaseCatalog.class, (_, method, arguments) -> {
+                listingCount.addAndGet(method.getName().equals("getReplicationReport") ? 1 : 0);
+                try {
+                    return method.invoke(runtime.getReleaseCatalog(), arguments);
+                } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                }
+            });
+            String manifestPath = new SampleCatalog(Files.createDirectory(directory.resolve("input")))
+                    .createRequest("dr1")
+                    .manifest();
+            LoadRecord record = createJob(runtime, catalog, manifestPath).reserveName();
+            LoadCluster.WORKER_IDS.forEach(cluster::stopWorker);
+            await().atMost(TIMEOUT)
+                    .until(() -> runtime.getMembership().getWorkers().isEmpty());
+            LoadJob job = createJob(runtime, catalog, manifestPath);
+            job.adoptReservation(record);
+
+            CompletableFuture<Void> load =
+                    CompletableFuture.runAsync(() -> job.resumeLoad(record), Thread::startVirtualThread);
+            await().atMost(TIMEOUT).until(() -> load.isDone() || listingCount.get() >= LISTING_COUNT);
+            LoadCluster.WORKER_IDS.forEach(cluster::startWorker);
+
+            assertThat(load).succeedsWithin(TIMEOUT);
+            assertThat(job.getStatus().state()).as(job.getStatus().message()).isEqualTo(LoadStatus.State.STAGED);
+        }
+    }
+}
