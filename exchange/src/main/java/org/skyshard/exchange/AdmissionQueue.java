@@ -2,11 +2,11 @@ package org.skyshard.exchange;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +21,7 @@ import java.util.function.LongSupplier;
  */
 public final class AdmissionQueue {
     private static final int AVERAGED_REQUEST_COUNT = 32;
+    private static final long RESUMED_SEQUENCE = -1;
 
     private final IntSupplier slotCount;
     private final int maximumUserSlotCount;
@@ -37,7 +38,7 @@ public final class AdmissionQueue {
     private int usedSlotCount;
 
     private static final class UserRequests {
-        final Queue<Ticket> waiting = new ArrayDeque<>();
+        final Deque<Ticket> waiting = new ArrayDeque<>();
         int usedSlotCount;
     }
 
@@ -146,18 +147,29 @@ public final class AdmissionQueue {
 
     /** The listener runs under this queue's lock, and must not block. */
     public Ticket enqueue(String user, Consumer<Ticket> admissionListener) {
-        return enqueue(user, 1, admissionListener);
+        return enqueue(user, 1, false, admissionListener);
     }
 
     /** Requests {@code weight} slots at once. A request for more than all slots waits until it runs alone. */
     public Ticket enqueueWeighted(String user, int weight) {
-        return enqueue(user, weight, _ -> {});
+        return enqueue(user, weight, false, _ -> {});
     }
 
-    private synchronized Ticket enqueue(String user, int weight, Consumer<Ticket> admissionListener) {
+    /** Requests a slot ahead of the ordinary requests, for work that has been admitted before. The limits apply as usual. */
+    public Ticket enqueueResumed(String user) {
+        return enqueue(user, 1, true, _ -> {});
+    }
+
+    private synchronized Ticket enqueue(
+            String user, int weight, boolean isResumed, Consumer<Ticket> admissionListener) {
         UserRequests requests = users.computeIfAbsent(user, _ -> new UserRequests());
-        Ticket ticket = new Ticket(user, requests, nextSequence++, weight, admissionListener);
-        requests.waiting.add(ticket);
+        Ticket ticket =
+                new Ticket(user, requests, isResumed ? RESUMED_SEQUENCE : nextSequence++, weight, admissionListener);
+        if (isResumed) {
+            requests.waiting.addFirst(ticket);
+        } else {
+            requests.waiting.addLast(ticket);
+        }
         waitingCount++;
         admitRequests();
         return ticket;
@@ -191,9 +203,12 @@ public final class AdmissionQueue {
     }
 
     private static boolean isBefore(UserRequests first, UserRequests second) {
+        long firstSequence = first.waiting.element().sequence;
+        long secondSequence = second.waiting.element().sequence;
         return first.usedSlotCount != second.usedSlotCount
+                        && (firstSequence == RESUMED_SEQUENCE) == (secondSequence == RESUMED_SEQUENCE)
                 ? first.usedSlotCount < second.usedSlotCount
-                : first.waiting.element().sequence < second.waiting.element().sequence;
+                : firstSequence < secondSequence;
     }
 
     private synchronized void removeTicket(Ticket ticket) {

@@ -79,4 +79,17 @@ class AdmissionQueueTest {
         oversized.close();
         assertThat(late.isAdmitted()).isTrue();
     }
+
+    @Test
+    void givesAFreeSlotToResumedRequestFirst() {
+        List<Ticket> heavy = enqueueScans("heavy", 100);
+        List<Ticket> light = enqueueScans("light", 3);
+        Ticket resumed = queue.enqueueResumed("heavy");
+        assertThat(resumed.isAdmitted()).isFalse();
+
+        heavy.getFirst().close();
+
+        assertThat(resumed.isAdmitted()).isTrue();
+        assertThat(light.get(2).isAdmitted()).isFalse();
+    }
 }

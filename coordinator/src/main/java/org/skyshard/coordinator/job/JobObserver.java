@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -49,6 +50,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     private final PinnedVersions earlierPins;
 
     private final QueryMemory memory;
+    private final SlotReservation reservation;
     private JobRecord started = JobRecord.getDefaultInstance();
     private boolean resumptionRecorded;
 
@@ -60,7 +62,9 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
             ProgressTracker tracker,
             CompletableFuture<JobRecord> creation,
             PinnedVersions earlierPins,
-            QueryMemory memory) {
+            QueryMemory memory,
+            SlotReservation reservation) {
+        this.reservation = reservation;
         this.memory = memory;
         this.creation = creation;
         this.earlierPins = earlierPins;
@@ -81,6 +85,11 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     }
 
     @Override
+    public Optional<AdmissionQueue.Ticket> takeReservedSlot() {
+        return reservation.takeTicket();
+    }
+
+    @Override
     public void handleQueued(AdmissionQueue.Ticket ticket) {
         tracker.setTicket(ticket);
         boolean hasMemory = memory.tryBeginScan();
@@ -95,6 +104,8 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
 
     @Override
     public void handleAdmitted() {
+        // An interactive job needs no slot.
+        reservation.close();
         awaitCreation();
         started = lease.updateRecord(record -> {
             recordRelease(record);

@@ -56,6 +56,7 @@ final class JobRun implements Runnable {
 
     private final ProgressTracker tracker = new ProgressTracker(System::nanoTime);
     private final Checkpointer checkpointer;
+    private final SlotReservation reservation;
 
     /** When the job first got its memory. */
     private @Nullable Long grantNanos;
@@ -73,6 +74,8 @@ final class JobRun implements Runnable {
                         .build());
         this.startupDeadlineNanos = startupDeadlineNanos;
         this.checkpointer = new Checkpointer(context, lease);
+        this.reservation = new SlotReservation(context.runner());
+        reservation.reserveIfExecuting(record);
     }
 
     boolean isBeingCreated() {
@@ -88,7 +91,7 @@ final class JobRun implements Runnable {
         if (lease.key().getEpoch() > 1) {
             Thread.startVirtualThread(() -> ResultWriter.deleteEarlierEpochs(context.files(), lease.key()));
         }
-        try {
+        try (reservation) {
             runAttempts();
         } catch (InterruptedException | JobLease.LostException e) {
             LOG.debug(
@@ -186,6 +189,7 @@ final class JobRun implements Runnable {
         memory.awaitAdmission();
         // A repair may have moved the request's files meanwhile.
         JobRecord record = waits ? readRecord() : recentRecord;
+        reservation.reserveIfExecuting(record);
         if (grantNanos == null) {
             grantNanos = System.nanoTime();
         }
@@ -229,7 +233,15 @@ final class JobRun implements Runnable {
             // A new plan can differ, for example in its partitions after a worker has been removed.
             PreparedQuery query = saved == null ? planned : planned.withPlan(saved.plan());
             try (JobObserver observer = new JobObserver(
-                    context, lease, query, checkpointer, tracker, creation, JobStore.getPins(record), memory)) {
+                    context,
+                    lease,
+                    query,
+                    checkpointer,
+                    tracker,
+                    creation,
+                    JobStore.getPins(record),
+                    memory,
+                    reservation)) {
                 context.runner()
                         .runQuery(
                                 lease.key(),

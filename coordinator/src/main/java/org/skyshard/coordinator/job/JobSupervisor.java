@@ -3,6 +3,7 @@ package org.skyshard.coordinator.job;
 import com.google.common.collect.Maps;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -133,19 +134,36 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
         if (localIndex < 0 || !context.membership().isConnected()) {
             return;
         }
+        List<Runnable> laterTakeovers = new ArrayList<>();
         for (String formerOwner : context.store().listOwners()) {
             if (listLiveOwners().contains(formerOwner)) {
                 continue;
             }
             List<String> ids = context.store().listOwnedJobs(formerOwner);
             boolean hasCrashed = !new PlannedShutdowns(context.metadataStore()).wasStopped(formerOwner);
-            ids.stream()
-                    .filter(id -> Math.floorMod(id.hashCode(), liveOwners.size()) == localIndex)
-                    .forEach(id -> takeOverJob(id, formerOwner, hasCrashed));
+            for (String id : ids) {
+                if (Math.floorMod(id.hashCode(), liveOwners.size()) != localIndex) {
+                    continue;
+                }
+                if (isExecuting(id)) {
+                    takeOverJob(id, formerOwner, hasCrashed);
+                } else {
+                    laterTakeovers.add(() -> takeOverJob(id, formerOwner, hasCrashed));
+                }
+            }
             if (ids.isEmpty()) {
                 context.store().deletePath(JobStore.getOwnerPath(formerOwner));
             }
         }
+        // The executing jobs have reserved their scan slots by now.
+        laterTakeovers.forEach(Runnable::run);
+    }
+
+    private boolean isExecuting(String id) {
+        return context.store()
+                .findRecord(id)
+                .filter(record -> record.getPhase() == JobRecord.Phase.EXECUTING)
+                .isPresent();
     }
 
     private List<String> listLiveOwners() {

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.query;
 
+import java.util.Optional;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.schedule.ExecutionProgress;
 import org.skyshard.coordinator.schedule.QueryExecution;
@@ -9,6 +10,11 @@ import org.skyshard.exchange.protocol.Partial;
 /** Follows an execution on its driver thread. An exception ends the execution. */
 public interface ExecutionObserver {
     ExecutionObserver NONE = new ExecutionObserver() {};
+
+    /** Returns the request for a scan slot that was made before planning, if any. The caller closes it. */
+    default Optional<AdmissionQueue.Ticket> takeReservedSlot() {
+        return Optional.empty();
+    }
 
     default void handleQueued(AdmissionQueue.Ticket ticket) {}
 

@@ -102,6 +102,11 @@ public final class QueryRunner {
         return registry;
     }
 
+    /** Requests a scan slot for a job that has already executed; see {@link ExecutionObserver#takeReservedSlot}. */
+    public AdmissionQueue.Ticket reserveSlot(String user) {
+        return admission.enqueueResumed(user);
+    }
+
     /** A large cluster takes longer to restart, and its scans have more work to lose. */
     private SchedulerSettings getScanSettings(PreparedQuery query) {
         int workerCount = query.sources().listReleases().stream()
@@ -225,7 +230,8 @@ public final class QueryRunner {
         private QueryOutput runAttempts(long sequence) throws InterruptedException {
             for (int requeueCount = 0; ; ) {
                 ExhaustedScans.Action action;
-                try (AdmissionQueue.Ticket ticket = admission.enqueue(query.user())) {
+                try (AdmissionQueue.Ticket ticket =
+                        observer.takeReservedSlot().orElseGet(() -> admission.enqueue(query.user()))) {
                     observer.handleQueued(ticket);
                     registration.setQueued(true);
                     ticket.awaitAdmission();
