@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.cluster.proto.FileReferenceMessage;
@@ -28,11 +29,15 @@ record CheckpointChain(List<Link> links) {
     /** The partials of one file that are still accepted, by their index in that file. */
     record Link(FileReferenceMessage file, Map<Integer, Partial> partialsByIndex) {}
 
-    /** Returns the links that are worth keeping for {@code snapshot}. An unchanged partial must be the same object. */
-    CheckpointChain retainLinks(ExecutionSnapshot snapshot) {
+    /**
+     * Returns the links that are worth keeping for {@code snapshot}, and whose holders are all eligible. An unchanged partial must
+     * be the same object.
+     */
+    CheckpointChain retainLinks(ExecutionSnapshot snapshot, Predicate<String> isEligibleHolder) {
         Set<Partial> accepted = Sets.newIdentityHashSet();
         accepted.addAll(listPartials(snapshot));
         return new CheckpointChain(links.stream()
+                .filter(link -> link.file().getHolderIdsList().stream().allMatch(isEligibleHolder))
                 .map(link -> new Link(
                         link.file(), Map.copyOf(Maps.filterValues(link.partialsByIndex(), accepted::contains))))
                 .filter(link -> link.partialsByIndex().values().stream()

@@ -120,7 +120,8 @@ final class Checkpointer {
         } catch (SkyshardException e) {
             boolean holderAbsent = context.runner().hasUnreachableWorkers()
                     || file.getHolderIdsList().stream()
-                            .anyMatch(id -> context.membership().findNode(id).isEmpty());
+                            .anyMatch(id -> context.membership().findNode(id).isEmpty()
+                                    && !context.catalog().getDrainingWorkerIds().contains(id));
             if (!e.getCode().isRetryable() || waitsForHolders && holderAbsent) {
                 throw e;
             }
@@ -197,7 +198,8 @@ final class Checkpointer {
     }
 
     private void writeCheckpoint(SavedState state, boolean progressed) {
-        CheckpointChain retained = chain.retainLinks(state.snapshot());
+        CheckpointChain retained =
+                chain.retainLinks(state.snapshot(), context.catalog().createReplicaPolicy()::isEligible);
         Checkpoint checkpoint = retained.encodeSnapshot(state.snapshot())
                 .setFormatVersion(FORMAT_VERSION)
                 .setPlan(state.plan().toByteString())
