@@ -45,6 +45,12 @@ public final class TableChanges {
         }
     }
 
+    public static boolean dropsTable(String sql) {
+        return findChange(sql)
+                .filter(change -> change.kind() != TableChange.Kind.CREATE)
+                .isPresent();
+    }
+
     /** Returns false for a statement whose syntax error planning reports. */
     public static boolean namesPersonalTable(String sql) {
         try {

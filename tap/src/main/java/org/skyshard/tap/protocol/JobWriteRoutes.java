@@ -102,13 +102,19 @@ public final class JobWriteRoutes implements Routes {
         String user = call.getUser().name();
         JobStatus job = context.quotas()
                 .createJobWithinQuota(
-                        user, () -> jobService.createJob(user, call.getUserRole(), parameters, uploads, startAtOnce));
+                        user,
+                        dropsTable(parameters),
+                        () -> jobService.createJob(user, call.getUserRole(), parameters, uploads, startAtOnce));
         event.setJobId(job.id());
         applyLimits(request, job);
         if (run && !startAtOnce) {
             startJob(call, job);
         }
         call.sendRedirect(UwsDocuments.getJobPath(job));
+    }
+
+    private static boolean dropsTable(Map<String, String> parameters) {
+        return TableChanges.dropsTable(parameters.getOrDefault("QUERY", ""));
     }
 
     /** A job is planned after the response, when it is too late to ask an anonymous client for credentials. */
@@ -153,7 +159,9 @@ public final class JobWriteRoutes implements Routes {
             case "RUN" -> {
                 // Repeating RUN is harmless, so a client may retry after losing the response.
                 if (job.phase() == JobPhase.PENDING) {
-                    context.quotas().checkJobStart(job.user());
+                    if (job.abbreviated() || !dropsTable(job.parameters())) {
+                        context.quotas().checkJobStart(job.user());
+                    }
                     startJob(call, job);
                 } else if (job.phase().isFinal()) {
                     throw new SkyshardException(

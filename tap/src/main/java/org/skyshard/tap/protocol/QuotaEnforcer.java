@@ -68,6 +68,11 @@ public final class QuotaEnforcer implements JobPolicy {
 
     @Override
     public JobStatus createJobWithinQuota(String user, Supplier<JobStatus> creator) {
+        return createJobWithinQuota(user, false, creator);
+    }
+
+    /** A job that drops a table stores no rows and can replace the table's job, so it may be one job beyond the limit. */
+    JobStatus createJobWithinQuota(String user, boolean dropsTable, Supplier<JobStatus> creator) {
         Quota quota = quotas.apply(user);
         if (quota.maxActiveJobs() == null
                 && quota.maxStoredJobs() == null
@@ -82,8 +87,11 @@ public final class QuotaEnforcer implements JobPolicy {
             long activeCount =
                     jobs.stream().filter(job -> !job.phase().isFinal()).count();
             checkUsage(user, "max_active_jobs", activeCount, quota.maxActiveJobs(), "wait for a job, or abort one");
-            checkUsage(user, "max_stored_jobs", jobs.size(), quota.maxStoredJobs(), "delete a job");
-            checkStoredResults(user, quota, jobs);
+            checkUsage(
+                    user, "max_stored_jobs", jobs.size() - (dropsTable ? 1 : 0), quota.maxStoredJobs(), "delete a job");
+            if (!dropsTable) {
+                checkStoredResults(user, quota, jobs);
+            }
             return creator.get();
         } finally {
             lock.unlock();

@@ -69,7 +69,15 @@ class JobRequestTest {
 
     private static String writeAccounts(String operatorPattern) throws IOException {
         String users = Stream.of(
-                        "admin", "demoted", "user", "one_job", "few_rows", "few_bytes", "lost_request", "lost_table")
+                        "admin",
+                        "demoted",
+                        "user",
+                        "one_job",
+                        "few_rows",
+                        "few_bytes",
+                        "lost_request",
+                        "lost_table",
+                        "at_quota")
                 .map(name -> "- {name: %s, token_sha256: '%s', operator: %s}\n"
                         .formatted(
                                 name,
@@ -81,6 +89,7 @@ class JobRequestTest {
                           one_job: {max_stored_jobs: 1}
                           few_rows: {max_stored_rows: 1}
                           few_bytes: {max_stored_bytes: 100000}
+                          at_quota: {max_stored_rows: 1, max_stored_jobs: 1}
                           lost_request: {max_active_jobs: 10}
                         users:
                         """ + users).toString();
@@ -332,5 +341,21 @@ class JobRequestTest {
         TapClient client = signIn("user");
         String jobId = client.submitJob(new TapQuery("SELECT COALESCE(" + "1,".repeat(1_990_000) + "1)", "csv"));
         assertThat(client.waitForJob(jobId).error()).hasMessageContaining("tokens, which the coordinator's heap sets");
+    }
+
+    @Test
+    void dropsTableAsJobAtTheQuotasThatTheTableUses() throws Exception {
+        TapClient client = signIn("at_quota");
+        client.waitForJob(client.submitJob(new TapQuery("CREATE TABLE mydb.t AS SELECT 1 AS x", "csv")))
+                .checkCompleted();
+        assertThatThrownBy(() -> client.submitJob(new TapQuery("SELECT 1", "csv")))
+                .hasMessageContaining("quota");
+
+        String jobId = createPendingJob("at_quota", "DROP TABLE mydb.t");
+
+        assertThatThrownBy(() -> client.submitJob(new TapQuery("DROP TABLE mydb.t", "csv")))
+                .hasMessageContaining("max_stored_jobs");
+        runPendingJob("at_quota", jobId).checkCompleted();
+        assertThatThrownBy(() -> client.fetchRows("SELECT x FROM mydb.t")).hasMessageContaining("unknown table");
     }
 }
