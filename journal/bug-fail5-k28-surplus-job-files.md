@@ -7,7 +7,7 @@
 - **Fix.** `SurplusFileDeleter` lists the files of an ended job on its former holders, and on all workers if it has recently ended
   and may have had several attempts. After `repair.deletion_delay` it deletes unreferenced parts, and replicas whose recorded
   holders have just matched their checksums. A backup may name deleted replicas, so a repair that finds no intact holder asks all
-  workers. Parts on a worker that was down at the job's end and that the record does not name still stay until the job is deleted.
+  workers. The remainder is in bug-k28-files-on-absent-worker.md.
 - **Cost.** One new RPC. The recorded replicas are read once before a deletion.
 - **Test.** `ReplicaSafetyTest.deletesReplacedReplicasAndUncommittedParts`,
   `ReplicatedFilesTest.findsFileThatHasMovedSinceItsReferenceWasSaved`.

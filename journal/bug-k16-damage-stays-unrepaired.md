@@ -6,7 +6,7 @@
 - **Cause.** The state of a file was only in memory. Coordinators ignored damage in the files of releases. Sweeps paused after
   each batch.
 - **Fix.** A worker keeps a marker beside a damaged file, and checksums marked files when it starts. A coordinator reports the
-  damage that it reads to the workers. Sweeps no longer pause, and health fails until they have caught up (LOSS1). Damage that
-  nothing reads is still found only by the scrub.
+  damage that it reads to the workers. Sweeps no longer pause, and health fails until they have caught up (LOSS1). The
+  remainder is in bug-k16-health-misses-unread-files.md.
 - **Cost.** One empty file for each damaged one; earlier versions delete it.
 - **Test.** `ReplicaRepairTest.repairsDamageThatCoordinatorReadsAndRemembersItAcrossRestart`.

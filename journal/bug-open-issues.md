@@ -1,4 +1,4 @@
-# Open: FAIL1, FAIL15 to FAIL21, CRASH12, K8, K17, K18, K20 and K21
+# Open: FAIL1, FAIL15 to FAIL17, FAIL19, CRASH12, K8, K17, K18, K20 and K21
 
 | ID | found by | cause | state |
 | --- | --- | --- | --- |
@@ -9,9 +9,6 @@
 | FAIL15 | an independent model-run test of the planner's fixes | The remainder of CRASH2: a subquery that reads the one before repeats it. | An error before any task runs. |
 | FAIL16 | the same test | The remainder of FAIL2: the guard of a subquery cannot read both inputs of an outer join. | An error, never a wrong answer. |
 | FAIL17 | the author of the fix of CRASH2 | That fix evaluates a subquery for a superset of its rows once the exact input repeats 60 operators. | A regression, kept because CRASH2 ended every worker. A bound of 600 only moved it from the fifth subquery to the seventh. A shared input that counts once in the plan would remove it and FAIL15. |
-| FAIL18 | an independent model-run test of the fix of LOSS12 | `PlacementRebalancer.canHold` refuses every worker for a replica that already shares its domain, when no other domain is free. | Not attempted, and without a test. The replica should move within its domain. |
-| FAIL20 | an independent model-run test of the fix of FAIL3 | The grace period after a planned stop exists only in the memory of the job that saw the stop. | Not attempted, and without a test. |
-| FAIL21 | an independent model-run test, which saw it once | Such a request is stored on workers before the job is created, and submissions are not forwarded. | Not attempted, and without a test. |
 | CRASH12 | an independent model-run test of the fix of CRASH9 | The accumulator of `ARG_MIN` and `ARG_MAX` copies its value for each frame. | Not attempted. |
 
 `KnownIssuesTest` has the tests that are expected to fail.

@@ -18,6 +18,7 @@ import org.skyshard.cluster.proto.DrainRequest;
 import org.skyshard.cluster.proto.DrainServiceGrpc;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.JobReplication;
+import org.skyshard.cluster.proto.ReplicaServiceGrpc;
 import org.skyshard.cluster.proto.ReplicationReport;
 import org.skyshard.cluster.proto.ReplicationServiceGrpc;
 import org.skyshard.cluster.registry.KnownWorkers;
@@ -25,8 +26,10 @@ import org.skyshard.cluster.registry.OnDemandMembership;
 import org.skyshard.cluster.release.CatalogStore;
 import org.skyshard.cluster.rpc.GrpcChannels;
 import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.NodeCalls;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.security.NodeCredentials;
+import org.skyshard.cluster.transfer.DamageForwarder;
 import org.skyshard.cluster.transfer.GrpcRemoteFiles;
 import org.skyshard.cluster.transfer.WorkerReplicatedFiles;
 import org.skyshard.common.ErrorCode;
@@ -110,12 +113,30 @@ public final class ClusterAdministration implements AutoCloseable {
         return metadata;
     }
 
-    /** Returns access to the replicated files on the workers that are registered now. */
+    /** Returns access to the replicated files on the workers that are registered now. It reports damage to a coordinator. */
     public WorkerReplicatedFiles createReplicatedFiles() {
         List<String> drainingIds =
                 new CatalogStore(metadata).readLatestCatalog().catalog().getDrainingWorkerIdsList();
-        return new WorkerReplicatedFiles(
+        WorkerReplicatedFiles files = new WorkerReplicatedFiles(
                 new GrpcRemoteFiles(channels, membership), membership, metadata, drainingIds::contains, "");
+        var _ = files.addDamageListener(new DamageForwarder(membership, channels)::sendReport);
+        return files;
+    }
+
+    /** Has the registered workers checksum and repair their replicas of all releases. Returns the damage that remains. */
+    public List<String> verifyReleases() {
+        return new CatalogStore(metadata)
+                .readLatestCatalog().listCompleteReleases().stream()
+                        .flatMap(release -> Concurrency.mapInParallel(
+                                membership.getWorkers(),
+                                worker -> NodeCalls.callWhileRegistered(
+                                        membership,
+                                        worker,
+                                        () -> ReplicaServiceGrpc.newBlockingStub(channels.getChannel(worker, Lane.BULK))
+                                                .verifyReplicas(release)))
+                                .stream())
+                        .flatMap(response -> response.getUnrepairedList().stream())
+                        .toList();
     }
 
     private Optional<JobReplication> fetchJobReplication(NodeInfo coordinator) {

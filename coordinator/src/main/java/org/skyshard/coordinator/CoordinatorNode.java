@@ -6,6 +6,8 @@ import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;
+import org.skyshard.cluster.transfer.FileRelayClient;
+import org.skyshard.cluster.transfer.FileRelayService;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.RunningQueryService;
@@ -112,6 +114,12 @@ public final class CoordinatorNode implements AutoCloseable {
                 runtime.getServer(),
                 runtime.getMetadataStore(),
                 runtime.getReplicatedFiles(),
+                new FileRelayClient(
+                        runtime.getReplicatedFiles(),
+                        runtime.getMembership(),
+                        runtime.getChannels(),
+                        router::findForwardingPeer,
+                        router::probeRandomWorker),
                 runtime.getReleaseCatalog(),
                 clock,
                 preparer,
@@ -162,6 +170,8 @@ public final class CoordinatorNode implements AutoCloseable {
     public void start() {
         runtime.getServer().addService(taskService);
         runtime.getServer().addService(peerService);
+        runtime.getServer()
+                .addDiskBoundService(new FileRelayService(runtime.getFileStore(), runtime.getReplicatedFiles()));
         runtime.getServer().addService(runningQueries);
         runtime.getServer().addService(loadStatuses);
         preparer.warmUp();

@@ -42,19 +42,36 @@ final class HealthCommand implements Callable<Integer> {
             description = "Do not fail for results and personal tables of which no replica is left.")
     private boolean ignoresLostJobs;
 
+    @Option(
+            names = "--checksums",
+            description = "Read every byte of every replica, to find damage that has not changed a file's size.")
+    private boolean verifiesChecksums;
+
     @Override
     public Integer call() throws IOException {
         ReplicationReport report;
         JobHealth jobs;
+        List<String> problems = new ArrayList<>();
         try (ClusterAdministration administration = address.openAdministration()) {
             report = administration.fetchReplicationReport();
             jobs = JobHealth.fetchHealth(administration);
+            // The coordinators know only of damage that something has found, so success needs a check of every file.
+            if (listProblems(report).isEmpty()
+                    && jobs.listProblems(ignoresLostJobs).isEmpty()) {
+                if (verifiesChecksums) {
+                    problems.addAll(administration.verifyReleases());
+                }
+                JobHealth audit = JobHealth.auditJobs(administration, verifiesChecksums);
+                // A worker may have failed during the checks, which can take hours.
+                report = administration.fetchReplicationReport();
+                jobs = audit.listProblems(ignoresLostJobs).isEmpty() ? JobHealth.fetchHealth(administration) : audit;
+            }
         }
         printReleases(report);
         printWorkers(report);
         report.getReleasesList().forEach(this::printDegradedUnits);
         jobs.printSummary();
-        List<String> problems = listProblems(report);
+        problems.addAll(listProblems(report));
         problems.addAll(jobs.listProblems(ignoresLostJobs));
         if (!problems.isEmpty()) {
             throw new SkyshardException(ErrorCode.UNAVAILABLE, String.join("; ", problems));

@@ -18,10 +18,15 @@ record JobHealth(Map<String, JobReplication> sharesByCoordinator) {
     /** A coordinator of an earlier version has no report on its share. While one remains, this process checks all jobs. */
     static JobHealth fetchHealth(ClusterAdministration administration) {
         Map<String, Optional<JobReplication>> shares = administration.fetchJobReplication();
+        return shares.containsValue(Optional.empty())
+                ? auditJobs(administration, false)
+                : new JobHealth(Maps.transformValues(shares, Optional::orElseThrow));
+    }
+
+    /** Checks every replica of every job from this process. */
+    static JobHealth auditJobs(ClusterAdministration administration, boolean verifiesChecksums) {
         return new JobHealth(
-                shares.containsValue(Optional.empty())
-                        ? Map.of("this command", new JobReplicaAudit(administration).checkAllJobs())
-                        : Maps.transformValues(shares, Optional::orElseThrow));
+                Map.of("this command", new JobReplicaAudit(administration, verifiesChecksums).checkAllJobs()));
     }
 
     void printSummary() {

@@ -16,21 +16,15 @@ import org.skyshard.cluster.proto.FileListing;
  * worker if there are fewer. If the cluster has two failure domains, a write with {@code replicaCount >= 2}
  * that reaches only one fails with UNAVAILABLE. So does a write that reaches only draining workers.
  */
-public interface ReplicatedFiles {
+public interface ReplicatedFiles extends WholeFileAccess {
     /** Writes a file that may use the disks' reserves, such as a checkpoint. */
     FileReference writeFile(String name, byte[] data, int replicaCount);
-
-    /** Writes the concatenation of {@code pieces}, of which every iteration must give the same bytes. */
-    FileReference writeFile(String name, Iterable<byte[]> pieces, int replicaCount);
 
     /** Writes a file only to disks that have room for it outside their reserves. */
     FileReference writeOutsideReserve(String name, byte[] data, int replicaCount);
 
     /** Replicates a file that worker {@code holderId} has committed to its {@link FileStore}, outside the reserves. */
     FileReference replicateFile(FileInfo file, String holderId, int replicaCount);
-
-    /** Reads and verifies a whole file, trying each holder; fails with UNAVAILABLE if none has it intact. */
-    byte[] readFile(FileReference reference);
 
     /**
      * Streams a file, continuing on another holder when one fails. Each holder verifies the checksum before it sends

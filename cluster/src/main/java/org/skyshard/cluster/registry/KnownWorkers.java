@@ -2,6 +2,7 @@ package org.skyshard.cluster.registry;
 
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,12 +44,9 @@ public final class KnownWorkers {
      * earlier version has recorded stands for its workers, and its name is its ID.
      */
     public static Map<String, String> mapAbsentWorkers(MetadataStore store, List<NodeInfo> liveWorkers) {
-        Set<String> liveIds = liveWorkers.stream().map(NodeInfo::id).collect(Collectors.toSet());
         Map<String, String> domainsById = new TreeMap<>();
-        for (String id : store.listChildren(WORKERS_PATH)) {
-            if (!liveIds.contains(id)) {
-                readDomain(store, WORKERS_PATH + "/" + id).ifPresent(domain -> domainsById.put(id, domain));
-            }
+        for (String id : listAbsentIds(store, liveWorkers)) {
+            findDomain(store, id).ifPresent(domain -> domainsById.put(id, domain));
         }
         Set<String> knownHashes = Stream.concat(
                         liveWorkers.stream().map(NodeInfo::failureDomain), domainsById.values().stream())
@@ -60,6 +58,18 @@ public final class KnownWorkers {
             }
         }
         return domainsById;
+    }
+
+    /** Returns the IDs of the known workers that are not among {@code liveWorkers}. */
+    public static Set<String> listAbsentIds(MetadataStore store, List<NodeInfo> liveWorkers) {
+        Set<String> ids = new HashSet<>(store.listChildren(WORKERS_PATH));
+        liveWorkers.forEach(worker -> ids.remove(worker.id()));
+        return ids;
+    }
+
+    /** Returns the failure domain with which the worker last registered. */
+    public static Optional<String> findDomain(MetadataStore store, String workerId) {
+        return readDomain(store, WORKERS_PATH + "/" + workerId);
     }
 
     private static Optional<String> readDomain(MetadataStore store, String path) {

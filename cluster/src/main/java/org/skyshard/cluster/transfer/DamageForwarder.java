@@ -44,7 +44,8 @@ public final class DamageForwarder {
         }
     }
 
-    private void sendReport(String fileName) {
+    /** Blocks until a coordinator has the report, or none has answered. */
+    public void sendReport(String fileName) {
         List<NodeInfo> coordinators = new ArrayList<>(membership.getCoordinators());
         Collections.shuffle(coordinators);
         for (NodeInfo coordinator : coordinators) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import java.io.InputStream;
 import java.time.Duration;
@@ -78,26 +79,35 @@ public final class GrpcRemoteFiles implements RemoteFiles {
     }
 
     FileInfo putFile(NodeInfo node, FileInfo file, Iterable<byte[]> pieces, long requiredBytes) {
-        FileInfo stored = FileInfo.fromMessage(NodeCalls.callWhileAvailable(() -> checkAvailable(node), () -> {
-            BlockingClientCall<FileBlock, FileReferenceMessage> call = createStub(node)
-                    .withDeadlineAfter(computeTimeout(file.sizeBytes()))
-                    .putFile();
-            try {
-                call.write(FileBlock.newBuilder()
-                        .setName(file.name())
-                        .setRequiredBytes(requiredBytes)
-                        .build());
-                for (FileBlock block : Iterables.concat(Iterables.transform(pieces, FileBlocks::splitBytes))) {
-                    call.write(block);
-                }
-                call.halfClose();
-                return requireNonNull(call.read());
-            } finally {
-                call.cancel("the call has ended", null);
-            }
-        }));
+        FileBlock header = FileBlock.newBuilder()
+                .setName(file.name())
+                .setRequiredBytes(requiredBytes)
+                .build();
+        FileInfo stored = FileInfo.fromMessage(NodeCalls.callWhileAvailable(
+                () -> checkAvailable(node),
+                () -> sendBlocks(
+                        createStub(node)
+                                .withDeadlineAfter(computeTimeout(file.sizeBytes()))
+                                .putFile(),
+                        header,
+                        pieces)));
         file.checkContent(stored);
         return stored;
+    }
+
+    static FileReferenceMessage sendBlocks(
+            BlockingClientCall<FileBlock, FileReferenceMessage> call, FileBlock header, Iterable<byte[]> pieces)
+            throws InterruptedException, StatusException {
+        try {
+            call.write(header);
+            for (FileBlock block : Iterables.concat(Iterables.transform(pieces, FileBlocks::splitBytes))) {
+                call.write(block);
+            }
+            call.halfClose();
+            return requireNonNull(call.read());
+        } finally {
+            call.cancel("the call has ended", null);
+        }
     }
 
     @Override
@@ -168,7 +178,7 @@ public final class GrpcRemoteFiles implements RemoteFiles {
         }
     }
 
-    private static Duration computeTimeout(long sizeBytes) {
+    static Duration computeTimeout(long sizeBytes) {
         return STALL_TIMEOUT.plusSeconds(sizeBytes / MIN_BYTES_PER_SECOND);
     }
 

@@ -41,6 +41,7 @@ import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.placement.ReplicaPolicy;
 import org.skyshard.cluster.proto.FileListing;
 import org.skyshard.cluster.proto.ReadFileRequest;
+import org.skyshard.cluster.registry.KnownWorkers;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.IoClass;
@@ -158,12 +159,13 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         }
     }
 
-    /** Compares the size of each replica with {@code reference}, and repairs nothing. */
-    public ReplicaState inspectFile(FileReference reference) {
-        return classifyReplicas(
-                reference,
-                inspectReplicas(reference, false),
-                reference.holderIds().size());
+    /** Compares the size, or the checksum, of each replica with {@code reference}. Reports damage, and repairs nothing. */
+    public ReplicaState inspectFile(FileReference reference, boolean verifyChecksums) {
+        Inspection inspection = inspectReplicas(reference, verifyChecksums);
+        if (!inspection.damagedIds().isEmpty()) {
+            reportDamage(reference.file());
+        }
+        return classifyReplicas(reference, inspection, reference.holderIds().size());
     }
 
     /** Another worker has the file if it keeps a surplus replica, or if the reference is from a backup and the file has moved since. */
@@ -181,7 +183,18 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         int domainCount = policy.countDomains(intactIds);
         return domainCount < policy.countAttainableDomains(replicaCount)
                 || (domainCount >= replicaCount && !intactIds.containsAll(reference.holderIds()))
-                || (reference.holderIds().stream().anyMatch(isDraining) && policy.isSafe(intactIds, replicaCount));
+                || (policy.isSafe(intactIds, replicaCount)
+                        && reference.holderIds().stream()
+                                .anyMatch(id -> isDraining.test(id) || isSuperseded(id, intactIds)));
+    }
+
+    /** Returns whether {@code holderId} is down, and one of {@code intactIds} is in its failure domain. */
+    private boolean isSuperseded(String holderId, List<String> intactIds) {
+        return membership.findNode(holderId).isEmpty()
+                && KnownWorkers.findDomain(metadata, holderId)
+                        .filter(domain -> findLiveNodes(intactIds).stream()
+                                .anyMatch(holder -> holder.failureDomain().equals(domain)))
+                        .isPresent();
     }
 
     private RepairOutcome describeOutcome(FileReference reference, Inspection inspection, int replicaCount) {
@@ -266,7 +279,7 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
                                 .filter(id -> verifiedIds.contains(id)
                                         || !(isComplete
                                                 || inspection.damagedIds().contains(id)
-                                                || (isSafe && isDraining.test(id)))),
+                                                || (isSafe && (isDraining.test(id) || isSuperseded(id, verifiedIds))))),
                         verifiedIds.stream())
                 .distinct()
                 .toList();

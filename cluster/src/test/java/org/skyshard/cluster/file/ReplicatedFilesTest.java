@@ -198,6 +198,30 @@ class ReplicatedFilesTest {
         assertThat(outcome.reference().holderIds()).containsExactlyInAnyOrder("worker-0", "worker-2");
     }
 
+    @Test
+    void forgetsDeadHolderOfThreeOnceItsFailureDomainHasAnotherReplica() {
+        cluster.stopNode("worker-3");
+        FileReference reference = files.writeFile("part", new byte[1], 3);
+        cluster.stopNode("worker-2");
+        cluster.startNode("worker-2", "worker-1", Map.of());
+        cluster.stopNode("worker-2");
+
+        RepairOutcome outcome = files.maintainFile(reference, 3, false);
+
+        assertThat(outcome.state()).isEqualTo(ReplicaState.SAFE);
+        assertThat(outcome.reference().holderIds()).containsExactlyInAnyOrder("worker-0", "worker-1");
+    }
+
+    @Test
+    void keepsDeadHolderWhoseFailureDomainHasNoOtherReplica() {
+        cluster.stopNode("worker-3");
+        FileReference reference = files.writeFile("part", new byte[1], 3);
+        cluster.stopNode("worker-2");
+
+        assertThat(files.maintainFile(reference, 3, false))
+                .isEqualTo(new RepairOutcome(reference, ReplicaState.DEGRADED, Set.of()));
+    }
+
     private void drainWorkers(String... workerIds) {
         Arrays.stream(workerIds).forEach(id -> new CatalogStore(coordinator.getMetadataStore()).setDraining(id, true));
         await().until(() ->

@@ -97,6 +97,16 @@ public final class QueryRouter implements QueryService, AutoCloseable {
                 : Optional.empty();
     }
 
+    /** Returns the peer to which this coordinator forwards, if any. */
+    public Optional<NodeInfo> findForwardingPeer() {
+        return route instanceof Route.Forward(NodeInfo peer) ? Optional.of(peer) : Optional.empty();
+    }
+
+    /** Starts the detection of a partition, for a slow operation other than a query. */
+    public void probeRandomWorker() {
+        selector.probeRandomWorker();
+    }
+
     boolean isLocal() {
         return route instanceof Route.Local;
     }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.ReplicatedFiles;
+import org.skyshard.cluster.file.WholeFileAccess;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
@@ -115,6 +116,7 @@ public final class JobManager implements JobService, AutoCloseable {
             RpcServer server,
             MetadataStore metadataStore,
             ReplicatedFiles replicatedFiles,
+            WholeFileAccess requestFiles,
             ReleaseCatalog catalog,
             ClusterClock clock,
             QueryPreparer preparer,
@@ -124,7 +126,8 @@ public final class JobManager implements JobService, AutoCloseable {
         Settings settings = configuration.settings();
         TableDirectory directory = new TableDirectory(metadataStore, settings);
         this.store = new JobStore(metadataStore, catalog, directory);
-        this.files = new JobFiles(replicatedFiles, Math.max(2, settings.getValue(NodeSettings.JOB_REPLICATION)));
+        this.files = new JobFiles(
+                replicatedFiles, requestFiles, Math.max(2, settings.getValue(NodeSettings.JOB_REPLICATION)));
         this.lister = new JobLister(metadataStore, store);
         this.attachments = new JobAttachments(store, files);
         this.context = new JobContext(

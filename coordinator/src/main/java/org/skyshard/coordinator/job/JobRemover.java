@@ -1,9 +1,15 @@
 package org.skyshard.coordinator.job;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.skyshard.cluster.registry.KnownWorkers;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobIds;
@@ -21,6 +27,23 @@ final class JobRemover {
         this.context = context;
     }
 
+    /** Returns whether an attempt that did not complete may have left files on any worker. */
+    static boolean mayHaveUnlistedFiles(JobRecord record) {
+        return record.getStartTime() != 0
+                && (record.getPhase() != JobRecord.Phase.COMPLETED
+                        || record.getEpoch() != 1
+                        || record.containsCounters("abandoned_tasks")
+                        || record.containsCounters("revoked_chunks"));
+    }
+
+    /** Returns the workers that are down and not drained. */
+    static List<String> listAbsentWorkers(JobContext context) {
+        return List.copyOf(Sets.difference(
+                KnownWorkers.listAbsentIds(
+                        context.metadataStore(), context.membership().getWorkers()),
+                context.catalog().getDrainingWorkerIds()));
+    }
+
     /** Returns whether a query still reads the result of a job whose tombstone is committed. */
     boolean isPinned(JobRecord tombstone) {
         Preconditions.checkArgument(tombstone.getDeleted(), "job %s is not deleted", tombstone.getId());
@@ -35,12 +58,8 @@ final class JobRemover {
         String directory = JobFiles.getDirectory(tombstone.getId());
         Set<String> holderIds = new HashSet<>(tombstone.getCheckpoint().getHolderIdsList());
         holderIds.addAll(tombstone.getFormerHolderIdsList());
-        // Attempts that did not complete may have left files that the record does not name.
-        boolean holdersKnown = tombstone.getStartTime() == 0
-                || tombstone.getPhase() == JobRecord.Phase.COMPLETED
-                        && tombstone.getEpoch() == 1
-                        && !tombstone.containsCounters("abandoned_tasks")
-                        && !tombstone.containsCounters("revoked_chunks");
+        boolean holdersKnown = !mayHaveUnlistedFiles(tombstone);
+        List<String> absentIds = holdersKnown ? List.of() : listAbsentWorkers(context);
         try {
             context.files().listFiles(tombstone).forEach(file -> holderIds.addAll(file.getHolderIdsList()));
         } catch (SkyshardException e) {
@@ -49,11 +68,32 @@ final class JobRemover {
         boolean deleted = holdersKnown
                 ? context.files().getReplicatedFiles().deleteByPrefix(directory, holderIds)
                 : context.files().getReplicatedFiles().deleteByPrefix(directory);
-        deleted &= holderIds.stream()
-                .allMatch(id -> context.membership().findNode(id).isPresent());
+        if (deleted && !absentIds.isEmpty()) {
+            // Without a start time, the next removal asks only the recorded holders, and not all workers again.
+            addFormerHolders(context, tombstone.getId(), absentIds, JobRecord.Builder::clearStartTime);
+        }
+        deleted &= absentIds.isEmpty()
+                && holderIds.stream()
+                        .allMatch(id -> context.membership().findNode(id).isPresent());
         if (deleted || context.clock().hasPassed(tombstone.getDestructionTime() + TOMBSTONE_RETENTION.toMillis())) {
             context.store().deletePath(JobIds.getRecordPath(tombstone.getId()));
         }
         return true;
+    }
+
+    /** Adds {@code workerIds} to the former holders and applies {@code change}, unless the record is gone. */
+    static void addFormerHolders(
+            JobContext context, String jobId, List<String> workerIds, Consumer<JobRecord.Builder> change) {
+        try {
+            context.store().updateRecord(jobId, change.andThen(record -> {
+                Set<String> holderIds = new TreeSet<>(record.getFormerHolderIdsList());
+                holderIds.addAll(workerIds);
+                record.clearFormerHolderIds().addAllFormerHolderIds(holderIds);
+            }));
+        } catch (SkyshardException e) {
+            if (e.getCode() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+        }
     }
 }

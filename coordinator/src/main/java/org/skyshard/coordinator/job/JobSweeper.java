@@ -288,6 +288,9 @@ final class JobSweeper {
                         files -> {
                             index.putJob(record.getId(), destructionMillis, files);
                             missingReplicas.trackJob(record.getId(), files);
+                            if (files.isEmpty()) {
+                                surplusFiles.trackJobWithoutFiles(record);
+                            }
                         },
                         () -> index.putJob(record.getId(), destructionMillis, JobFiles.listPayloadFiles(record), true));
     }

@@ -71,23 +71,43 @@ final class SurplusFileDeleter {
 
     /** Receives the complete repair of a job whose files are new or have changed. */
     void trackJob(RecordRepair repair) {
-        JobRecord record = repair.getRecord();
+        trackJob(repair.getRecord(), repair.getReplacedHolderIds(), repair.listRetainedHolders());
+    }
+
+    /** Receives a job whose record names no file, and which therefore has no repair. */
+    void trackJobWithoutFiles(JobRecord record) {
+        trackJob(record, Set.of(), Set.of());
+    }
+
+    private void trackJob(JobRecord record, Set<String> replacedHolderIds, Set<String> retainedHolderIds) {
         if (!hasEnded(record)) {
             return;
         }
         Set<String> workerIds = new HashSet<>(record.getFormerHolderIdsList());
-        workerIds.addAll(repair.getReplacedHolderIds());
+        workerIds.addAll(replacedHolderIds);
         if (!workerIds.isEmpty()) {
-            workerIds.addAll(repair.listRetainedHolders());
+            workerIds.addAll(retainedHolderIds);
         }
-        if (record.getStartTime() != 0
-                && record.getEndTime() - record.getStartTime() >= MINIMUM_RETRIED_DURATION.toMillis()
-                && !context.clock().hasPassed(record.getEndTime() + RECENT_JOB_AGE.toMillis())) {
-            context.membership().getWorkers().forEach(worker -> workerIds.add(worker.id()));
+        if (record.getStartTime() != 0 && !context.clock().hasPassed(record.getEndTime() + RECENT_JOB_AGE.toMillis())) {
+            if (record.getEndTime() - record.getStartTime() >= MINIMUM_RETRIED_DURATION.toMillis()) {
+                context.membership().getWorkers().forEach(worker -> workerIds.add(worker.id()));
+            }
+            if (JobRemover.mayHaveUnlistedFiles(record)) {
+                workerIds.addAll(recordAbsentWorkers(record));
+            }
         }
         if (!workerIds.isEmpty()) {
             visits.put(record.getId(), new HashMap<>(Maps.toMap(workerIds, _ -> new Visit(System.nanoTime(), false))));
         }
+    }
+
+    /** Returns the workers that are down. They become former holders, which every later maintainer of the job visits. */
+    private List<String> recordAbsentWorkers(JobRecord record) {
+        List<String> absentIds = JobRemover.listAbsentWorkers(context);
+        if (!record.getFormerHolderIdsList().containsAll(absentIds)) {
+            JobRemover.addFormerHolders(context, record.getId(), absentIds, _ -> {});
+        }
+        return absentIds;
     }
 
     private static boolean hasEnded(JobRecord record) {

@@ -16,9 +16,13 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cluster.ClusterAdministration;
 import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.NodeRole;
@@ -26,7 +30,10 @@ import org.skyshard.cluster.proto.JobReplication;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.coordinator.job.store.JobReplicaAudit;
+import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.ResultPins;
+import org.skyshard.coordinator.protocol.JobRequest;
+import org.skyshard.coordinator.protocol.Payload;
 import org.skyshard.coordinator.release.GenerateRequest;
 import org.skyshard.coordinator.release.LoadOptions;
 import org.skyshard.testing.NodeDebugger;
@@ -361,7 +368,7 @@ class ReplicaSafetyTest {
         String jobId = completeJob("CREATE TABLE mydb.names AS " + SMALL_QUERY);
         cluster.stopNodes("coordinator-0");
         try (ClusterAdministration administration = new ClusterAdministration(cluster.getMetadataAddresses(), null)) {
-            JobReplicaAudit audit = new JobReplicaAudit(administration);
+            JobReplicaAudit audit = new JobReplicaAudit(administration, false);
             JobReplication.Builder expected =
                     JobReplication.newBuilder().setCoordinatorCount(1).setJobCount(1);
             assertThat(audit.checkAllJobs()).isEqualTo(expected.build());
@@ -372,5 +379,98 @@ class ReplicaSafetyTest {
             assertThat(audit.checkAllJobs())
                     .isEqualTo(expected.setLostJobCount(1).addLostJobIds(jobId).build());
         }
+    }
+
+    @Test
+    void healthFindsMissingFileOfJobWithManyFiles() throws IOException {
+        startCluster(2, 2);
+        String jobId = completeJob(SMALL_QUERY);
+        try (ZooKeeperStore metadata =
+                new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null)) {
+            // The request gets the references of 600 uploads, which are written directly to the workers' disks.
+            JobRequest.Builder request = JobRequest.newBuilder();
+            for (int index = 0; index < 600; index++) {
+                String name = "jobs/" + jobId + "/upload/" + index;
+                for (String workerId : cluster.listNodeIds(NodeRole.WORKER)) {
+                    Files.write(
+                            Files.createDirectories(
+                                            getJobDirectory(workerId, jobId).resolve("upload"))
+                                    .resolve(Integer.toString(index)),
+                            new byte[1]);
+                }
+                request.addUploads(new FileReference(
+                                FileInfo.describeBytes(name, new byte[1]), cluster.listNodeIds(NodeRole.WORKER))
+                        .toMessage());
+            }
+            new JobStore(metadata, null, null)
+                    .updateRecord(
+                            jobId,
+                            record -> record.setRequest(Payload.newBuilder()
+                                    .setInline(request.build().toByteString())));
+        }
+        awaitHealth();
+        Path file = getJobDirectory("worker-1", jobId).resolve("upload/599");
+        Files.delete(file);
+
+        awaitHealth();
+
+        assertThat(file).isRegularFile();
+    }
+
+    @Test
+    void healthWithChecksumsFindsDamageThatNothingHasRead() throws IOException {
+        startCluster(2, 2);
+        publishRelease(100, 2);
+        String jobId = completeJob("CREATE TABLE mydb.names AS " + SMALL_QUERY);
+        awaitHealth();
+        Path chunk =
+                NodeDisks.listFiles(
+                                cluster.getNode("worker-1").getDataDirectory().resolve("files/releases"))
+                        .stream()
+                        .filter(file -> file.toString().contains("/detection"))
+                        .findFirst()
+                        .orElseThrow();
+        Path part = NodeDisks.listFiles(getJobDirectory("worker-1", jobId).resolve("result-1"))
+                .getFirst();
+
+        for (Path file : List.of(chunk, part)) {
+            byte[] contents = Files.readAllBytes(file);
+            NodeDisks.flipMiddleBit(file);
+            await().atMost(TIMEOUT)
+                    .until(() -> runClusterCommand("health", "--checksums").exitStatus() == 0);
+            assertThat(file).hasBinaryContent(contents);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletesPartsOfFailedJobFromWorkerThatWasDownAtItsEnd(boolean deletesJob) throws Exception {
+        startCluster(3, 2, "0s");
+        publishRelease(2000, 2);
+        String jobId;
+        String stoppedId;
+        try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
+            debugger.addBreakpoint("coordinator.job.ResultWriter.writeParts");
+            jobId = client.submitJob(new TapQuery("SELECT * FROM detection", "csv"));
+            debugger.waitForBreakpoint("writeParts");
+            stoppedId = await().atMost(TIMEOUT)
+                    .until(() -> listHolders(jobId), ids -> ids.size() >= 2)
+                    .getFirst();
+            cluster.stopNodes(stoppedId);
+            if (deletesJob) {
+                client.deleteJob(jobId);
+            } else {
+                client.abortJob(jobId);
+            }
+        }
+        // The command causes a sweep.
+        assertThat(runClusterCommand("health").errorOutput()).contains(stoppedId);
+        assertThat(listHolders(jobId)).contains(stoppedId);
+
+        cluster.restartNodes(stoppedId);
+        awaitHealth();
+
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(listHolders(jobId)).isEmpty());
     }
 }

@@ -1,6 +1,7 @@
 package org.skyshard.testing.tap;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
@@ -179,5 +180,23 @@ class CoordinatorPartitionTest {
         // The next lookup is forwarded to a peer that stays registered but is silent.
         isUnreachable = _ -> true;
         assertClientsAreServed("redirected_queries");
+    }
+
+    @Test
+    @Timeout(value = 3, unit = TimeUnit.MINUTES)
+    void acceptsJobWithUploadAndLongQueryWhileCutOffFromTheWorkers() throws Exception {
+        isUnreachable = nodeId -> nodeId.startsWith("worker");
+        await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
+            assertThat(client.fetchRows(lookup)).hasSize(1);
+            assertThatThrownBy(() -> runtime.getReplicatedFiles().writeFile("probe", new byte[1], 2))
+                    .hasMessageContaining("failure domains");
+        });
+        String sql = "CREATE TABLE mydb.uploaded AS SELECT id FROM TAP_UPLOAD.ids -- " + "x".repeat(20_000);
+        Path upload = Files.writeString(directory.resolve("ids.csv"), "id,flag\n7,1\n");
+
+        String jobId = client.submitJob(new TapQuery(sql, "csv").withUpload("ids", upload));
+
+        assertThat(client.waitForJob(jobId).checkCompleted().query()).isEqualTo(sql);
+        assertThat(client.fetchRows("SELECT id FROM mydb.uploaded")).containsExactly(List.of("7"));
     }
 }

@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.file.ReplicatedFiles;
+import org.skyshard.cluster.file.WholeFileAccess;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -29,6 +30,7 @@ import org.skyshard.coordinator.protocol.Payload;
 
 /** The replicated files of jobs. Every file has a fresh name, so a former owner can overwrite nothing. */
 public final class JobFiles {
+    private static final String PAYLOAD_DIRECTORY = "payload";
     private static final int MAXIMUM_INLINE_BYTES = 16 << 10;
     private static final int MAXIMUM_INLINE_TABLE_BYTES = 512;
 
@@ -56,9 +58,12 @@ public final class JobFiles {
 
     private final PendingWrites pendingWrites = new PendingWrites();
     private final ReplicatedFiles files;
+    private final WholeFileAccess requestFiles;
     private final int replicaCount;
 
-    public JobFiles(ReplicatedFiles files, int replicaCount) {
+    /** {@code requestFiles} lets a coordinator that is cut off from the workers accept jobs. */
+    public JobFiles(ReplicatedFiles files, WholeFileAccess requestFiles, int replicaCount) {
+        this.requestFiles = requestFiles;
         this.files = files;
         this.replicaCount = replicaCount;
     }
@@ -118,34 +123,41 @@ public final class JobFiles {
     }
 
     public Payload writePayload(String jobId, JobRequest request) {
-        Payload payload = writePayload(jobId, request, MAXIMUM_INLINE_BYTES);
-        return payload.hasFile()
-                ? payload.toBuilder()
+        return request.getSerializedSize() <= MAXIMUM_INLINE_BYTES
+                ? Payload.newBuilder().setInline(request.toByteString()).build()
+                : Payload.newBuilder()
+                        .setFile(writeRequestFile(jobId, PAYLOAD_DIRECTORY, List.of(request.toByteArray())))
                         .setSummary(JobRequests.createSummary(request))
-                        .build()
-                : payload;
+                        .build();
+    }
+
+    FileReferenceMessage writeRequestFile(String jobId, String kind, Iterable<byte[]> pieces) {
+        return requestFiles
+                .writeFile(createName(jobId, kind), pieces, replicaCount)
+                .toMessage();
     }
 
     /** The records of tables never expire, so less of them is kept in the metadata store. */
     public Payload writeResult(String jobId, JobResult result, boolean isTable) {
-        return writePayload(jobId, result, isTable ? MAXIMUM_INLINE_TABLE_BYTES : MAXIMUM_INLINE_BYTES);
-    }
-
-    private Payload writePayload(String jobId, MessageLite message, int inlineByteLimit) {
-        return message.getSerializedSize() <= inlineByteLimit
-                ? Payload.newBuilder().setInline(message.toByteString()).build()
+        return result.getSerializedSize() <= (isTable ? MAXIMUM_INLINE_TABLE_BYTES : MAXIMUM_INLINE_BYTES)
+                ? Payload.newBuilder().setInline(result.toByteString()).build()
                 : Payload.newBuilder()
-                        .setFile(writeMessage(jobId, "payload", message))
+                        .setFile(writeMessage(jobId, PAYLOAD_DIRECTORY, result))
                         .build();
     }
 
     public JobRequest readRequest(JobRecord record) {
-        return readPayload(record.getRequest(), JobRequest.parser());
+        Payload payload = record.getRequest();
+        return parseMessage(
+                payload.hasFile()
+                        ? requestFiles.readFile(FileReference.fromMessage(payload.getFile()))
+                        : payload.getInline().toByteArray(),
+                JobRequest.parser());
     }
 
     public JobResult readResult(JobRecord record) {
         if (!record.getResult().hasFile()) {
-            return readPayload(record.getResult(), JobResult.parser());
+            return parseMessage(record.getResult().getInline().toByteArray(), JobResult.parser());
         }
         try {
             return resultsByFile
@@ -154,12 +166,6 @@ public final class JobFiles {
         } catch (InterruptedException | ExecutionException e) {
             throw SkyshardException.classify(e);
         }
-    }
-
-    private <T> T readPayload(Payload payload, Parser<T> parser) {
-        return payload.hasFile()
-                ? readMessage(payload.getFile(), parser)
-                : parseMessage(payload.getInline().toByteArray(), parser);
     }
 
     public void deleteFile(FileReferenceMessage file) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.skyshard.cluster.ClusterAdministration;
 import org.skyshard.cluster.concurrent.Concurrency;
@@ -17,19 +18,23 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.JobRecord;
 
-/** Checks the replicas of all jobs' files from an operator's process, without a coordinator. It changes nothing. */
+/** Checks the replicas of all jobs' files from an operator's process, without a coordinator. It reports damage for repair. */
 public final class JobReplicaAudit {
     private static final int PARALLEL_JOB_COUNT = 16;
+    private static final int PARALLEL_FILE_COUNT = 8;
     private static final int MAXIMUM_LISTED_JOB_COUNT = 5;
 
     private final MetadataStore metadata;
     private final WorkerReplicatedFiles replicatedFiles;
     private final JobFiles jobFiles;
+    private final boolean verifiesChecksums;
 
-    public JobReplicaAudit(ClusterAdministration administration) {
+    /** Compares only sizes, unless {@code verifiesChecksums} is set. */
+    public JobReplicaAudit(ClusterAdministration administration, boolean verifiesChecksums) {
+        this.verifiesChecksums = verifiesChecksums;
         metadata = administration.getMetadataStore();
         replicatedFiles = administration.createReplicatedFiles();
-        jobFiles = new JobFiles(replicatedFiles, 0);
+        jobFiles = new JobFiles(replicatedFiles, replicatedFiles, 0);
     }
 
     /** Returns the report that a single coordinator would give. */
@@ -101,7 +106,9 @@ public final class JobReplicaAudit {
 
     private Optional<ReplicaState> checkFiles(List<FileReferenceMessage> files) {
         return files.stream()
-                .map(file -> replicatedFiles.inspectFile(FileReference.fromMessage(file)))
+                .gather(Gatherers.mapConcurrent(
+                        PARALLEL_FILE_COUNT,
+                        file -> replicatedFiles.inspectFile(FileReference.fromMessage(file), verifiesChecksums)))
                 .max(Comparator.naturalOrder());
     }
 }

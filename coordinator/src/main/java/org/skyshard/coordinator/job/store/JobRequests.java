@@ -101,10 +101,7 @@ public final class JobRequests {
     }
 
     private static FileReferenceMessage writeUpload(JobFiles files, String jobId, AttachedTable table) {
-        return files.getReplicatedFiles()
-                .writeFile(
-                        JobFiles.createName(jobId, "upload"), StoredTables.encodeLazily(table), files.getReplicaCount())
-                .toMessage();
+        return files.writeRequestFile(jobId, "upload", StoredTables.encodeLazily(table));
     }
 
     private static AttachedTable readUpload(JobFiles files, FileReferenceMessage file) {

@@ -171,7 +171,7 @@ final class ResultTables {
     }
 
     private AttachedTable readTable(JobRecord record, String qualifiedName) {
-        JobResult result = files.readResult(record);
+        JobResult result = readMovedResult(record);
         List<Batch> batches = new ArrayList<>();
         try (BatchSource rows = ResultBlocks.openRows(
                 new ResultLocations(store, files, record.getId()), result, 0, record.getRowCount())) {
@@ -180,6 +180,18 @@ final class ResultTables {
             }
         }
         return AttachedTables.createTable(qualifiedName, StoredTables.decodeColumns(result.getColumnsList()), batches);
+    }
+
+    /** A query may have waited for hours since it read {@code record}, and a repair replaces the list of parts. */
+    private JobResult readMovedResult(JobRecord record) {
+        try {
+            return files.readResult(record);
+        } catch (SkyshardException e) {
+            if (!e.getCode().isRetryable()) {
+                throw e;
+            }
+            return files.readResult(store.findRecord(record.getId()).orElseThrow(() -> e));
+        }
     }
 
     private static int estimateHeapBytes(AttachedTable table) {

@@ -1,0 +1,82 @@
+package org.skyshard.coordinator.job.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.reflect.Reflection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.skyshard.cluster.file.FileReference;
+import org.skyshard.cluster.file.ReplicatedFiles;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.metadata.VersionedValue;
+import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.job.store.JobIds;
+import org.skyshard.coordinator.job.store.JobStore;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.protocol.JobResult;
+import org.skyshard.coordinator.protocol.Payload;
+import org.skyshard.coordinator.protocol.StoredColumn;
+
+class ResultTablesTest {
+    private static final String JOB_ID = JobIds.createId("user", 0);
+
+    private static JobRecord createRecord(String holderId) {
+        return JobRecord.newBuilder()
+                .setFormatVersion(JobStore.FORMAT_VERSION)
+                .setId(JOB_ID)
+                .setResult(Payload.newBuilder()
+                        .setFile(FileReferenceMessage.newBuilder()
+                                .setName("list")
+                                .addHolderIds(holderId)))
+                .build();
+    }
+
+    @Test
+    void rereadsEvictedTableFromItsPresentHolders() {
+        // The description exceeds the cache of JobFiles, which therefore evicts the list of parts too.
+        byte[] result = JobResult.newBuilder()
+                .addColumns(
+                        StoredColumn.newBuilder().setName("x").setType("BIGINT").setDescription("x".repeat(17 << 20)))
+                .build()
+                .toByteArray();
+        AtomicReference<String> holderId = new AtomicReference<>("drained");
+        AtomicInteger readCount = new AtomicInteger();
+        JobFiles files = new JobFiles(
+                Reflection.newProxy(ReplicatedFiles.class, (_, _, arguments) -> {
+                    if (!((FileReference) arguments[0]).holderIds().equals(List.of(holderId.get()))) {
+                        throw new SkyshardException(ErrorCode.UNAVAILABLE, "the holder is down");
+                    }
+                    readCount.incrementAndGet();
+                    return result;
+                }),
+                null,
+                2);
+        MetadataStore metadata = Reflection.newProxy(
+                MetadataStore.class,
+                (_, _, _) -> Optional.of(
+                        new VersionedValue(createRecord(holderId.get()).toByteArray(), 0)));
+        JobRecord opened = createRecord(holderId.get());
+        List<?> batches = new ResultTables(new JobStore(metadata, null, null), files, 0)
+                .openTable(opened, "mydb.t", () -> {})
+                .getTable()
+                .batches();
+
+        holderId.set("replacement");
+        readCount.set(0);
+        await().untilAsserted(
+                        () -> assertThatThrownBy(() -> files.readResult(opened)).hasMessageContaining("down"));
+
+        await().untilAsserted(() -> {
+            assertThat(batches).isEmpty();
+            assertThat(readCount).hasPositiveValue();
+        });
+    }
+}
