@@ -48,6 +48,34 @@ class SimulationTest {
         }
     }
 
+    @Test
+    void matchesEachRowOfOneTableVersionOnceUnderRandomFaults() {
+        List<MatchSimulation> simulations = LongStream.range(0, SCHEDULE_COUNT / 2)
+                .parallel()
+                .mapToObj(SimulationTest::runMatchSchedule)
+                .toList();
+        assertThat(simulations.stream()
+                        .filter(simulation -> simulation.adoptedChunkCount.sum() > 0)
+                        .count())
+                .as("schedules with an adoption")
+                .isGreaterThan(simulations.size() / 10);
+        assertThat(simulations.stream()
+                        .filter(simulation -> simulation.failedPlanningCount > 0 && simulation.tableVersion > 0)
+                        .count())
+                .as("schedules with a fault during planning and a replaced table")
+                .isGreaterThan(simulations.size() / 10);
+    }
+
+    private static MatchSimulation runMatchSchedule(long seed) {
+        MatchSimulation simulation = new MatchSimulation(seed);
+        try {
+            simulation.run();
+            return simulation;
+        } catch (AssertionError | RuntimeException e) {
+            throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+        }
+    }
+
     private static JobRecord runSchedule(long seed) {
         try {
             return new Simulation(seed).run();
