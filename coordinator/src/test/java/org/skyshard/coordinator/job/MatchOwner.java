@@ -87,6 +87,7 @@ final class MatchOwner implements SchedulerEnvironment {
             null,
             null,
             null,
+            null,
             new ByteQuotas(null),
             null);
 
