@@ -14,6 +14,6 @@ A document that ended inside a STREAM also left STIL's decoding thread waiting f
 
 **Cost.** A gzipped FITS file is decompressed to its end, and base64 is decoded twice. A complete IPAC file that lacks both its last
 row's padding and its last line break needs that line break. A text file cut exactly between rows, or a CSV file cut inside its last
-field, still cannot be told from a complete one. FITS `DATASUM` is not verified.
+field, still cannot be told from a complete one.
 
 **Tests.** `FitsFormatTest.verifiesTheGzipChecksum`, `TableFilesTest.rejectsAnIpacTableThatEndsInsideARow`, `VoTableFormatTest`.

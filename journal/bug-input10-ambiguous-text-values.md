@@ -1,14 +1,16 @@
-# INPUT10: three rare forms of text values change silently (open)
+# INPUT10: three rare forms of text values changed silently
 
 **Found by** an independent model-run test of the fixes to the file readers.
 
-| file | result | cause |
+| file and result | cause | fix |
 | --- | --- | --- |
-| TSV with unquoted names and the quoted value `"\tau Cet"` | a tab in the value | The fix of INPUT8. The same bytes are Skyshard's own TSV for a value with a tab. |
-| CSV with a lone `"` after a space in two rows | the rows merge | The fix of INPUT5. A quote after a space opens a field, as in `1, "NGC 224"`. |
-| `"1,2"`, `"3,4"` and `5` in one column | 1.2, 3.4 and 5.0, or an error beside a column with decimal points | They are taken for decimal commas, also in 202bcee. |
+| In a TSV with unquoted names, `"\tau Cet"` got a tab. | The fix of INPUT8 decoded the escapes of Skyshard's own TSV. | Nothing is decoded in a file that quotes as Skyshard does not, nor in a TeX command. `"D:\raw"` without other evidence is an error. |
+| A lone `"` after a space in two rows merged them. | The fix of INPUT5 let a quote after a space open a field. | `DittoMarkReader` passes it on as a value if it is a whole field and nothing on its line closes it. |
+| `"1,2"`, `"3,4"` and `5` became 1.2, 3.4 and 5.0. | A spreadsheet with decimal commas writes the same bytes. | An error if every such number of the file could be an ascending list (`IntegerListDetector`). TSV results quote such strings, so they stay text beside decimal points. |
 
-The first two fixes stay, since the files that they correct are more common. A remedy for the second is to refuse a field that both follows a space and spans
-lines, which FastCSV's callback does not reveal. The same test found that an MRT explanation could add a column and that `(Msun)` was no unit; both are fixed.
+Years among dates, which INPUT3's fix refused, are text again. The same test found that an MRT explanation could add a column and that `(Msun)` was no unit; both are fixed.
 
-**Tests.** Three cases of `KnownIssuesTest` are expected to fail.
+**Cost.** One more pass over the characters of delimited text. A very short file with decimal commas can be refused. An own TSV value that starts with a tab and `au` is read as TeX.
+A column of only pairs that do not look like references, such as `"17,3"`, is still read as numbers.
+
+**Tests.** `CsvFormatTest`, `ResultFormatTest.quotesAListThatResemblesANumberInTsv`. The known-issue test that expected text for the third file now expects the error, since its bytes are ambiguous.

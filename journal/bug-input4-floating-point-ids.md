@@ -10,7 +10,7 @@ joined the wrong parent.
 **Fix.** `SchemaResolver` refuses a floating-point parent ID under a VARCHAR parent, unless its type is declared. `ValueConverter` refuses, for every
 integer column, a floating-point value or exponent notation to which several integers round. The messages name pandas' Int64.
 
-**Cost.** Such files must be written again. Exponent notation below 2^53, such as a spreadsheet's `1.23457E+11`, is still taken as exact.
+**Cost.** Such files must be written again.
 
 **Tests.** `ManifestTest.rejectsFloatingPointParentIdsOfAParentWithTextIds`, `TableFilesTest.rejectsAFloatingPointValueThatIdentifiesNoInteger`,
 `CsvFormatTest.refusesAValueThatTheTablesTypeWouldChange`.

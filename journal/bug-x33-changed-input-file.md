@@ -7,9 +7,10 @@
 **Fix.** It also has the status change time, which no program can set. The load's own identity omits it, so that a load of an earlier version, or on a
 coordinator with its own copy of the files, still resumes; it then repeats its units. A checksum would need another pass over all input.
 
-**Cost.** `chmod`, a new hard link or an upgrade makes a resumed load repeat work.
+The coordinator compares that time again before staging, and repeats the attempt for the files whose time has changed. A repeated command for a staged release
+fails if a file's status changed after the staging began.
 
-**Still open.** A change that keeps size and modification time is not seen while one attempt runs, nor when the same release is already staged, where
-the repeated command reports success. Drop the release first.
+**Cost.** One more `stat` of each file. `chmod`, a new hard link or an upgrade makes a load repeat work, and after staging makes the repeated command an error.
+The last check compares the file server's clock with the coordinator's. A change to a worker's private copy of a file is seen only by size and modification time.
 
-**Test.** `InputSplitsTest.distinguishesContentsOfEqualSizeAndModificationTime`.
+**Tests.** `InputSplitsTest.distinguishesContentsOfEqualSizeAndModificationTime`, `ReleaseLoadTest.noticesAChangeThatKeepsSizeAndModificationTime` and `readsAReplicatedFileAgainThatChangedAfterItWasRead`.

@@ -3,8 +3,10 @@ package org.skyshard.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -17,12 +19,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,6 +116,93 @@ class ClientCommandTest {
         assertThat(output.toFile().list()).containsExactly("part.csv");
         assertThat(Files.readAttributes(output, BasicFileAttributes.class).fileKey())
                 .isEqualTo(fileKey);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rw-------", "rw-rw-r--", "-w-------"})
+    void keepsThePermissionsOfAReplacedFile(String permissions) throws IOException {
+        startServer(ClientCommandTest::sendResult);
+        Path output = Files.writeString(directory.resolve("result.csv"), "old result");
+        Files.setPosixFilePermissions(output, PosixFilePermissions.fromString(permissions));
+        assertThat(runCommand("query", "-o", output.toString(), "SELECT 1")).isZero();
+        assertThat(output).hasSize(4);
+        assertThat(Files.getPosixFilePermissions(output)).isEqualTo(PosixFilePermissions.fromString(permissions));
+    }
+
+    @Test
+    void writesNoCsvIntoAFileThatIsNamedForAnotherFormat() throws IOException {
+        startServer(ClientCommandTest::sendResult);
+        String ecsvFile = directory.resolve("result.ecsv").toString();
+        assertThat(runCommand("query", "-o", ecsvFile, "SELECT 1")).isNotZero();
+        assertThat(requestBodies).isEmpty();
+        assertThat(runCommand("query", "-o", directory.resolve("result.fit").toString(), "SELECT 1"))
+                .isZero();
+        assertThat(requestBodies).singleElement().asString().contains("FORMAT=fits");
+        assertThat(runCommand("query", "-o", ecsvFile, "-f", "csv", "SELECT 1")).isZero();
+    }
+
+    @Test
+    void writesIntoAWriteOnlyDirectory() throws Exception {
+        startServer(ClientCommandTest::sendResult);
+        Path output = Files.createDirectory(directory.resolve("output"));
+        Files.setPosixFilePermissions(output, PosixFilePermissions.fromString("-wx------"));
+        // Root can read any directory unless it drops these capabilities.
+        String prefix = Files.isReadable(output) ? "setpriv --bounding-set=-dac_override,-dac_read_search " : "";
+        assumeThat(new ProcessBuilder("bash", "-c", prefix + "true").start().waitFor())
+                .isZero();
+        Process process = new ProcessBuilder(
+                        "bash",
+                        "-c",
+                        prefix + "\"$0\" query --url $1 -o \"$2\" 'SELECT 1'",
+                        createLauncher().toString(),
+                        url,
+                        output.resolve("result.csv").toString())
+                .redirectErrorStream(true)
+                .start();
+        String messages = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as(messages).isZero();
+        assertThat(output.resolve("result.csv")).hasContent("n\n1\n");
+    }
+
+    @Test
+    void syncsEveryFileAndNewDirectoryOfAnExport() throws IOException {
+        startServer(exchange -> sendResponse(
+                exchange,
+                200,
+                exchange.getRequestURI().getPath().endsWith("/export")
+                        ? """
+                        {"manifest": "release: dr1", "files": [{"table": "t", "chunk": 0, "bytes": 4, "checksum": %d}]}""".formatted(
+                                Hashing.crc32c().hashString("rows", UTF_8).asInt())
+                        : "rows"));
+        Path output = directory.resolve("exports/dr1");
+        Path events = directory.resolve("events.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            assertThat(runCommand("release", "export", "dr1", output.toString()))
+                    .isZero();
+            recording.dump(events);
+        }
+        assertThat(RecordingFile.readAllEvents(events).stream()
+                        .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+                        .map(event -> directory
+                                .relativize(Path.of(event.getString("path")))
+                                .toString()))
+                .containsSubsequence(
+                        "exports/dr1/t/chunk-0000000.parquet.partial",
+                        "exports/dr1/t",
+                        "exports/dr1/release.yaml",
+                        "exports/dr1",
+                        "exports",
+                        "");
+    }
+
+    @Test
+    void readsAJobWhoseQueryHasManyEscapes() throws IOException {
+        startServer(exchange -> sendResponse(exchange, 200, """
+                <uws:job xmlns:uws="http://www.ivoa.net/xml/UWS/v1.0"><uws:jobId>1234</uws:jobId><uws:phase>COMPLETED</uws:phase>
+                <uws:parameter id="query">%s</uws:parameter></uws:job>""".formatted("&lt;".repeat(200_000))));
+        assertThat(runCommand("job", "status", JOB_ID)).isZero();
     }
 
     /** Returns the launcher of a distribution whose only jar refers to the test's class path. */

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -17,9 +18,11 @@ import org.skyshard.cluster.file.RemoteFiles;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.release.ReleaseServices;
 import org.skyshard.cluster.replica.WorkerReleases;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.task.ExecutionThreads;
@@ -57,6 +60,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     private final UnitStore store;
     private final StoredParents storedParents;
     private final UnitRunner runner;
+    private final UnitWatchdog watchdog;
     private final RunningUnits units;
     private final UnitRetention retention;
     private final BackgroundTask sweeper;
@@ -91,8 +95,16 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
         Function<String, ThreadFactory> createFactory =
                 hasIdlePriority ? ExecutionThreads::createIdleFactory : ExecutionThreads::createBulkFactory;
         ParquetFormat.setDecoderThreadFactory(createFactory.apply("parquet-decoder"));
+        watchdog = new UnitWatchdog(
+                localNode.id(),
+                configuration
+                        .settings()
+                        .getValue(NodeSettings.DISK_TIMEOUT)
+                        .multipliedBy(ReleaseServices.HUNG_FILE_TIMEOUT_FACTOR),
+                threadCount);
         // Half of these threads wait for the disk or for their turn to compute.
-        units = new RunningUnits(runner, ExecutionThreads.createPool(createFactory.apply("ingest"), 2 * threadCount));
+        units = new RunningUnits(
+                runner, ExecutionThreads.createPool(createFactory.apply("ingest"), 2 * threadCount), watchdog);
         diskExecutor = ExecutionThreads.createBulkPool("ingest-disk", threadCount + 4);
         retention = new UnitRetention(fileStore, release -> {
             phases.remove(release);
@@ -135,10 +147,14 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
                     .findFirst()
                     .orElseThrow(() -> new SkyshardException(
                             ErrorCode.UNAVAILABLE, "the worker has lost the context " + request.getContextId()));
-            UnitResult stored = diskExecutor
-                    .submit(() -> runner.findResult(phase.getContext(), request))
-                    .get();
-            UnitResult result = stored == null ? units.runUnit(phase, request) : stored;
+            String release = phase.getContext().getKey().getRelease();
+            Optional<UnitResult> stored = watchdog.waitForResult(
+                    release,
+                    diskExecutor.submit(() -> watchdog.watchUnit(
+                            release,
+                            request,
+                            () -> Optional.ofNullable(runner.findResult(phase.getContext(), request)))));
+            UnitResult result = stored.isEmpty() ? units.runUnit(phase, request) : stored.get();
             runner.replicateFiles(phase.getContext(), request, result);
             return result;
         });
@@ -147,12 +163,14 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     @Override
     public void listUnits(ListRequest request, StreamObserver<UnitSet> observer) {
         liveWorkerIds.put(request.getKey().getRelease(), Set.copyOf(request.getWorkerIdsList()));
-        RpcErrors.sendResponse(
-                observer,
-                () -> UnitSet.newBuilder()
-                        .addAllFingerprints(units.listUnits(request.getKey()))
-                        .addAllFingerprints(store.listUnits(request.getKey()))
-                        .build());
+        RpcErrors.sendResponse(observer, () -> {
+            // The coordinator runs its attempt on the workers that answer this request.
+            watchdog.checkRelease(request.getKey().getRelease());
+            return UnitSet.newBuilder()
+                    .addAllFingerprints(units.listUnits(request.getKey()))
+                    .addAllFingerprints(store.listUnits(request.getKey()))
+                    .build();
+        });
     }
 
     @Override
@@ -183,6 +201,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     @Override
     public void close() {
         sweeper.close();
+        watchdog.close();
         units.close();
         diskExecutor.shutdown();
     }

@@ -3,6 +3,7 @@ package org.skyshard.ingest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -26,9 +27,11 @@ final class RunningUnits implements AutoCloseable {
 
     private final UnitRunner runner;
     private final ExecutorService executor;
+    private final UnitWatchdog watchdog;
     private final Map<Key, Run> runs = new HashMap<>();
 
-    RunningUnits(UnitRunner runner, ExecutorService executor) {
+    RunningUnits(UnitRunner runner, ExecutorService executor, UnitWatchdog watchdog) {
+        this.watchdog = watchdog;
         this.runner = runner;
         this.executor = executor;
     }
@@ -38,7 +41,8 @@ final class RunningUnits implements AutoCloseable {
         while (true) {
             Run run = findOrStartRun(phase, request);
             try {
-                UnitResult result = run.result().get();
+                UnitResult result =
+                        watchdog.waitForResult(phase.getContext().getKey().getRelease(), run.result());
                 if (!run.phase().equals(phase)) {
                     runner.countReuse();
                 }
@@ -82,9 +86,10 @@ final class RunningUnits implements AutoCloseable {
 
     private synchronized Run findOrStartRun(LoadPhase phase, UnitRequest request) {
         removeFinishedRuns();
-        return runs.computeIfAbsent(
-                new Key(phase.getContext().getKey(), request.getFingerprint()),
-                _ -> new Run(phase, executor.submit(() -> runner.runUnit(phase, request))));
+        PhaseKey key = phase.getContext().getKey();
+        Callable<UnitResult> unit =
+                () -> watchdog.watchUnit(key.getRelease(), request, () -> runner.runUnit(phase, request));
+        return runs.computeIfAbsent(new Key(key, request.getFingerprint()), _ -> new Run(phase, executor.submit(unit)));
     }
 
     private void removeFinishedRuns() {

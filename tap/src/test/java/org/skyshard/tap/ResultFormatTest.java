@@ -69,6 +69,12 @@ class ResultFormatTest extends ServerFixture {
     }
 
     @Test
+    void quotesAListThatResemblesANumberInTsv() throws Exception {
+        backend.results.put("q", SampleResults.createSingleColumn(DataType.VARCHAR, "1,2", "1,2,3", "a,b"));
+        assertThat(sendGet("/tap/sync?QUERY=q&FORMAT=tsv").body()).isEqualTo("x\n\"1,2\"\n1,2,3\na,b\n");
+    }
+
+    @Test
     void readsAnUploadByItsFileName() throws Exception {
         String text = "spectral type\nG2 V\nK0 III\n";
         assertThat(echoUpload("types.csv", text, "csv")).isEqualTo(text);

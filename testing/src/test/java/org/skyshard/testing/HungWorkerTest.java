@@ -120,6 +120,17 @@ class HungWorkerTest {
     }
 
     @Test
+    void loadsWithoutAWorkerOnWhichAUnitHangs() throws Exception {
+        try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("worker-0"))) {
+            debugger.addBreakpoint("ingest.unit.UnitRunner.runUnit");
+            CompletableFuture<Void> load = CompletableFuture.runAsync(() -> loadRelease("dr4"));
+            debugger.waitForBreakpoint("runUnit");
+            load.get(2 * TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            assertThat(client.fetchRows(SCAN.replace("dr1", "dr4"))).isEqualTo(expectedRows);
+        }
+    }
+
+    @Test
     void loadsWithoutAWorkerWhoseDiskHangsUntilItRespondsAgain() throws Exception {
         try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("worker-0"))) {
             debugger.addBreakpoint("ingest.unit.UnitRunner.runUnit");

@@ -9,8 +9,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -66,18 +64,6 @@ class KnownIssuesTest {
             var _ = executor.startTask(
                     TaskRequest.newBuilder().setPlanFormatVersion(2).build(), event::complete);
             assertThat(event.join().getFailure().getMessage()).doesNotContain("format version");
-        }
-    }
-
-    @Test
-    @ExpectedToFail(value = "K6", withExceptions = AssertionError.class)
-    void finishesALoadWhileOneOfItsUnitsHangs() throws Exception {
-        startCluster(2, Map.of("query.progress_timeout", "4s", "disk.timeout", "4s"), NodeDebugger.AGENT_OPTION);
-        try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("worker-0"))) {
-            debugger.addBreakpoint("ingest.unit.UnitRunner.runUnit");
-            CompletableFuture<Void> load = CompletableFuture.runAsync(() -> generateRelease(3000));
-            debugger.waitForBreakpoint("runUnit");
-            assertThat(load).succeedsWithin(Duration.ofSeconds(30));
         }
     }
 
@@ -143,42 +129,6 @@ class KnownIssuesTest {
                 "SELECT COUNT(*) FROM object AS o LEFT JOIN visit AS v ON CASE WHEN v.visit_id = o.tract AND o.object_class = '1'"
                         + " THEN CAST(o.object_class AS INTEGER) IN (SELECT visit_id FROM visit) END",
                 "cannot CAST");
-    }
-
-    @Test
-    @ExpectedToFail(value = "K2", withExceptions = AssertionError.class)
-    void readsAListOfTwoWordValuesAsOneColumn() throws IOException {
-        assertThat(uploadText("types.txt", "spectral type\nG2 V\nK0 III\n"))
-                .containsExactly(List.of("G2 V"), List.of("K0 III"));
-    }
-
-    @Test
-    @ExpectedToFail(value = "INPUT10", withExceptions = AssertionError.class)
-    void keepsABackslashInAQuotedTsvValue() throws IOException {
-        assertThat(uploadText("t.tsv", "name\tra\n\"\\tau Cet\"\t1.5\n")
-                        .getFirst()
-                        .getFirst())
-                .isEqualTo("\\tau Cet");
-    }
-
-    @Test
-    @ExpectedToFail(value = "INPUT10", withExceptions = AssertionError.class)
-    void keepsDittoMarksAfterASpace() throws IOException {
-        assertThat(uploadText("t.csv", "name,note,x\nB, \",2\nC, \",3\n")).hasSize(2);
-    }
-
-    @Test
-    @ExpectedToFail(value = "INPUT10", withExceptions = AssertionError.class)
-    void keepsQuotedNumbersWithACommaAsText() throws IOException {
-        assertThat(uploadText("t.csv", "refs\n\"1,2\"\n\"3,4\"\n5\n").getFirst().getFirst())
-                .isEqualTo("1,2");
-    }
-
-    private List<List<String>> uploadText(String fileName, String text) throws IOException {
-        startCluster(1, Map.of());
-        Path file = Files.writeString(directory.resolve(fileName), text);
-        return client.executeQuery(new TapQuery("SELECT * FROM TAP_UPLOAD.t", "csv").withUpload("t", file))
-                .readCsvRows();
     }
 
     @Test

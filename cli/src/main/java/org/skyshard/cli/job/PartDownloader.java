@@ -25,8 +25,8 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.skyshard.cli.terminal.OutputFiles;
 import org.skyshard.cli.terminal.StatusLine;
-import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.ResultPartList;
@@ -136,9 +136,9 @@ final class PartDownloader {
             Files.delete(stagingDirectory);
         } else {
             Files.move(stagingDirectory, outputDirectory, StandardCopyOption.ATOMIC_MOVE);
-            LocalFileStore.syncPath(outputDirectory.resolveSibling(""));
+            OutputFiles.syncDirectory(outputDirectory.resolveSibling(""));
         }
-        LocalFileStore.syncPath(outputDirectory);
+        OutputFiles.syncDirectory(outputDirectory);
     }
 
     private Path resolveFile(ResultPartList.Part part) {

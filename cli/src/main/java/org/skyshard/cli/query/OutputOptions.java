@@ -7,15 +7,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cli.terminal.OutputFiles;
 import org.skyshard.cli.terminal.StatusLine;
 import org.skyshard.cli.terminal.TextTable;
-import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapResult;
@@ -70,10 +72,21 @@ public final class OutputOptions {
                 Path partialFile =
                         outputFile.resolveSibling(outputFile.getFileName() + "." + UUID.randomUUID() + ".part");
                 partialFile.toFile().deleteOnExit();
+                boolean replacesFile = Files.exists(outputFile);
+                if (replacesFile) {
+                    Files.createFile(
+                            partialFile,
+                            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+                }
                 writeFile(result, partialFile);
-                LocalFileStore.syncPath(partialFile);
+                try (FileChannel channel = FileChannel.open(partialFile)) {
+                    if (Files.exists(outputFile) && replacesFile) {
+                        OutputFiles.copyAccessRights(outputFile, partialFile);
+                    }
+                    channel.force(true);
+                }
                 Files.move(partialFile, outputFile, StandardCopyOption.ATOMIC_MOVE);
-                LocalFileStore.syncPath(outputFile.toAbsolutePath().resolveSibling(""));
+                OutputFiles.syncDirectory(outputFile.toAbsolutePath().resolveSibling(""));
             }
         } catch (IOException e) {
             throw new SkyshardException(ErrorCode.UNAVAILABLE, "the result is incomplete: " + e.getMessage(), e);
@@ -134,6 +147,32 @@ public final class OutputOptions {
         return switch (extension) {
             case "tsv", "fits", "parquet", "votable" -> extension;
             case "vot", "xml" -> "votable";
+            case "fit", "fts" -> "fits";
+            case "parq", "pq" -> "parquet";
+            case "tab" -> "tsv";
+            case "ecsv",
+                    "ipac",
+                    "tbl",
+                    "mrt",
+                    "json",
+                    "html",
+                    "tex",
+                    "xls",
+                    "xlsx",
+                    "h5",
+                    "hdf5",
+                    "feather",
+                    "arrow",
+                    "npy",
+                    "gz",
+                    "bz2",
+                    "xz",
+                    "zst",
+                    "zip" ->
+                throw new SkyshardException(
+                        ErrorCode.INVALID_INPUT,
+                        "--output " + outputFile + ": no result format writes ." + extension
+                                + " files; use .csv, .tsv, .vot, .fits or .parquet, or set --format");
             default -> "csv";
         };
     }

@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.skyshard.cli.terminal.OutputFiles;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -72,7 +73,7 @@ public final class ReleaseExporter {
         for (Path path = manifest; path != null && !path.equals(existingAncestor); path = path.getParent()) {
             LocalFileStore.syncPath(path);
         }
-        LocalFileStore.syncPath(existingAncestor);
+        OutputFiles.syncDirectory(existingAncestor);
         return manifest;
     }
 

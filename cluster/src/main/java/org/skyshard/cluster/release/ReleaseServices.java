@@ -41,7 +41,7 @@ public record ReleaseServices(
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
 
     /** The sync of a large file takes longer than the small write that {@code disk.timeout} limits. */
-    private static final int HUNG_FILE_TIMEOUT_FACTOR = 5;
+    public static final int HUNG_FILE_TIMEOUT_FACTOR = 5;
 
     public ReplicaServiceGrpc.ReplicaServiceBlockingStub createReplicaStub(NodeInfo worker) {
         return ReplicaServiceGrpc.newBlockingStub(channels.getChannel(worker, Lane.BULK));

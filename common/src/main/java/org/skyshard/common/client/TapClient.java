@@ -3,8 +3,10 @@ package org.skyshard.common.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Enums;
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import java.io.InputStream;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.hc.client5.http.ConnectTimeoutException;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.io.entity.StringEntity;
@@ -22,17 +25,21 @@ import org.skyshard.common.client.HttpTransport.Response;
 
 /**
  * A client of one coordinator. Thread-safe; calls block, and interrupting a virtual thread cancels its request. A failure is a
- * SkyshardException with the server's code and message, or UNAVAILABLE for a transport error. Nothing is retried.
+ * SkyshardException with the server's code and message, or UNAVAILABLE for a transport error. Only a queued download is retried.
  */
 public final class TapClient implements AutoCloseable {
 
     private static final Duration JOB_REQUEST_TIMEOUT = Duration.ofSeconds(90);
+
+    /** The default of the server's idle_timeout_seconds. */
+    private static final Duration DOWNLOAD_TIMEOUT = Duration.ofMinutes(10);
 
     private static final Pattern JOB_LOCATION = Pattern.compile("[^?#]*(/tap/async(/[^/?#]+)?)");
 
     private final String baseUrl;
     private final Credentials credentials;
     private final HttpTransport transport;
+    private final Duration downloadTimeout;
 
     /** Uses the credentials of {@link Credentials#readEnvironment}. */
     public TapClient(String baseUrl) {
@@ -41,6 +48,11 @@ public final class TapClient implements AutoCloseable {
 
     /** The base URL is a coordinator's, with or without {@code /tap}. */
     public TapClient(String baseUrl, Credentials credentials) {
+        this(baseUrl, credentials, DOWNLOAD_TIMEOUT);
+    }
+
+    TapClient(String baseUrl, Credentials credentials, Duration downloadTimeout) {
+        this.downloadTimeout = downloadTimeout;
         if (!baseUrl.matches("https?://[^\\s/?#]+(/[^\\s?#]*)?")) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT, "invalid URL '" + baseUrl + "': expected http(s)://HOST:PORT");
@@ -145,7 +157,8 @@ public final class TapClient implements AutoCloseable {
 
     /** Returns the body of a GET request for a path such as {@code /admin/counters}. */
     public String getText(String path) {
-        return sendGet(path).readText();
+        return sendRequest("GET", path, null, Comparators.min(JOB_REQUEST_TIMEOUT, downloadTimeout))
+                .readText();
     }
 
     /** Returns the body of a GET request, which the caller must close. Reading a truncated one throws. */
@@ -155,7 +168,11 @@ public final class TapClient implements AutoCloseable {
 
     /** Sends a JSON body, which may be empty, and returns the response body. */
     public String sendJson(String method, String path, String json) {
-        return sendRequest(method, path, new StringEntity(json, ContentType.APPLICATION_JSON), Duration.ZERO)
+        return sendRequest(
+                        method,
+                        path,
+                        new StringEntity(json, ContentType.APPLICATION_JSON),
+                        method.equals("GET") ? downloadTimeout : Duration.ZERO)
                 .readText();
     }
 
@@ -173,8 +190,19 @@ public final class TapClient implements AutoCloseable {
                 .readText();
     }
 
+    /** A download can queue for the coordinator's memory, so it is repeated after a timeout if the coordinator still answers. */
     private Response sendGet(String path) {
-        return sendRequest("GET", path, null, Duration.ZERO);
+        while (true) {
+            try {
+                return sendRequest("GET", path, null, downloadTimeout);
+            } catch (SkyshardException e) {
+                if (!(e.getCause() instanceof SocketTimeoutException)
+                        || e.getCause() instanceof ConnectTimeoutException) {
+                    throw e;
+                }
+                var _ = getText("/health");
+            }
+        }
     }
 
     private Response sendRequest(String method, String path, @Nullable HttpEntity body, Duration timeout) {

@@ -18,6 +18,9 @@ final class XmlDocuments {
     static Element parseDocument(String text) {
         try {
             DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultNSInstance();
+            // Without a DOCTYPE, these limits would count only escapes such as &lt;.
+            factory.setAttribute("jdk.xml.maxGeneralEntitySizeLimit", 0);
+            factory.setAttribute("jdk.xml.totalEntitySizeLimit", 0);
             factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
             return factory.newDocumentBuilder()
                     .parse(new InputSource(new StringReader(text)))

@@ -2,12 +2,15 @@ package org.skyshard.coordinator.release;
 
 import com.google.common.hash.Hasher;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.ingest.manifest.LoadManifest;
 import org.skyshard.ingest.partition.ByteDistribution;
 import org.skyshard.ingest.partition.ChunkMap;
@@ -29,6 +32,7 @@ final class FileSource implements LoadSource {
     private final LoadManifest manifest;
     private final @Nullable ParentRelease parent;
     private final LoadOptions options;
+    private final BiFunction<Integer, TableFile, InputSplit> describeFile;
     private final List<InputSplit> files;
 
     FileSource(
@@ -39,6 +43,7 @@ final class FileSource implements LoadSource {
         this.manifest = manifest;
         this.parent = parent;
         this.options = options;
+        this.describeFile = describeFile;
         files = new ArrayList<>();
         IntStream.range(0, manifest.tables().size())
                 .forEach(table -> files.addAll(manifest.tables().get(table).files().parallelStream()
@@ -75,6 +80,42 @@ final class FileSource implements LoadSource {
             InputSplit identity =
                     files.get(file).toBuilder().clearChangedNanos().build();
             hasher.putString(identity + (file + 1 < files.size() ? ", " : "]"), StandardCharsets.UTF_8);
+        }
+    }
+
+    @Override
+    public @Nullable String findInputChangedAfter(Instant time) {
+        return files.stream()
+                .filter(file -> TimeUnit.NANOSECONDS.toMillis(file.getChangedNanos()) > time.toEpochMilli())
+                .map(InputSplit::getName)
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public @Nullable String refreshInputs() {
+        List<InputSplit> refreshed =
+                files.parallelStream().map(this::refreshChangeTime).toList();
+        String changedName = null;
+        for (int file = 0; file < files.size(); file++) {
+            if (!refreshed.get(file).equals(files.get(file))) {
+                files.set(file, refreshed.get(file));
+                changedName = refreshed.get(file).getName();
+            }
+        }
+        return changedName;
+    }
+
+    /** A worker would have failed on a file that was deleted or visibly changed before it had been read. */
+    private InputSplit refreshChangeTime(InputSplit file) {
+        try {
+            InputSplit present = describeFile.apply(file.getTable(), InputSplits.getFile(file));
+            return present.getFileSize() == file.getFileSize()
+                            && present.getModifiedMillis() == file.getModifiedMillis()
+                    ? present
+                    : file;
+        } catch (SkyshardException _) {
+            return file;
         }
     }
 

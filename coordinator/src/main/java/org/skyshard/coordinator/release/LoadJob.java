@@ -128,6 +128,13 @@ final class LoadJob {
         if (existing != null
                 && (existing.state() == ReleaseState.STAGED || existing.state() == ReleaseState.PUBLISHED)
                 && getDirectory(existing).startsWith(getDirectoryPrefix())) {
+            String changedName = source.findInputChangedAfter(existing.stagedAt());
+            if (changedName != null) {
+                throw new SkyshardException(
+                        ErrorCode.CONFLICT,
+                        "release " + name + " is already loaded, but the contents or attributes of " + changedName
+                                + " have changed since; drop the release to load it again, or publish it as it is");
+            }
             progress.reportSuccess();
             return null;
         }
@@ -285,6 +292,13 @@ final class LoadJob {
         ReleaseWriter writer =
                 new ReleaseWriter(source, directory, settings, runner, source.prepareRows(runner, settings));
         ReleaseManifest manifest = writer.writeRelease();
+        String changedName = source.refreshInputs();
+        if (changedName != null) {
+            // This code makes the next attempt compare the checksums of the files that this one has written.
+            throw new SkyshardException(
+                    ErrorCode.CORRUPT_DATA,
+                    "the contents or attributes of " + changedName + " changed during the load");
+        }
         progress.reportTotals(writer.getTotals());
         progress.startPhase("staging", 0);
 

@@ -1,6 +1,7 @@
 package org.skyshard.coordinator.release;
 
 import com.google.common.hash.Hasher;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,19 @@ sealed interface LoadSource permits FileSource, GeneratorSource {
 
     /** Adds bytes that differ whenever the rows may differ. Stored loads resume only while these bytes stay the same. */
     void hashInputs(Hasher hasher);
+
+    /** Returns the name of an input file whose status has changed after {@code time}, or null. */
+    default @Nullable String findInputChangedAfter(Instant time) {
+        return null;
+    }
+
+    /**
+     * Returns the name of an input file that may have other contents although its size and modification time are the same, which
+     * workers do not notice, or null. The next {@link #prepareRows} reads all such files again.
+     */
+    default @Nullable String refreshInputs() {
+        return null;
+    }
 
     /** Runs the phases before WRITE_CHUNKS. Equal settings give an equal chunk map. */
     WritePlan prepareRows(PhaseRunner runner, LoadSettings settings);

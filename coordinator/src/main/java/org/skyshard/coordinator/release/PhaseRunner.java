@@ -71,6 +71,9 @@ final class PhaseRunner {
     private List<NodeInfo> workers = List.of();
     private long acceptedUnitCount;
 
+    /** Empty, or a colon and the last error of a worker that did not list its units. */
+    private volatile String listingFailure = "";
+
     /** {@code cancellationCheck} throws if the load must stop. */
     PhaseRunner(
             Function<NodeInfo, IngestGrpc.IngestBlockingStub> stubs,
@@ -94,7 +97,7 @@ final class PhaseRunner {
                 .filter(worker -> reachable.contains(worker.id()))
                 .toList();
         if (workers.isEmpty()) {
-            throw new SkyshardException(ErrorCode.UNAVAILABLE, "no worker is reachable");
+            throw new SkyshardException(ErrorCode.UNAVAILABLE, "no worker is reachable" + listingFailure);
         }
     }
 
@@ -213,6 +216,7 @@ final class PhaseRunner {
                     listings.put(worker.id(), units.getFingerprintsList());
                 } catch (RuntimeException e) {
                     LOG.warn("{}: worker {} does not answer: {}", directory, worker.id(), e.getMessage());
+                    listingFailure = ": " + e.getMessage();
                 }
             }));
         }

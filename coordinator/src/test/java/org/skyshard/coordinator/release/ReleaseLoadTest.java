@@ -12,7 +12,9 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -419,6 +421,59 @@ class ReleaseLoadTest {
         assertEqualsReference("repeated");
         cluster.getReleases().publishRelease("repeated");
         assertThat(cluster.getReleases().startLoad(request).state()).isEqualTo(LoadStatus.State.STAGED);
+    }
+
+    @Test
+    void noticesAChangeThatKeepsSizeAndModificationTime(@TempDir Path input) throws IOException {
+        Path file = Files.writeString(input.resolve("a.csv"), "id,ra,dec\n1,10.5,0.5\n");
+        LoadRequest request = createRequest(input, "rewritten");
+        AtomicBoolean isRewritten = new AtomicBoolean();
+        cluster.setUnitListener((_, phase) -> {
+            if (phase == Phase.ROUTE_ROWS && !isRewritten.getAndSet(true)) {
+                rewriteKeepingModificationTime(file, "id,ra,dec\n2,20.5,0.5\n", Instant.now());
+            }
+        });
+        cluster.getReleases().startLoad(request);
+        StoredRelease release = cluster.readRelease("rewritten");
+        assertThat(release.readRows("t")).containsExactly(List.of(2L, 20.5, 0.5));
+        assertThat(release.findId("t", 2L)).hasSize(1);
+        release.assertReplicasIntact();
+        assertThat(cluster.getReleases().startLoad(request).state()).isEqualTo(LoadStatus.State.STAGED);
+
+        rewriteKeepingModificationTime(file, "id,ra,dec\n3,30.5,0.5\n", Instant.now());
+        assertThatThrownBy(() -> cluster.getReleases().startLoad(request))
+                .hasMessageContaining("the contents or attributes of a.csv have changed since");
+    }
+
+    @Test
+    void readsAReplicatedFileAgainThatChangedAfterItWasRead(@TempDir Path input) throws IOException {
+        Files.writeString(input.resolve("a.csv"), formatRows(0, 10));
+        Path file = Files.writeString(input.resolve("r.txt"), "x\n1\n");
+        Path manifest = Files.writeString(input.resolve("release.yaml"), """
+                release: reread
+                tables:
+                  - {name: t, kind: partitioned, files: [a.csv], id_column: id, ra_column: ra, dec_column: dec}
+                  - {name: r, kind: replicated, files: [r.txt]}
+                """);
+        AtomicBoolean isRewritten = new AtomicBoolean();
+        cluster.setUnitListener((_, phase) -> {
+            if (phase == Phase.WRITE_INDEX && !isRewritten.getAndSet(true)) {
+                rewriteKeepingModificationTime(file, "x\n2\n", Instant.now());
+            }
+        });
+        cluster.getReleases().startLoad(new LoadRequest(manifest.toString(), null));
+        StoredRelease release = cluster.readRelease("reread");
+        assertThat(release.readRows("r")).containsExactly(List.of(2L));
+        release.assertReplicasIntact();
+    }
+
+    /** Repeats until the file system's coarse clock has passed {@code time}. */
+    private static void rewriteKeepingModificationTime(Path file, String text, Instant time) {
+        await().until(() -> {
+            FileTime modifiedTime = Files.getLastModifiedTime(file);
+            Files.setLastModifiedTime(Files.writeString(file, text), modifiedTime);
+            return ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis() > time.toEpochMilli();
+        });
     }
 
     @Test

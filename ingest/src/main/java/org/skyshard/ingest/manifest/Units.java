@@ -4,7 +4,8 @@ import java.util.regex.Pattern;
 
 /** Compares the units that files declare, whose spelling depends on the writer. */
 final class Units {
-    private static final Pattern UNSPECIFIED = Pattern.compile("(?i)[-? ]*|none|null|n/?a|unknown");
+    private static final Pattern UNSPECIFIED =
+            Pattern.compile("(?i)[-? ]*|none|null|n/?a|unknown|[(\\[]?(j2000(\\.0)?|icrs|fk5)[)\\]]?");
     private static final Pattern DEGREES = Pattern.compile(
             "(?i)(angle|arc|dec(imal)?)?[ _.(\\[\"']*(deg(ree)?s?|°)[ _.,()\\[\\]\"']*((icrs|fk5|j2000(\\.0)?)[ )\\]]*)*");
 

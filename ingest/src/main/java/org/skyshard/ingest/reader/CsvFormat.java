@@ -63,6 +63,9 @@ final class CsvFormat implements TableFormat {
                 }
             }
             boolean decimalComma = TypeInference.usesDecimalComma(inferences);
+            boolean mayHaveLists = decimalComma
+                    && !header.suggestsDecimalComma()
+                    && !TypeInference.hasUnambiguousDecimalComma(inferences);
             DateOrder dateOrder = TypeInference.findDateOrder(inferences);
             boolean quotesMarkText = TypeInference.hasUnquotedValue(inferences);
             List<ColumnSchema> columns = new ArrayList<>();
@@ -71,6 +74,9 @@ final class CsvFormat implements TableFormat {
             for (int column = 0; column < names.size(); column++) {
                 TypeInference inference = inferences.get(column);
                 MalformedValue malformed = inference.findMalformedValue(decimalComma, dateOrder, quotesMarkText);
+                if (malformed == null && mayHaveLists) {
+                    malformed = inference.findPossibleList();
+                }
                 if (malformed != null) {
                     typeErrors.put(column, malformed.formatMessage(file, names.get(column)));
                 }

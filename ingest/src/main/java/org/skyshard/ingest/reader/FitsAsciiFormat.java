@@ -36,21 +36,28 @@ final class FitsAsciiFormat extends StilFormat {
 
     private static final Pattern FORM = Pattern.compile(" *[AIFED](\\d+)(\\.\\d+)? *");
 
-    private final FitsTable table;
-
-    FitsAsciiFormat(FitsTable table) {
-        this.table = table;
-    }
-
     @Override
     void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException {
-        List<Field> fields = describeFields(file);
+        List<FitsTable> tables = FitsExtensions.listTables(file, true);
+        streamExtension(file, tables.getFirst(), stream, sink, true);
+        for (FitsTable table : tables.subList(1, tables.size())) {
+            try (InputStream tableStream = file.openStream()) {
+                streamExtension(file, table, tableStream, sink, false);
+            }
+        }
+    }
+
+    private static void streamExtension(
+            TableFile file, FitsTable table, InputStream stream, TableSink sink, boolean isFirst) throws IOException {
+        List<Field> fields = describeFields(file, table);
         byte[] text = new byte[table.rowBytes()];
         try (InputStream rows = file.openRange(table.dataOffset(), Long.MAX_VALUE)) {
             TableSink correctingSink = new TableSink() {
                 @Override
                 public void acceptMetadata(StarTable metadata) throws TableFormatException {
-                    sink.acceptMetadata(metadata);
+                    if (isFirst) {
+                        sink.acceptMetadata(metadata);
+                    }
                 }
 
                 @Override
@@ -73,7 +80,7 @@ final class FitsAsciiFormat extends StilFormat {
         }
     }
 
-    private List<Field> describeFields(TableFile file) throws IOException {
+    private static List<Field> describeFields(TableFile file, FitsTable table) throws IOException {
         FitsHeader header = table.header();
         List<Field> fields = new ArrayList<>();
         for (int number = 1; number <= header.getRequiredIntValue("TFIELDS"); number++) {

@@ -18,45 +18,71 @@ import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.TableFile;
 
-/** The first table extension of a FITS file. A split of a binary table is a run of rows. */
+/** The binary tables that {@link FitsExtensions} selects. A split is a run of rows. */
 final class FitsFormat implements TableFormat {
     private static final long SPLIT_BYTES = 32 << 20;
 
-    private final FitsTable table;
+    private final FitsTable firstTable;
 
-    private FitsFormat(FitsTable table) {
-        this.table = table;
+    private FitsFormat(FitsTable firstTable) {
+        this.firstTable = firstTable;
     }
 
     static TableFormat detectFormat(TableFile file) throws IOException {
-        FitsTable table = FitsTable.findFirstTable(file);
-        return table.isBinary() ? new FitsFormat(table) : new FitsAsciiFormat(table);
+        FitsTable table = FitsExtensions.findFirstTable(file);
+        return table.isBinary() ? new FitsFormat(table) : new FitsAsciiFormat();
     }
 
     @Override
     public FileLayout inspect(TableFile file) throws IOException {
-        long splitRowCount = file.isCompressed() ? table.rowCount() : Math.ceilDiv(SPLIT_BYTES, table.rowBytes() + 1L);
         List<FileSplit> splits = new ArrayList<>();
-        for (long firstRow = 0; firstRow < table.rowCount(); firstRow += splitRowCount) {
-            long rowCount = Math.min(splitRowCount, table.rowCount() - firstRow);
-            long startByte = table.dataOffset() + firstRow * table.rowBytes();
-            splits.add(new FileSplit(
-                    firstRow,
-                    rowCount,
-                    startByte,
-                    startByte + rowCount * table.rowBytes(),
-                    false,
-                    DateOrder.UNKNOWN,
-                    0));
+        long firstRow = 0;
+        for (FitsTable table : FitsExtensions.listTables(file, true)) {
+            long splitRowCount =
+                    file.isCompressed() ? table.rowCount() : Math.ceilDiv(SPLIT_BYTES, table.rowBytes() + 1L);
+            for (long row = 0; row < table.rowCount(); row += splitRowCount) {
+                long rowCount = Math.min(splitRowCount, table.rowCount() - row);
+                long startByte = table.dataOffset() + row * table.rowBytes();
+                splits.add(new FileSplit(
+                        firstRow + row,
+                        rowCount,
+                        startByte,
+                        startByte + rowCount * table.rowBytes(),
+                        false,
+                        DateOrder.UNKNOWN,
+                        0));
+            }
+            firstRow += table.rowCount();
         }
-        return new FileLayout(findMasks(table.describeColumns()).getDataColumns(), Set.of(), splits);
+        return new FileLayout(
+                findMasks(firstTable, firstTable.describeColumns()).getDataColumns(), Set.of(), splits);
     }
 
+    /** A split that was joined from several may span tables. */
     @Override
     public void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
             throws IOException {
+        long endRow = split.firstRow() + split.rowCount();
+        long tableFirstRow = 0;
+        for (FitsTable table :
+                endRow <= firstTable.rowCount() ? List.of(firstTable) : FitsExtensions.listTables(file, false)) {
+            long firstRow = Math.max(split.firstRow(), tableFirstRow);
+            long rowCount = Math.min(endRow, tableFirstRow + table.rowCount()) - firstRow;
+            if (rowCount > 0) {
+                long startByte = table.dataOffset() + (firstRow - tableFirstRow) * table.rowBytes();
+                FileSplit part =
+                        new FileSplit(firstRow, rowCount, startByte, Long.MAX_VALUE, false, DateOrder.UNKNOWN, 0);
+                readRows(file, table, part, columns, consumer);
+            }
+            tableFirstRow += table.rowCount();
+        }
+    }
+
+    private static void readRows(
+            TableFile file, FitsTable table, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
+            throws IOException {
         List<FitsField> fields = table.describeColumns();
-        AstropyMasks masks = findMasks(fields);
+        AstropyMasks masks = findMasks(table, fields);
         List<ColumnSchema> storedColumns = masks.addMasks(columns);
         int[] indexes = ColumnNames.findAll(
                 file, fields.stream().map(field -> field.getSchema().name()).toList(), storedColumns);
@@ -78,7 +104,7 @@ final class FitsFormat implements TableFormat {
         collector.flush();
     }
 
-    private AstropyMasks findMasks(List<FitsField> fields) {
+    private static AstropyMasks findMasks(FitsTable table, List<FitsField> fields) {
         return new AstropyMasks(
                 fields.stream().map(FitsField::getSchema).toList(),
                 Arrays.stream(table.header().getCards())

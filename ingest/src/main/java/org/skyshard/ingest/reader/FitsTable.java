@@ -1,8 +1,6 @@
 package org.skyshard.ingest.reader;
 
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -10,7 +8,6 @@ import java.util.stream.IntStream;
 import org.skyshard.ingest.reader.input.TableFile;
 import uk.ac.starlink.fits.BintableStarTable;
 import uk.ac.starlink.fits.FitsHeader;
-import uk.ac.starlink.fits.FitsUtil;
 import uk.ac.starlink.fits.InputFactory;
 import uk.ac.starlink.fits.WideFits;
 import uk.ac.starlink.table.StarTable;
@@ -25,29 +22,9 @@ record FitsTable(FitsHeader header, int extensionIndex, long dataOffset, long ro
     /** The limit on a row, and on a variable-length array. */
     static final int MAXIMUM_ROW_BYTES = 16 << 20;
 
-    private static final int MAXIMUM_COLUMN_COUNT = 999;
+    static final int MAXIMUM_COLUMN_COUNT = 999;
 
-    /** Skips images, and the binary tables that hold a tile-compressed image or Source Extractor's copy of an image header. */
-    static FitsTable findFirstTable(TableFile file) throws IOException {
-        try (InputStream stream = file.openStream()) {
-            long offset = 0;
-            for (int index = 0; ; index++) {
-                FitsHeader header = FitsUtil.readHeader(stream);
-                offset += header.getHeaderByteCount();
-                if (String.valueOf(header.getStringValue("XTENSION")).matches("(BIN)?TABLE")
-                        && !Boolean.TRUE.equals(header.getBooleanValue("ZIMAGE"))
-                        && !"LDAC_IMHEAD".equals(header.getStringValue("EXTNAME"))) {
-                    return createTable(file, header, index, offset);
-                }
-                stream.skipNBytes(header.getDataByteCount());
-                offset += header.getDataByteCount();
-            }
-        } catch (EOFException e) {
-            throw file.createError("the FITS file is truncated or has no table extension");
-        }
-    }
-
-    private static FitsTable createTable(TableFile file, FitsHeader header, int extensionIndex, long dataOffset)
+    static FitsTable createTable(TableFile file, FitsHeader header, int extensionIndex, long dataOffset)
             throws IOException {
         if (Boolean.TRUE.equals(header.getBooleanValue("ZTABLE"))) {
             throw file.createError("the FITS table is tile-compressed; decompress it with funpack");

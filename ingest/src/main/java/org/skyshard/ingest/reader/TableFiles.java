@@ -66,7 +66,7 @@ public final class TableFiles {
         }
     }
 
-    /** Finds the columns and splits. This reads only the metadata of Parquet and binary FITS, and all of any other file. */
+    /** Finds the columns and splits. This reads only the metadata of Parquet and of plain binary FITS without a checksum, and all of any other file. */
     public static FileLayout inspect(TableFile file) {
         FileLayout layout;
         try {

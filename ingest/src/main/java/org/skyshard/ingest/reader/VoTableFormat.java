@@ -14,6 +14,8 @@ import org.skyshard.ingest.reader.input.TableFile;
 import org.xml.sax.Attributes;
 import org.xml.sax.InputSource;
 import org.xml.sax.SAXException;
+import org.xml.sax.XMLReader;
+import org.xml.sax.ext.DefaultHandler2;
 import org.xml.sax.helpers.AttributesImpl;
 import org.xml.sax.helpers.XMLFilterImpl;
 import uk.ac.starlink.table.ColumnInfo;
@@ -23,8 +25,11 @@ import uk.ac.starlink.table.Tables;
 import uk.ac.starlink.votable.TableContentHandler;
 import uk.ac.starlink.votable.TableHandler;
 
-/** The first table of a VOTable. Nothing outside the file is read: no DTD, external entity or linked stream. */
+/** The first table of a VOTable, and the later ones with its columns. Nothing outside the file is read: no DTD, external entity or linked stream. */
 final class VoTableFormat extends StilFormat {
+    /** The JDK expands at most 2,500 declared entities in a document. */
+    private static final int MAXIMUM_ENTITY_LENGTH = 1000;
+
     @Override
     void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException {
         if (!parseDocument(stream, new FirstTableFilter(file, sink, false))) {
@@ -45,7 +50,20 @@ final class VoTableFormat extends StilFormat {
         try {
             SAXParserFactory factory = SAXParserFactory.newDefaultNSInstance();
             factory.setFeature("http://apache.org/xml/features/nonvalidating/load-external-dtd", false);
-            filter.setParent(factory.newSAXParser().getXMLReader());
+            XMLReader reader = factory.newSAXParser().getXMLReader();
+            // These limits also count escapes such as &amp;, so a limit on each declaration replaces them.
+            reader.setProperty("jdk.xml.maxGeneralEntitySizeLimit", 0);
+            reader.setProperty("jdk.xml.totalEntitySizeLimit", 0);
+            reader.setProperty("http://xml.org/sax/properties/declaration-handler", new DefaultHandler2() {
+                @Override
+                public void internalEntityDecl(String name, String value) throws SAXException {
+                    if (value.length() > MAXIMUM_ENTITY_LENGTH) {
+                        throw new SAXException(
+                                "the XML entity " + name + " is longer than " + MAXIMUM_ENTITY_LENGTH + " characters");
+                    }
+                }
+            });
+            filter.setParent(reader);
             filter.parse(new InputSource(stream));
         } catch (ParserConfigurationException | SAXException e) {
             throw new IOException(e);
@@ -55,6 +73,24 @@ final class VoTableFormat extends StilFormat {
         return filter.hasTable;
     }
 
+    /** The name of a TABLE, and the attributes and NULL values of its FIELDs. */
+    private record TableDeclaration(String name, List<Attributes> fields, Map<Integer, String> nullTextsByColumn) {
+        TableDeclaration(String name) {
+            this(name, new ArrayList<>(), new HashMap<>());
+        }
+
+        TableSignature getSignature() {
+            return new TableSignature(
+                    name,
+                    fields.stream()
+                            .map(field -> Objects.toString(field.getValue("name"), ""))
+                            .toList(),
+                    fields.stream()
+                            .map(field -> field.getValue("datatype") + " " + field.getValue("unit"))
+                            .toList());
+        }
+    }
+
     /** Sees the XML before STIL and the rows after it, so that {@link VoTableField} can correct each cell. */
     private static final class FirstTableFilter extends XMLFilterImpl implements TableHandler {
         private final TableFile file;
@@ -62,20 +98,29 @@ final class VoTableFormat extends StilFormat {
         private final StringBuilder cell = new StringBuilder();
         private final List<String> cells = new ArrayList<>();
         private final boolean addsEmptyData;
-        private final List<Attributes> fieldAttributes = new ArrayList<>();
-        private final Map<Integer, String> nullTextsByColumn = new HashMap<>();
+        private final Map<String, TableDeclaration> declarationsById = new HashMap<>();
         private final Map<String, String> nullTextsById = new HashMap<>();
         private final List<VoTableField> fields = new ArrayList<>();
+        private TableDeclaration declaration = new TableDeclaration("");
+        private TableDeclaration firstDeclaration = declaration;
         private @Nullable String firstTableId;
+
+        /** The position in the document, from 1, of the TABLE of {@link #firstDeclaration}. */
+        private int firstTableNumber;
+
+        private long declaredRowCount;
+
+        /** The rows of the tables before the one that is being parsed. */
+        private long previousRowCount;
+
         private @Nullable VoTableRowCounter rowCounter;
 
         /** The namespace of the STREAM that is being parsed. */
         private @Nullable String streamUri;
 
-        /** Whether a FIELD of the first table is being parsed. */
         private boolean isInField;
 
-        /** Whether the TABLE that is being parsed is the one to read. */
+        /** Whether the DATA that is being parsed is read. */
         private boolean isSelected;
 
         private boolean hasTable;
@@ -103,17 +148,17 @@ final class VoTableFormat extends StilFormat {
             }
             switch (localName) {
                 case "INFO" -> checkStatus(attributes);
-                case "TABLE" -> selectTable(attributes);
+                case "TABLE" -> declareTable(attributes);
+                case "DATA" -> selectTable();
                 case "FIELD" -> {
-                    isInField = tableCount == 1;
-                    if (isInField) {
-                        fieldAttributes.add(new AttributesImpl(attributes));
-                    }
+                    isInField = true;
+                    declaration.fields().add(new AttributesImpl(attributes));
                 }
                 case "VALUES" -> addNullText(attributes);
                 case "BINARY", "BINARY2" ->
-                    rowCounter =
-                            isSelected ? new VoTableRowCounter(fieldAttributes, localName.equals("BINARY2")) : null;
+                    rowCounter = isSelected
+                            ? new VoTableRowCounter(declaration.fields(), localName.equals("BINARY2"))
+                            : null;
                 case "STREAM" -> streamUri = uri;
                 default -> {}
             }
@@ -132,13 +177,37 @@ final class VoTableFormat extends StilFormat {
             }
         }
 
-        /** A first table without DATA may only declare the fields of a later one, which then refers to it. */
-        private void selectTable(Attributes table) {
-            if (++tableCount == 1) {
+        private void declareTable(Attributes table) {
+            String name = Objects.toString(table.getValue("name"), "");
+            TableDeclaration referenced = declarationsById.get(table.getValue("ref"));
+            declaration = referenced == null
+                    ? new TableDeclaration(name)
+                    : new TableDeclaration(
+                            name.isEmpty() ? referenced.name() : name,
+                            new ArrayList<>(referenced.fields()),
+                            new HashMap<>(referenced.nullTextsByColumn()));
+            // A first table without DATA may only declare the fields of a later one, which then refers to it.
+            if (++tableCount == 1
+                    || !hasTable
+                            && table.getValue("ref") != null
+                            && table.getValue("ref").equals(firstTableId)) {
+                firstTableNumber = tableCount;
+                firstDeclaration = declaration;
+            }
+            if (tableCount == 1) {
                 firstTableId = table.getValue("ID");
             }
-            isSelected = !hasTable
-                    && (tableCount == 1 || firstTableId != null && firstTableId.equals(table.getValue("ref")));
+            if (table.getValue("ID") != null) {
+                declarationsById.put(table.getValue("ID"), declaration);
+            }
+            isSelected = false;
+            isTextTable = false;
+            declaredRowCount = 0;
+            previousRowCount = rowCount;
+        }
+
+        private void selectTable() {
+            isSelected = declaration.getSignature().hasColumnsOf(firstDeclaration.getSignature());
             ((TableContentHandler) getContentHandler()).setTableHandler(isSelected ? this : null);
         }
 
@@ -149,7 +218,7 @@ final class VoTableFormat extends StilFormat {
                 nullTextsById.put(values.getValue("ID"), nullText);
             }
             if (isInField && !nullText.isEmpty()) {
-                nullTextsByColumn.put(fieldAttributes.size() - 1, nullText.strip());
+                declaration.nullTextsByColumn().put(declaration.fields().size() - 1, nullText.strip());
             }
         }
 
@@ -184,7 +253,8 @@ final class VoTableFormat extends StilFormat {
                 isInField = false;
             } else if (localName.equals("STREAM")) {
                 streamUri = null;
-            } else if (localName.equals("TABLE") && addsEmptyData) {
+            } else if (localName.equals("TABLE") && addsEmptyData && !hasTable) {
+                selectTable();
                 super.startElement(uri, "DATA", "DATA", new AttributesImpl());
                 super.startElement(uri, "TABLEDATA", "TABLEDATA", new AttributesImpl());
                 super.endElement(uri, "TABLEDATA", "TABLEDATA");
@@ -194,11 +264,14 @@ final class VoTableFormat extends StilFormat {
             if (localName.equals("TR")) {
                 cells.clear();
             } else if (localName.startsWith("BINARY") && rowCounter != null) {
-                if (rowCounter.countRows() != rowCount) {
+                if (rowCounter.countRows() != rowCount - previousRowCount) {
                     throw file.createError("the " + localName + " stream is truncated or does not match its FIELDs: it"
                             + " does not end after row " + rowCount + ", the last complete one");
                 }
                 rowCounter = null;
+            } else if (localName.equals("TABLE") && isSelected && declaredRowCount > rowCount - previousRowCount) {
+                throw file.createError(
+                        "the table declares " + declaredRowCount + " rows, but holds " + (rowCount - previousRowCount));
             }
         }
 
@@ -216,17 +289,22 @@ final class VoTableFormat extends StilFormat {
         @Override
         public void startTable(StarTable table) throws SAXException {
             try {
-                hasTable = true;
+                fields.clear();
                 for (ColumnInfo column : Tables.getColumnInfos(table)) {
                     int index = fields.size();
                     String datatype =
-                            Objects.toString(fieldAttributes.get(index).getValue("datatype"), "char");
+                            Objects.toString(declaration.fields().get(index).getValue("datatype"), "char");
                     if (datatype.equals("bit") && column.getContentClass() == Short.class) {
                         column.setContentClass(Boolean.class);
                     }
-                    fields.add(new VoTableField(datatype, nullTextsByColumn.getOrDefault(index, ""), column.isArray()));
+                    fields.add(new VoTableField(
+                            datatype, declaration.nullTextsByColumn().getOrDefault(index, ""), column.isArray()));
                 }
-                sink.acceptMetadata(table);
+                declaredRowCount = table.getRowCount();
+                if (!hasTable) {
+                    sink.acceptMetadata(table);
+                }
+                hasTable = true;
             } catch (IOException e) {
                 throw new SAXException(e);
             }
@@ -245,6 +323,11 @@ final class VoTableFormat extends StilFormat {
         @Override
         public void rowData(Object[] row) throws SAXException {
             try {
+                if (rowCount == previousRowCount && tableCount != firstTableNumber) {
+                    var _ = declaration
+                            .getSignature()
+                            .continuesTable(file, firstDeclaration.getSignature(), "TABLE " + tableCount);
+                }
                 rowCount++;
                 correctCells(row);
                 sink.acceptRow(row);

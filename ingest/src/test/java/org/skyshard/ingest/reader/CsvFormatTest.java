@@ -3,6 +3,7 @@ package org.skyshard.ingest.reader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -134,6 +135,21 @@ class CsvFormatTest {
             2MASS~J0042+4116~J0133-3039 => [2MASS] [[J0042+4116], [J0133-3039]]
             id,note~1,\\begin{x} & y => [id, note] [[1, \\begin{x} & y]]
             Object Name~NGC 224~NGC 598 => [Object Name] [[NGC 224], [NGC 598]]
+            name,note,x~A,ok,1~B, ",2~C,  "  ,3 => [name, note, x] [[A, ok, 1], [B, ", 2], [C, ", 3]]
+            x,a,b~1,ok,ok~2, ", "~3, ", " => [x, a, b] [[1, ok, ok], [2, ", "], [3, ", "]]
+            x,a~1, ", b"~2,"c, "", d"~3, "" => [x, a] [[1, , b], [2, c, ", d], [3, null]]
+            name\tra~"\\tau Cet"\t1.5~"$\\nu$ Oct"\t2.5 => [name, ra] [[\\tau Cet, 1.5], [$\\nu$ Oct, 2.5]]
+            name\tra~"a\\tb"\t1.5~"Vega"\t2.5 => [name, ra] [[a\\tb, 1.5], [Vega, 2.5]]
+            spectral type~G2 V~K0 III => [spectral type] [[G2 V], [K0 III]]
+            star type~Vega A0~Deneb A2 => [star, type] [[Vega, A0], [Deneb, A2]]
+            planet  name~b  Arion~c  Tadmor => [planet, name] [[b, Arion], [c, Tadmor]]
+            id,x~1,"1,5"~2,"2,25"~3,4 => [id, x] [[1, 1.5], [2, 2.25], [3, 4.0]]
+            id,x~1,"12,34"~2,"13,56" => [id, x] [[1, 12.34], [2, 13.56]]
+            x,y~"1,2","0,3"~5,1 => [x, y] [[1.2, 0.3], [5.0, 1.0]]
+            x;y~1,2;1~5;1 => [x, y] [[1.2, 1], [5.0, 1]]
+            id,found~1,2020-01-01~2,2020-01-02~3,2021 => [id, found] [[1, 2020-01-01], [2, 2020-01-02], [3, 2021]]
+            Observer: Smith~Epoch = 2000~id,ra,dec~1,10.5,-5.5 => [id, ra, dec] [[1, 10.5, -5.5]]
+            |name|ra|~|----+--|~|Vega|1.5| => [col1, name, ra] [[null, Vega, 1.5]]
             a,b,c~007,-00,-05.5~12,-05,010.25 => [a, b, c] [[007, -00, -5.5], [12, -05, 10.25]]
             a,b~"007","9007199254740993"~1.5,1.5 => [a, b] [[007, 9007199254740993], [1.5, 1.5]]
             a,b~9007199254740993,1000000000000000000000000000000~2.0,1.5 => [a, b] [[9007199254740993, 1.0E30], [2, 1.5]]
@@ -197,6 +213,9 @@ class CsvFormatTest {
             9007199254740993 | DOUBLE | would lose digits in a DOUBLE column
             03/02/2024 | TIMESTAMP | does not show the order of day and month
             1.152921504606847e+18 | BIGINT | is a floating-point number that is too large to identify one BIGINT
+            1.23457E+11 | BIGINT | lacks its last digits
+            1.2E+11 | BIGINT | lacks its last digits
+            1.23457e+06 | BIGINT | lacks its last digits
             45322 | TIMESTAMP | is not a valid TIMESTAMP, because a number may be an MJD
             """)
     void refusesAValueThatTheTablesTypeWouldChange(String value, DataType type, String problem) throws IOException {
@@ -286,6 +305,16 @@ class CsvFormatTest {
                 "INSERT INTO t VALUES (1);~INSERT INTO t VALUES (2); | t: the file is SQL",
                 "fk5~circle(1.5,2.5,1)~circle(2.5,2.5,1) | t: the file is a DS9 region file",
                 "a\tb~1\t\"x, \\nu\" | t: the backslashes in field 2 of line 2 may be text",
+                "a\tb~1\t\"D:\\raw\" | t: the backslashes in field 2 of line 2 may be text",
+                "refs~\"1,2\"~\"3,4\"~5 | t, row 1, column refs: '1,2' may be a list or a number with a decimal comma",
+                "planet name~Kepler-22 b~TRAPPIST-1 e | t: the file may have one column named 'planet name'",
+                "name: Vega~ra: 1.5~dec: 2.5 | t: the file is a list of keys and values",
+                "[stars]~vega=1.5~deneb=2.5 | t: the file is a list of keys and values",
+                "['Vega',~'Deneb'] | t: the file is JSON or a Python literal",
+                "@ARTICLE{a,~ year = 2020,~} | t: the file is BibTeX",
+                "` name~------~ Vega~(1 row)~` | t: the file is the output of psql",
+                "Stars~<table>~<tr><td>Vega</td></tr>~</table> | t: the file is a document with markup",
+                "version https://git-lfs.github.com/spec/v1~size 12 | t: the file is a Git LFS pointer",
                 "a,a~1,2 | t: two columns are named a",
                 "a;b~1;1,234 | t, row 1, column b: '1,234' may have a thousands separator",
                 "a,b~1,\"1,234.5\"~2,7.5 | t, row 1, column b: '1,234.5' may have a thousands separator",
@@ -356,5 +385,67 @@ class CsvFormatTest {
         assertThat(getRows(readTable(
                         "Name,M,R\n(1),(Msun),(Rsun)\nA,1.5,2.5\nB,2.5,3.5\n".getBytes(StandardCharsets.UTF_8))))
                 .containsExactly(List.of("A", 1.5, 2.5), List.of("B", 2.5, 3.5));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            '# id ra dec~# - rad rad~1 2.5 0.5' | [, rad, rad]
+            '# id ra dec a b~# - rad rad - -~1 2.5 0.5 1 1' | [, rad, rad, , ]
+            '# id ra dec m~# -- -- --- --~# units: - hour rad solMass~1 2.5 0.5 1' | [, hour, rad, solMass]
+            '# id ra  dec~#    rad rad~1 2.5 0.5' | [, rad, rad]
+            'id ra dec~# - h arcmin~1 2.5 0.5' | [, h, arcmin]
+            'id,ra,dec~#,rad,rad~1,2.5,0.5' | [, rad, rad]
+            'id,ra,dec~,rad,rad~1,2.5,0.5' | [, rad, rad]
+            '# id ra dec~# positions in deg~1 2.5 0.5' | [, , ]
+            '# my own list~# x y rad~1 2.5 0.5' | [, , ]
+            """)
+    void readsTheUnitsUnderTheNames(String text, String units) throws IOException {
+        TableFiles.Table table = readTable(text.replace('~', '\n').getBytes(StandardCharsets.UTF_8));
+        assertThat(table.columns().stream().map(ColumnSchema::unit).toList()).hasToString(units);
+        assertThat(getRows(table)).hasSize(1);
+    }
+
+    @Test
+    void findsADittoMarkAtAnyOffsetOfTheParsersBuffer() throws IOException {
+        String text = "x,a\n" + "1, \"\n2, \",\"\n".repeat(20_000);
+        assertThat(getRows(readTable(text.getBytes(StandardCharsets.UTF_8))))
+                .hasSize(40_000)
+                .containsOnly(List.of(1L, "\""), List.of(2L, ","));
+    }
+
+    @Test
+    void readsExactIntegersInExponentNotation() {
+        TableFile file =
+                TableFile.wrapBytes("x\n1e+05\n1.234567E7\n1.234570000000e+11\n".getBytes(StandardCharsets.UTF_8), "t");
+        List<List<Object>> rows = new ArrayList<>();
+        TableFiles.read(
+                file,
+                FileSplit.createWholeFile(3),
+                List.of(new ColumnSchema("x", DataType.BIGINT)),
+                batch -> rows.addAll(Batches.toRows(batch)));
+        assertThat(rows).hasToString("[[100000], [12345670], [123457000000]]");
+    }
+
+    @Test
+    void readsEveryGzipMemberOrReportsTheDamage() throws IOException {
+        byte[] first = compressText("x\n" + "1\n".repeat(100_000));
+        byte[] members = Bytes.concat(first, compressText("2\n"), compressText(""));
+        assertThat(getRows(readTable(members))).hasSize(100_001);
+        assertThat(getRows(readTable(Arrays.copyOf(members, members.length + 512))))
+                .hasSize(100_001);
+        assertThatThrownBy(() -> readTable(Arrays.copyOf(members, first.length + 5)))
+                .hasMessageStartingWith("t: the gzip data is damaged");
+        members[first.length] ^= 1;
+        assertThatThrownBy(() -> readTable(members))
+                .hasMessage(
+                        "t: the gzip data is damaged: the bytes from offset %d are not a gzip member", first.length);
+    }
+
+    private static byte[] compressText(String text) throws IOException {
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(compressed)) {
+            output.write(text.getBytes(StandardCharsets.UTF_8));
+        }
+        return compressed.toByteArray();
     }
 }

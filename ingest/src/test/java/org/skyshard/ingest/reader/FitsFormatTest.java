@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,6 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.ingest.reader.input.DateOrder;
+import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.TableFile;
 
 class FitsFormatTest {
@@ -141,6 +144,56 @@ class FitsFormatTest {
         byte[] bytes = createFile(
                 formatExtension(cards.formatted("IMHEAD"), "h"), formatExtension(cards.formatted("OBJECTS"), "o"));
         assertThat(CsvFormatTest.getRows(readTable(bytes))).containsExactly(List.of("o"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BINTABLE,2A", "TABLE,A2"})
+    void appendsTheExtensionsWithTheNameAndColumnsOfTheFirst(String type, String form) throws IOException {
+        String cards = "XTENSION='" + type + "' NAXIS1=2 NAXIS2=2 TFIELDS=1 TBCOL1=1 TFORM1='" + form
+                + "' TTYPE1='%s' EXTNAME='%s'";
+        byte[] first = formatExtension(cards.formatted("x", "OBJECTS"), "a1a2");
+        byte[] other = formatExtension(cards.formatted("y", "GTI"), "b1b2");
+        byte[] bytes = createFile(first, other, formatExtension(cards.formatted("x", "OBJECTS"), "c1c2"));
+        assertThat(CsvFormatTest.getRows(readTable(bytes))).hasToString("[[a1], [a2], [c1], [c2]]");
+        assertThatThrownBy(() -> readTable(Arrays.copyOf(bytes, bytes.length - 4000)))
+                .hasMessageContaining("truncated");
+        assertThatThrownBy(() -> readTable(createFile(first, formatExtension(cards.formatted("x", "MODEL"), "c1c2"))))
+                .hasMessageStartingWith("t: FITS extension 2 has the columns of the first table, but the two do not");
+    }
+
+    @Test
+    void readsASplitThatSpansExtensions() {
+        String cards = "XTENSION='BINTABLE' NAXIS1=1 NAXIS2=2 TFIELDS=1 TFORM1='A' TTYPE1='x' EXTNAME='OBJECTS'";
+        TableFile file =
+                TableFile.wrapBytes(createFile(formatExtension(cards, "ab"), formatExtension(cards, "cd")), "t");
+        List<List<Object>> rows = new ArrayList<>();
+        TableFiles.read(
+                file,
+                new FileSplit(1, 2, 0, Long.MAX_VALUE, false, DateOrder.UNKNOWN, 0),
+                TableFiles.inspect(file).columns(),
+                batch -> rows.addAll(Batches.toRows(batch)));
+        assertThat(rows).hasToString("[[b], [c]]");
+    }
+
+    /** Astropy computed the checksums. */
+    @Test
+    void verifiesADataSumUnlessTheHeaderHasChangedSince() throws IOException {
+        String cards = "TFORM1='J' DATASUM='7' CHECKSUM='1BLA29L91ALA19L9'";
+        assertThat(CsvFormatTest.getRows(readTable(createFile(cards, 1, new byte[] {0, 0, 0, 7}, new byte[0]))))
+                .hasToString("[[7]]");
+        assertThatThrownBy(() -> readTable(createFile(cards, 1, new byte[] {0, 0, 0, 6}, new byte[0])))
+                .hasMessageStartingWith("t: the data of FITS extension 1 does not match its DATASUM");
+        assertThat(CsvFormatTest.getRows(readTable(createFile(cards, 2, new byte[8], new byte[0]))))
+                .hasSize(2);
+    }
+
+    @Test
+    void readsAFileWithoutPaddingOrWithTrailingBytes() throws IOException {
+        byte[] bytes = createFile("TFORM1='B'", 1, new byte[] {7}, new byte[0]);
+        for (int extraByteCount : List.of(-2879, 1, 2880)) {
+            assertThat(CsvFormatTest.getRows(readTable(Arrays.copyOf(bytes, bytes.length + extraByteCount))))
+                    .hasToString("[[7]]");
+        }
     }
 
     private static byte[] formatExtension(String cards, String data) {

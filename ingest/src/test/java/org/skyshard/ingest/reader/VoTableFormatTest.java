@@ -56,8 +56,10 @@ class VoTableFormatTest {
     @Test
     void readsALaterTableOnlyIfTheFirstDeclaresItsFields() {
         String first = "<TABLE ID='a'>" + ID_FIELD + "</TABLE>";
-        assertThat(readRows(first + "<TABLE>" + ID_FIELD + ONE_ROW + "</TABLE>"))
+        assertThat(readRows(first + "<TABLE>" + ID_FIELD.replace("id", "other") + ONE_ROW + "</TABLE>"))
                 .isEmpty();
+        assertThatThrownBy(() -> readRows(first + "<TABLE>" + ID_FIELD + ONE_ROW + "</TABLE>"))
+                .hasMessageStartingWith("t: TABLE 2 has the columns of the first table");
         assertThat(readRows(first + "<TABLE ref='a'>" + ONE_ROW + "</TABLE>")).containsExactly(List.of(7));
     }
 
@@ -104,5 +106,36 @@ class VoTableFormatTest {
         String text = "<VOTABLE><RESOURCE>" + resource + (resource.contains("</TABLE>") ? "</RESOURCE></VOTABLE>" : "");
         return getRows(
                 TableFiles.readTable(TableFile.wrapBytes(text.getBytes(StandardCharsets.UTF_8), "t"), Long.MAX_VALUE));
+    }
+
+    @Test
+    void appendsTheTablesWithTheNameAndFieldsOfTheFirst() {
+        String text = "<TABLE name='a'>" + ID_FIELD + ONE_ROW + "</TABLE>";
+        String empty = "<TABLE name='a'>" + ID_FIELD + "</TABLE>";
+        String binary = formatBinaryTable(ID_FIELD, "BINARY", new byte[8]).replace("<TABLE>", "<TABLE name='a'>");
+        String other = text.replace("'id'", "'other'");
+        assertThat(readRows(empty + text + other + binary + binary + text.replace("/>", "><VALUES null='7'/></FIELD>")))
+                .hasToString("[[7], [0], [0], [0], [0], [null]]");
+        assertThat(readRows(text + "<TABLE name='b'>" + ID_FIELD + "<DATA><TABLEDATA/></DATA></TABLE>"))
+                .hasSize(1);
+        assertThatThrownBy(() -> readRows(text + text.replace("'a'", "'b'")))
+                .hasMessageContaining("do not share a name");
+        assertThatThrownBy(() -> readRows(text + text.replace("'int'", "'int' unit='h'")))
+                .hasMessageContaining("other types or units");
+        assertThatThrownBy(() -> readRows(text + text.replace("'a'", "'a' nrows='2'")))
+                .hasMessage("t: the table declares 2 rows, but holds 1");
+    }
+
+    @Test
+    void readsAnyNumberOfEscapesButLimitsDeclaredEntities() {
+        assertThat(readRows(formatCell("datatype='char' arraysize='*'>", "&amp;".repeat(200_000))))
+                .containsExactly(List.of("&".repeat(200_000)));
+        for (String entities : List.of(
+                "<!ENTITY b '" + "x".repeat(2000) + "'>", "<!ENTITY a 'x'><!ENTITY b '" + "&a;".repeat(300) + "'>")) {
+            String text = "<!DOCTYPE VOTABLE [" + entities + "]><VOTABLE>" + "&b;".repeat(100) + "</VOTABLE>";
+            assertThatThrownBy(
+                            () -> TableFiles.inspect(TableFile.wrapBytes(text.getBytes(StandardCharsets.UTF_8), "t")))
+                    .hasMessageContaining("entity");
+        }
     }
 }

@@ -63,6 +63,7 @@ final class DelimitedEncoder implements ResultEncoder {
             byte value = data[index];
             quoted = value == delimiter || value == '"' || (value >= 0 && value < ' ');
         }
+        quoted = quoted || isCommaNumber(data, start, end);
         if (!quoted) {
             target.write(data, start, end - start);
             return;
@@ -85,5 +86,18 @@ final class DelimitedEncoder implements ResultEncoder {
     /** Returns whether the unquoted string would be read back as a comment or as NULL. */
     private static boolean isReserved(byte[] data, int start, int end) {
         return data[start] == '#' || TextValues.isNullText(data, start, end);
+    }
+
+    /** Returns whether the string, such as the list 1,2, would be read back as a number with a decimal comma. */
+    private static boolean isCommaNumber(byte[] data, int start, int end) {
+        int commaCount = 0;
+        for (int index = start; index < end; index++) {
+            if (data[index] == ',') {
+                commaCount++;
+            } else if (data[index] < '0' || data[index] > '9') {
+                return false;
+            }
+        }
+        return commaCount == 1;
     }
 }

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.ingest.reader.column.MalformedValueDetector.MalformedValue;
@@ -30,6 +31,7 @@ final class MixedNotationDetector {
         private final String firstValue;
         private long count;
         private boolean isQuoted = true;
+        private boolean hasOnlyYears = true;
 
         Values(Notation notation, long firstRow, String firstValue) {
             this.notation = notation;
@@ -45,6 +47,9 @@ final class MixedNotationDetector {
         }
     }
 
+    /** Among dates, a year is a date of lower precision, which only text can hold. */
+    private static final Pattern YEAR = Pattern.compile("(1[5-9]|2[01])\\d\\d");
+
     private final Map<Notation, Values> valuesByNotation = new EnumMap<>(Notation.class);
     private boolean hasFraction;
 
@@ -59,6 +64,7 @@ final class MixedNotationDetector {
         Values values = valuesByNotation.computeIfAbsent(notation, _ -> new Values(notation, row, value));
         values.count++;
         values.isQuoted &= isQuoted;
+        values.hasOnlyYears = values.hasOnlyYears && YEAR.matcher(value).matches();
     }
 
     /** @param quotesMarkText whether the file has unquoted values, so that a quoted one is meant as text */
@@ -85,6 +91,8 @@ final class MixedNotationDetector {
         boolean isIntegers = isNumeric && !hasFraction && !(decimalComma && commaNumbers != null);
         long otherCount = others.stream().mapToLong(values -> values.count).sum();
         if (others.stream().allMatch(values -> quotesMarkText && values.isQuoted)
+                || valuesByNotation.values().stream()
+                        .allMatch(values -> values.notation == Notation.TIMESTAMP || values.hasOnlyYears)
                 || isIntegers && majority.count < MalformedValueDetector.INTEGERS_PER_TEXT_VALUE * otherCount) {
             return null;
         }

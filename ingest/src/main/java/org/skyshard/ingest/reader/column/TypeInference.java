@@ -21,6 +21,7 @@ public final class TypeInference {
 
     private final MalformedValueDetector detector = new MalformedValueDetector();
     private final MixedNotationDetector notations = new MixedNotationDetector();
+    private final IntegerListDetector lists = new IntegerListDetector();
     private final DateOrderInference dates = new DateOrderInference();
     private @Nullable DataType pointType;
     private @Nullable DataType commaType;
@@ -75,6 +76,9 @@ public final class TypeInference {
             type = isCommaNumber ? DataType.DOUBLE : type;
         }
         commaType = widen(commaType, type);
+        if (type == DataType.BIGINT || type == DataType.DOUBLE && field.indexOf(',') >= 0) {
+            lists.addNumber(row, field);
+        }
         if (type == DataType.BIGINT || type == DataType.DOUBLE || type == DataType.DECIMAL) {
             checkDigits(row, field, type, isQuoted);
         }
@@ -109,6 +113,16 @@ public final class TypeInference {
     public static boolean usesDecimalComma(List<TypeInference> columns) {
         return columns.stream().anyMatch(column -> column.hasDecimalComma && !column.hasText)
                 && columns.stream().noneMatch(column -> column.hasDecimalPoint && !column.hasText);
+    }
+
+    /** Returns whether a number with a comma cannot be a list, which then holds for the whole file. */
+    public static boolean hasUnambiguousDecimalComma(List<TypeInference> columns) {
+        return columns.stream().anyMatch(column -> !column.hasText && column.lists.hasDecimalNumber());
+    }
+
+    /** Returns the first value that may be a list such as 1,2, or null. */
+    public @Nullable MalformedValue findPossibleList() {
+        return commaType == DataType.DOUBLE ? lists.getFirstPair() : null;
     }
 
     /** Returns false for a file that quotes every field, in which quotes say nothing about a value's type. */

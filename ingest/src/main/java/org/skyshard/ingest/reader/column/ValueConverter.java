@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDateTime;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
@@ -17,6 +18,10 @@ public final class ValueConverter {
     private static final double EXACT_DOUBLE_LIMIT = 1e15;
     private static final int MAXIMUM_INTEGER_TEXT_LENGTH = 100;
     private static final int MAXIMUM_QUOTED_LENGTH = 60;
+
+    /** The notations of C's %g, and of a spreadsheet for 12 digits or more. */
+    private static final Pattern ROUNDED_NUMBER =
+            Pattern.compile("-?\\d(\\.\\d{4,}[eE]\\+\\d\\d|(\\.\\d+)?E\\+(1[1-9]|[23]\\d))");
 
     private final TableFile file;
     private final ColumnSchema column;
@@ -46,6 +51,9 @@ public final class ValueConverter {
         if (ColumnTypes.isInteger(column.type()) && isRoundedInteger(value instanceof Number ? value : text)) {
             return " is a floating-point number that is too large to identify one " + column.type()
                     + "; save the column as integers, in pandas with the type Int64";
+        }
+        if (ColumnTypes.isInteger(column.type()) && isAbbreviatedInteger(text)) {
+            return " lacks its last digits, as when a spreadsheet saves a long integer; save the column with all digits";
         }
         if (column.type() == DataType.DOUBLE && TextValues.isNumber(text) && TextValues.losesDigitsAsDouble(text)) {
             return " would lose digits in a DOUBLE column; declare the column as BIGINT, DECIMAL or VARCHAR";
@@ -92,6 +100,7 @@ public final class ValueConverter {
                         : text.length() <= MAXIMUM_INTEGER_TEXT_LENGTH
                                 && TextValues.isNumber(text)
                                 && !isRoundedInteger(text)
+                                && !isAbbreviatedInteger(text)
                                 && tryAppendExact(new BigDecimal(TextValues.normalizeExponent(text)));
         };
     }
@@ -141,6 +150,11 @@ public final class ValueConverter {
                         && isRoundedInteger(TextValues.parseNumber(text, DataType.DOUBLE));
             default -> false;
         };
+    }
+
+    /** Returns whether the text omits the last digits of an integer. R's 1e+05 and Java's 1.234567E7 are exact. */
+    private static boolean isAbbreviatedInteger(String text) {
+        return ROUNDED_NUMBER.matcher(text).matches() && new BigDecimal(text).scale() < 0;
     }
 
     private boolean tryAppendExact(BigDecimal value) {

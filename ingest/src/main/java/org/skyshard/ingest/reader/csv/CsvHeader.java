@@ -8,9 +8,15 @@ import java.util.stream.IntStream;
  *
  * @param units by column index; may be shorter than the names
  * @param lastLineNumber the last line before the data
+ * @param hasLiteralBackslashes whether the file is known not to have the escapes of {@link TsvEscapes}
  */
 public record CsvHeader(
-        Delimiter delimiter, CsvRow names, List<String> units, long lastLineNumber, SkippedRows skippedRows) {
+        Delimiter delimiter,
+        CsvRow names,
+        List<String> units,
+        long lastLineNumber,
+        SkippedRows skippedRows,
+        boolean hasLiteralBackslashes) {
     /** Which rows are not data although they have a field for each column. Each constant includes the previous one. */
     enum SkippedRows {
         NONE,
@@ -33,6 +39,11 @@ public record CsvHeader(
                         ? "col" + (column + 1)
                         : names.getField(column).strip())
                 .toList();
+    }
+
+    /** Spreadsheets separate fields by semicolons where the comma is the decimal mark. */
+    public boolean suggestsDecimalComma() {
+        return delimiter == Delimiter.SEMICOLON;
     }
 
     public String getUnit(int column) {

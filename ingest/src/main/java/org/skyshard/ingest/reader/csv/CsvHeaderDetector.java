@@ -41,6 +41,7 @@ public final class CsvHeaderDetector {
 
     private static final Pattern OTHER_DELIMITER = Pattern.compile("[,;|]");
     private final Delimiter delimiter;
+    private final String text;
     private final CsvSample sample;
     private final List<CsvRow> rows;
     /** The number of lines before the sample. */
@@ -55,6 +56,7 @@ public final class CsvHeaderDetector {
         hasCsvExtension = file.hasExtension("[ct]sv");
         hasRdbExtension = file.hasExtension("rdb");
         this.delimiter = delimiter;
+        this.text = text;
         this.lineOffset = lineOffset;
         sample = new CsvSample(text, delimiter);
         rows = sample.getRows();
@@ -147,6 +149,10 @@ public final class CsvHeaderDetector {
             lastRow = rows.get(index + 1);
             units = HeaderRows.parseUnits(lastRow);
         }
+        List<String> lines = text.lines().skip(row.lineNumber() - 1).limit(2).toList();
+        if (units.isEmpty() && lines.size() == 2 && lines.get(1).stripLeading().startsWith("#")) {
+            units = UnitComments.parseUnits(lines.get(0), lines.get(1), sample, delimiter);
+        }
         long lineBreakCount = String.join("", lastRow.fields())
                 .chars()
                 .filter(character -> character == '\n')
@@ -164,7 +170,7 @@ public final class CsvHeaderDetector {
                 ? SkippedRows.COMMENTED
                 : hasUnmarkedRow ? SkippedRows.AMBIGUOUS : SkippedRows.EMPTY;
         return new Candidate(
-                new CsvHeader(delimiter, names, units, lastLineNumber, skippedRows),
+                new CsvHeader(delimiter, names, units, lastLineNumber, skippedRows, TsvEscapes.hasOtherQuoting(rows)),
                 sample.countRows(names.fields().size()),
                 (double) sample.getTypedColumnCount() / Math.max(1, sample.getFieldCount()),
                 problem == null ? findDesignationProblem(names) : problem);
@@ -178,10 +184,27 @@ public final class CsvHeaderDetector {
                 && 2 * designationCount >= rows.size()
                 && designationCount > 0
                 && !names.getField(0).matches("(?i)cat.*|prefix|survey|type|class|sex|band|filter");
+        if (!isAmbiguous && mayHaveOneColumn(names)) {
+            return "the file may have one column named '" + String.join(" ", names.fields())
+                    + "', or two columns; name it .csv if it has one, or quote the names at line " + names.lineNumber()
+                    + " if it has two";
+        }
         return isAmbiguous
                 ? "the file may have one column of designations such as NGC 224, or two columns; name it .csv if it has"
                         + " one, or quote the names at line " + names.lineNumber() + " if it has two"
                 : null;
+    }
+
+    /** Returns whether two columns of words, with one space between them, may be one whose name has two words. */
+    private boolean mayHaveOneColumn(CsvRow names) {
+        return delimiter.isSpace()
+                && HeaderRows.isSplitName(names)
+                && names.lineNumber() > lineOffset
+                && !sample.isTyped(0)
+                && text.lines()
+                        .skip(names.lineNumber() - lineOffset - 1)
+                        .filter(line -> !line.isBlank() && !line.startsWith("#"))
+                        .allMatch(line -> line.matches("[^\\s\"]+ [^\\s\"]+ *"));
     }
 
     /** Skips titles: rows that name at most half of the columns, or that a better header follows before the data. */

@@ -43,7 +43,14 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
                 .allowMissingFields(true)
                 .allowExtraCharsAfterClosingQuote(isLenient)
                 .trimWhitespacesAroundQuotes(!isLenient)
-                .build(new Handler(delimiter), delimiter == Delimiter.WHITESPACE ? new TopcatQuoteReader(text) : text);
+                .build(new Handler(delimiter), correctQuotes(text, delimiter));
+    }
+
+    private static Reader correctQuotes(Reader text, Delimiter delimiter) {
+        if (delimiter == Delimiter.WHITESPACE) {
+            return new TopcatQuoteReader(text);
+        }
+        return delimiter.isSpace() ? text : new DittoMarkReader(text, delimiter.getCharacter());
     }
 
     static CsvRow parseLine(long lineNumber, String line, Delimiter delimiter) {
@@ -102,7 +109,8 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
                 isIndented |= index == 0 && length == 0;
                 TAB_SPLITTER.split(field).forEach(fields::add);
             } else if (delimiter != Delimiter.SPACES || length > 0) {
-                fields.add(field.strip());
+                String value = field.strip();
+                fields.add(value.length() == 1 && value.charAt(0) == DittoMarkReader.DITTO_MARK ? "\"" : value);
             }
         }
 

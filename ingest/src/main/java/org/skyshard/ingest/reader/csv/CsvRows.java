@@ -42,6 +42,7 @@ public final class CsvRows implements AutoCloseable {
         this.header = header;
         names = header.getColumnNames();
         mayHaveTsvEscapes = (header.delimiter() == Delimiter.TAB || names.size() == 1 && file.hasExtension("tsv"))
+                && !header.hasLiteralBackslashes()
                 && header.names().quoted().cardinality() < names.size();
         // The lines before the data are skipped as text, because they need not be valid CSV.
         text = new BufferedReader(TableFile.decodeText(bytes));

@@ -76,7 +76,8 @@ public record EcsvHeader(AstropyMasks masks, CsvHeader csvHeader) {
                         CsvRow.parseLine(lineNumber, names, delimiter),
                         List.of(),
                         lineNumber,
-                        SkippedRows.NONE));
+                        SkippedRows.NONE,
+                        true));
     }
 
     private static ColumnSchema describeColumn(Node column) {

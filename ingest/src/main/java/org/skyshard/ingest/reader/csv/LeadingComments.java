@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class LeadingComments {
     record Header(CsvRow names, List<String> units) {}
 
-    private record Comment(long lineNumber, String text) {}
+    private record Comment(long lineNumber, String line, String text) {}
 
     private static final int MAXIMUM_COMMENT_COUNT = 10_000;
     private static final Pattern SEXTRACTOR_COLUMN = Pattern.compile("(\\d{1,4}) +([A-Za-z]\\S*)(.*)");
@@ -23,7 +23,7 @@ final class LeadingComments {
     private final Queue<Comment> comments = EvictingQueue.create(MAXIMUM_COMMENT_COUNT);
 
     void addLine(long lineNumber, String line) {
-        comments.add(new Comment(lineNumber, line.replaceFirst("^\\s*#+ *", "")));
+        comments.add(new Comment(lineNumber, line, line.replaceFirst("^\\s*#+ *", "")));
     }
 
     /** Returns the comment that best names the sample's columns, or null if none has a name for each. */
@@ -55,13 +55,15 @@ final class LeadingComments {
         if (names == null) {
             return null;
         }
+        List<String> lines = comments.stream()
+                .filter(comment -> comment.lineNumber() >= names.lineNumber())
+                .filter(comment -> !comment.text().matches("[-= ]*"))
+                .limit(2)
+                .map(comment -> ignoresCommas ? comment.line().replace(',', ' ') : comment.line())
+                .toList();
         return new Header(
                 names,
-                rows.stream()
-                        .filter(row -> row.lineNumber() == names.lineNumber() + 1 && HeaderRows.isUnitRow(row, sample))
-                        .findFirst()
-                        .map(HeaderRows::parseUnits)
-                        .orElse(List.of()));
+                lines.size() < 2 ? List.of() : UnitComments.parseUnits(lines.get(0), lines.get(1), sample, delimiter));
     }
 
     /** Source Extractor writes a comment for each column: its position, name, description and unit. */

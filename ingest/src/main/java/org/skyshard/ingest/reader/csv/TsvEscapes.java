@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.skyshard.ingest.reader.column.TextValues;
 import org.skyshard.ingest.reader.input.TableFile;
 
 /**
@@ -16,18 +17,41 @@ final class TsvEscapes {
     /** Spreadsheets also quote a value for these. */
     private static final CharMatcher QUOTED_CHARACTER = CharMatcher.anyOf("\",;");
 
+    /** Text that Skyshard writes without quotes, unless it spells NULL. */
+    private static final Pattern PLAIN_VALUE = Pattern.compile("(?![ #])[^\\\\\",\\p{Cntrl}]++(?<! )");
+
+    /** Decoded, such a command would be a control character that follows no word, and the rest of the command. */
+    private static final Pattern TEX_COMMAND = Pattern.compile(
+            "(?<![^ $^_{(])\\\\(tau|theta|times|tilde|text[a-z]*|nu|nabla|neq|rho|rm|rightarrow)(?![A-Za-z])");
+
+    private static final Pattern WINDOWS_PATH = Pattern.compile("[A-Z]:\\\\[tnr]");
+
     private TsvEscapes() {}
+
+    /** Returns whether a row after the first has a quoted value that Skyshard would have written differently. */
+    static boolean hasOtherQuoting(List<CsvRow> rows) {
+        return rows.stream()
+                .skip(1)
+                .flatMap(row -> row.quoted().stream().mapToObj(row::getField))
+                .anyMatch(value -> value.contains("\\")
+                        ? !ESCAPED_VALUE.matcher(value).matches()
+                        : PLAIN_VALUE.matcher(value).matches() && !TextValues.isNullText(value));
+    }
 
     static CsvRow decodeRow(TableFile file, long lineNumber, CsvRow row) {
         List<String> fields = new ArrayList<>(row.fields());
         row.quoted().stream()
                 .filter(column -> ESCAPED_VALUE.matcher(fields.get(column)).matches())
                 .forEach(column -> {
-                    if (QUOTED_CHARACTER.matchesAnyOf(fields.get(column))) {
+                    String value = fields.get(column);
+                    if (QUOTED_CHARACTER.matchesAnyOf(value)
+                            || WINDOWS_PATH.matcher(value).lookingAt()) {
                         throw file.createError("the backslashes in field " + (column + 1) + " of line " + lineNumber
                                 + " may be text, or TSV escapes such as \\t and \\\\; save the table as CSV");
                     }
-                    fields.set(column, fields.get(column).translateEscapes());
+                    if (!TEX_COMMAND.matcher(value).find()) {
+                        fields.set(column, value.translateEscapes());
+                    }
                 });
         return new CsvRow(row.lineNumber(), fields, row.quoted());
     }

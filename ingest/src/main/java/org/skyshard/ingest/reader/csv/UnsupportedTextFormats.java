@@ -2,6 +2,7 @@ package org.skyshard.ingest.reader.csv;
 
 import com.google.common.collect.ImmutableMap;
 import java.util.regex.Pattern;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.ingest.reader.input.TableFile;
 
 /** Text formats whose markup would load as rows if they were read as delimited text. */
@@ -29,14 +30,46 @@ final class UnsupportedTextFormats {
             "a Starlink TST table",
             Pattern.compile("(?m)^(\\[EOD]$|# This TST file)"));
 
+    /** The first lines of these formats are no header of a table. */
+    private static final ImmutableMap<String, Pattern> FIRST_LINES = ImmutableMap.of(
+            "a list of keys and values",
+            Pattern.compile(
+                    "(\\[[\\w .]++]\\n\\s*+[\\w.-]++ *+=|([\\w.-]++( *+= *+|: ++)[^\\s,;|][^\\n\\t]*+\\n)++\\s*+(END\\s*+)?\\z)"),
+            "JSON or a Python literal",
+            Pattern.compile("[\\[{]\\s*+('|\\{'|\\('|-?[\\d.]++, *+\\n)"),
+            "BibTeX or ARFF",
+            Pattern.compile("(?i)(?:\\s|%.*+)*+@([a-z]++\\{|relation )"),
+            "a table with drawn borders",
+            Pattern.compile("(.*+\\n)?[┌╭╔┏][─═━]"),
+            "the output of psql",
+            Pattern.compile(" .*+\\n-[-+]++\\n( .*+\\n)*+\\(\\d++ rows?\\)\\n"),
+            "a document with markup",
+            Pattern.compile(
+                    "(?i)```|%PDF-|%!PS|\\.TS\\n|\\[table]\\n|\\|_\\. |(.*+\\n){1,9}<(table|html)[ >].*+\\n\\s*+<"),
+            "a Yanny parameter file",
+            Pattern.compile("typedef (struct|enum)"),
+            "SQL",
+            Pattern.compile("(?i)(?:\\s|--.*+)*+(BEGIN( TRANSACTION)?;|(SET|PRAGMA) \\w++ ?=.*;\\n)"),
+            "a Git LFS pointer",
+            Pattern.compile("version https://git-lfs"));
+
     private UnsupportedTextFormats() {}
 
     /** @param text the first lines of {@code file}, without leading comments */
     static void checkSupported(TableFile file, String text) {
         SIGNATURES.forEach((format, signature) -> {
             if (signature.matcher(text).find()) {
-                throw file.createError("the file is " + format + "; save it as CSV, ECSV, FITS, VOTable or Parquet");
+                throw createFormatError(file, format);
             }
         });
+        FIRST_LINES.forEach((format, signature) -> {
+            if (signature.matcher(text).lookingAt()) {
+                throw createFormatError(file, format);
+            }
+        });
+    }
+
+    private static SkyshardException createFormatError(TableFile file, String format) {
+        return file.createError("the file is " + format + "; save it as CSV, ECSV, FITS, VOTable or Parquet");
     }
 }

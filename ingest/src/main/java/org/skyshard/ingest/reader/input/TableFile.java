@@ -1,6 +1,7 @@
 package org.skyshard.ingest.reader.input;
 
 import com.google.common.io.ByteStreams;
+import com.google.common.io.CountingInputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.BufferedInputStream;
@@ -12,7 +13,6 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,11 @@ public record TableFile(Path path, String name, @Nullable ByteString contents, S
         InputStream stream = openRawStream();
         try {
             return new BufferedInputStream(
-                    compressed ? new GZIPInputStream(stream, BUFFER_BYTES) : stream, BUFFER_BYTES);
+                    compressed
+                            ? new StrictGzipInputStream(
+                                    new CountingInputStream(stream), this::openRawStream, BUFFER_BYTES)
+                            : stream,
+                    BUFFER_BYTES);
         } catch (IOException e) {
             stream.close();
             throw e;

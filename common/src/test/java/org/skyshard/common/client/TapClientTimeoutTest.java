@@ -1,0 +1,58 @@
+package org.skyshard.common.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TapClientTimeoutTest {
+    private HttpServer server;
+    private TapClient client;
+
+    @AfterEach
+    void stopServer() {
+        client.close();
+        server.stop(0);
+    }
+
+    @Test
+    void failsIfTheCoordinatorIsSilent() throws IOException {
+        startServer(_ -> false, Duration.ofMillis(100));
+        assertThatThrownBy(() -> client.openResult("1")).hasMessageContaining("timed out");
+        assertThatThrownBy(() -> client.listJobs(1)).hasMessageContaining("timed out");
+        assertThatThrownBy(() -> client.sendJson("GET", "/admin/releases", "")).hasMessageContaining("timed out");
+    }
+
+    @Test
+    void repeatsAQueuedDownloadWhileTheCoordinatorAnswers() throws IOException {
+        AtomicInteger downloadCount = new AtomicInteger();
+        startServer(path -> path.equals("/health") || downloadCount.incrementAndGet() > 1, Duration.ofSeconds(5));
+        try (TapResult result = client.openResult("1")) {
+            assertThat(result.rowCount()).isEqualTo(7);
+        }
+    }
+
+    private void startServer(Predicate<String> isAnswered, Duration timeout) throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            if (isAnswered.test(exchange.getRequestURI().getPath())) {
+                try (exchange) {
+                    exchange.getResponseHeaders().add(TapHeaders.ROW_COUNT, "7");
+                    exchange.sendResponseHeaders(200, -1);
+                }
+            }
+        });
+        server.start();
+        client = new TapClient("http://127.0.0.1:" + server.getAddress().getPort(), Credentials.NONE, timeout);
+    }
+}

@@ -1,0 +1,109 @@
+package org.skyshard.ingest.reader;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.skyshard.ingest.reader.input.TableFile;
+import uk.ac.starlink.fits.FitsHeader;
+import uk.ac.starlink.fits.FitsUtil;
+
+/** Finds the extensions of a FITS file that hold its rows: the first table, and the later ones with its columns. */
+final class FitsExtensions {
+    private static final String EXTENSION_SIGNATURE = "XTENSION";
+
+    private FitsExtensions() {}
+
+    static FitsTable findFirstTable(TableFile file) throws IOException {
+        return scanFile(file, true, false).getFirst();
+    }
+
+    /** Reads every header, and with {@code verifiesChecksums} also the data of each returned table that has a checksum. */
+    static List<FitsTable> listTables(TableFile file, boolean verifiesChecksums) throws IOException {
+        return scanFile(file, false, verifiesChecksums);
+    }
+
+    private static List<FitsTable> scanFile(TableFile file, boolean stopsAtFirst, boolean verifiesChecksums)
+            throws IOException {
+        List<FitsTable> tables = new ArrayList<>();
+        try (InputStream stream = file.openStream()) {
+            long offset = 0;
+            for (int index = 0; tables.isEmpty() || hasExtension(stream); index++) {
+                stream.mark(Integer.MAX_VALUE);
+                FitsHeader header = FitsUtil.readHeader(stream);
+                stream.reset();
+                stream.mark(0);
+                Long dataSum =
+                        FitsChecksum.findDataSum(header, FitsChecksum.computeSum(stream, header.getHeaderByteCount()));
+                offset += header.getHeaderByteCount();
+                boolean isRead =
+                        isTable(header) && (tables.isEmpty() || continuesTable(file, tables.getFirst(), header, index));
+                if (isRead) {
+                    tables.add(FitsTable.createTable(file, header, index, offset));
+                }
+                if (isRead && stopsAtFirst) {
+                    break;
+                }
+                if (!isRead || !verifiesChecksums || dataSum == null) {
+                    FitsChecksum.skipBlocks(stream, header.getDataByteCount());
+                } else if (FitsChecksum.computeSum(stream, header.getDataByteCount()) != dataSum) {
+                    throw file.createError(
+                            "the data of FITS extension " + index + " does not match its DATASUM: the file"
+                                    + " is damaged, or was edited without updating its checksums; if it is correct, save it with astropy's checksum=True");
+                }
+                offset += header.getDataByteCount();
+            }
+        } catch (EOFException e) {
+            throw file.createError(
+                    "the FITS file is truncated" + (tables.isEmpty() ? " or has no table extension" : ""));
+        }
+        return tables;
+    }
+
+    /** The standard allows other records after the last extension. */
+    private static boolean hasExtension(InputStream stream) throws IOException {
+        stream.mark(EXTENSION_SIGNATURE.length());
+        String signature = new String(stream.readNBytes(EXTENSION_SIGNATURE.length()), US_ASCII);
+        stream.reset();
+        return signature.equals(EXTENSION_SIGNATURE);
+    }
+
+    /** Excludes the binary tables that hold a tile-compressed image or Source Extractor's copy of an image header. */
+    private static boolean isTable(FitsHeader header) {
+        return getText(header, "XTENSION").matches("(BIN)?TABLE")
+                && !Boolean.TRUE.equals(header.getBooleanValue("ZIMAGE"))
+                && !getText(header, "EXTNAME").equals("LDAC_IMHEAD");
+    }
+
+    private static boolean continuesTable(TableFile file, FitsTable first, FitsHeader header, int index)
+            throws IOException {
+        return header.getRequiredLongValue("NAXIS2") > 0
+                && describeTable(header).continuesTable(file, describeTable(first.header()), "FITS extension " + index);
+    }
+
+    private static TableSignature describeTable(FitsHeader header) {
+        int columnCount = Math.clamp(
+                Objects.requireNonNullElse(header.getLongValue("TFIELDS"), 0L), 0, FitsTable.MAXIMUM_COLUMN_COUNT);
+        return new TableSignature(
+                getText(header, "EXTNAME"),
+                IntStream.rangeClosed(1, columnCount)
+                        .mapToObj(number -> getText(header, "TTYPE" + number))
+                        .toList(),
+                IntStream.rangeClosed(1, columnCount)
+                        .mapToObj(number -> String.join(
+                                " ",
+                                getText(header, "XTENSION"),
+                                getText(header, "TFORM" + number).replaceAll("[^A-Z]", ""),
+                                getText(header, "TUNIT" + number)))
+                        .toList());
+    }
+
+    private static String getText(FitsHeader header, String keyword) {
+        return Objects.toString(header.getStringValue(keyword), "").strip();
+    }
+}

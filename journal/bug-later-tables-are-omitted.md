@@ -1,0 +1,13 @@
+# X31: rows in later FITS extensions and VOTable tables were omitted
+
+**Found by** a model-run review of the documented promises.
+
+**Symptom and cause.** Only the first table was read, so a mosaic's catalog with one `LDAC_OBJECTS` for each chip loaded one chip without an error.
+
+**Fix.** A later table with the first one's column names is appended if name, types and units agree, and is an error otherwise, because it may as well be
+a model or another epoch. Tables with other columns, such as `GTI`, cannot be rows of the table and are skipped, as astropy and STILTS do.
+
+**Cost.** Every FITS header is read, so a file that is truncated after its first table is an error.
+
+**Tests.** `FitsFormatTest.appendsTheExtensionsWithTheNameAndColumnsOfTheFirst`, `VoTableFormatTest.appendsTheTablesWithTheNameAndFieldsOfTheFirst`.
+`readsALaterTableOnlyIfTheFirstDeclaresItsFields` expected the omission of such a table, and now expects the error.
