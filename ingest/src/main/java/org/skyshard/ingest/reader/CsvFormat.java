@@ -15,6 +15,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.column.ColumnTypes;
 import org.skyshard.ingest.reader.column.MalformedValueDetector.MalformedValue;
+import org.skyshard.ingest.reader.column.RoundedIntegerDetector;
 import org.skyshard.ingest.reader.column.RowCollector;
 import org.skyshard.ingest.reader.column.TextValues;
 import org.skyshard.ingest.reader.column.TypeInference;
@@ -102,10 +103,17 @@ final class CsvFormat implements TableFormat {
         try (CsvRows rows = new CsvRows(file, CsvHeaderDetector.detectHeader(file), split)) {
             int[] indexes = ColumnNames.findAll(file, rows.getNames(), columns);
             RowCollector collector = new RowCollector(file, split, columns, consumer);
-            for (CsvRow row; (row = rows.readRow()) != null; collector.finishRow()) {
+            List<RoundedIntegerDetector> roundedIntegers = Stream.generate(RoundedIntegerDetector::new)
+                    .limit(indexes.length)
+                    .toList();
+            long fileRow = split.firstRow();
+            for (CsvRow row; (row = rows.readRow()) != null; collector.finishRow(), fileRow++) {
                 for (int column = 0; column < indexes.length; column++) {
                     String field = row.fields().get(indexes[column]);
                     DataType type = columns.get(column).type();
+                    if (ColumnTypes.isInteger(type)) {
+                        roundedIntegers.get(column).addValue(fileRow, field);
+                    }
                     if (field.isEmpty()
                             || type == DataType.VARCHAR
                                     && !row.quoted().get(indexes[column])
@@ -118,6 +126,12 @@ final class CsvFormat implements TableFormat {
                                 column,
                                 split.decimalComma() && ColumnTypes.isNumeric(type) ? field.replace(',', '.') : field);
                     }
+                }
+            }
+            for (int column = 0; column < indexes.length; column++) {
+                MalformedValue rounded = roundedIntegers.get(column).findRoundedValue();
+                if (rounded != null) {
+                    throw file.createError(rounded.row(), columns.get(column).name(), rounded.problem());
                 }
             }
             collector.flush();

@@ -150,6 +150,7 @@ class CsvFormatTest {
             id,found~1,2020-01-01~2,2020-01-02~3,2021 => [id, found] [[1, 2020-01-01], [2, 2020-01-02], [3, 2021]]
             Observer: Smith~Epoch = 2000~id,ra,dec~1,10.5,-5.5 => [id, ra, dec] [[1, 10.5, -5.5]]
             |name|ra|~|----+--|~|Vega|1.5| => [col1, name, ra] [[null, Vega, 1.5]]
+            a,b~4000000000000000000.0,4000000000000000000.0~4000000000000000001.0,1.0 => [a, b] [[4000000000000000000, 4.0E18], [4000000000000000001, 1.0]]
             a,b,c~007,-00,-05.5~12,-05,010.25 => [a, b, c] [[007, -00, -5.5], [12, -05, 10.25]]
             a,b~"007","9007199254740993"~1.5,1.5 => [a, b] [[007, 9007199254740993], [1.5, 1.5]]
             a,b~9007199254740993,1000000000000000000000000000000~2.0,1.5 => [a, b] [[9007199254740993, 1.0E30], [2, 1.5]]
@@ -214,6 +215,8 @@ class CsvFormatTest {
             03/02/2024 | TIMESTAMP | does not show the order of day and month
             1.152921504606847e+18 | BIGINT | is a floating-point number that is too large to identify one BIGINT
             1.23457E+11 | BIGINT | lacks its last digits
+            9500000000000000.0 | BIGINT | is a floating-point number that is too large to identify one integer
+            4000000000000000512.000000 | BIGINT | is a floating-point number that is too large to identify one integer
             1.2E+11 | BIGINT | lacks its last digits
             1.23457e+06 | BIGINT | lacks its last digits
             45322 | TIMESTAMP | is not a valid TIMESTAMP, because a number may be an MJD

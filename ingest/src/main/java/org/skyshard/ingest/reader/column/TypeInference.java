@@ -22,6 +22,7 @@ public final class TypeInference {
     private final MalformedValueDetector detector = new MalformedValueDetector();
     private final MixedNotationDetector notations = new MixedNotationDetector();
     private final IntegerListDetector lists = new IntegerListDetector();
+    private final RoundedIntegerDetector roundedIntegers = new RoundedIntegerDetector();
     private final DateOrderInference dates = new DateOrderInference();
     private @Nullable DataType pointType;
     private @Nullable DataType commaType;
@@ -57,6 +58,7 @@ public final class TypeInference {
             isWhole = WHOLE_NUMBER.matcher(field).matches()
                     && new BigDecimal(field).toBigInteger().bitLength() < Long.SIZE;
             exceedsDouble |= field.indexOf('.') > EXACT_DOUBLE_DIGITS;
+            roundedIntegers.addValue(row, field);
         }
         hasDecimalPoint |= type == DataType.DOUBLE && field.indexOf('.') >= 0;
         isWhole &= type != DataType.DECIMAL;
@@ -157,7 +159,9 @@ public final class TypeInference {
 
     /** Returns the type without regard to the digits that it would drop. */
     private @Nullable DataType getValueType(boolean decimalComma) {
-        if (pointType == DataType.DOUBLE && isWhole && (exceedsDouble || longNumber != null)) {
+        if (pointType == DataType.DOUBLE
+                && isWhole
+                && (exceedsDouble && roundedIntegers.findRoundedValue() == null || longNumber != null)) {
             return DataType.BIGINT;
         }
         return decimalComma ? commaType : pointType;
