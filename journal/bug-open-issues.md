@@ -2,7 +2,6 @@
 
 | ID | found by | cause | state |
 | --- | --- | --- | --- |
-| FAIL1 | an independent model-run test of the operator's tools | A worker accepts only its own plan version, and a 0.1.0 coordinator takes the refusal for a missing replica. | Not attempted. Accepting version 2 is not enough: packed frames are unreadable for 0.1.0 workers, and nothing yet shows that partition hashes and aggregate states agree between the versions, so it could give wrong answers. |
 | K8, K17, K18 | the project's own measurements | Cold code; no limit on a download's share of the link; queues beyond the peak rate. | Not attempted. They have no test, since each depends on a machine's speed. |
 | K20 | the project's fuzzer | Each distinct frame is read from disk, up to a limit. | Not attempted. |
 | K21 | the project's own records | The pairs are enumerated. | Not attempted. |

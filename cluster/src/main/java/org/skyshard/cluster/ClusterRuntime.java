@@ -124,6 +124,10 @@ public class ClusterRuntime implements AutoCloseable {
             disks.joinCluster(
                     retryUntilAvailable(() -> NodeRegistration.readClusterId(metadata)),
                     retryUntilAvailable(() -> new CatalogStore(metadata).hasLocalRelease(files)));
+            if (configuration.role() == NodeRole.COORDINATOR) {
+                VersionCheck.checkWorkers(
+                        retryUntilAvailable(() -> NodeRegistration.listWorkersWithoutIdentity(metadata)), channels);
+            }
             startReleaseComponents();
         } catch (RuntimeException failure) {
             close();

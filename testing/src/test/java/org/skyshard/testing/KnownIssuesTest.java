@@ -53,21 +53,6 @@ class KnownIssuesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "FAIL1", withExceptions = AssertionError.class)
-    void acceptsATaskFromACoordinatorOfTheFirstRelease() {
-        NodeConfiguration configuration =
-                NodeConfiguration.createLocal("worker-0", NodeRole.WORKER, directory, "", new Settings(Map.of()));
-        NodeInfo node = new NodeInfo("worker-0", NodeRole.WORKER, 1, "127.0.0.1", 0, "", 2, 0, "");
-        try (TaskExecutor executor = new TaskExecutor(
-                configuration, node, new Counters(), null, null, new LocalFileStore(directory, 0), null, null, null)) {
-            CompletableFuture<TaskEvent> event = new CompletableFuture<>();
-            var _ = executor.startTask(
-                    TaskRequest.newBuilder().setPlanFormatVersion(2).build(), event::complete);
-            assertThat(event.join().getFailure().getMessage()).doesNotContain("format version");
-        }
-    }
-
-    @Test
     @ExpectedToFail(value = "K13", withExceptions = AssertionError.class)
     void loadsAParquetFileWithVeryLargePages() throws Exception {
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");

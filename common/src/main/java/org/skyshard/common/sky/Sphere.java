@@ -18,16 +18,27 @@ public final class Sphere {
      * absolute error is below 1e-13 degrees from 0 to 180.
      */
     public static double getDistance(double ra1, double dec1, double ra2, double dec2) {
+        return computeDistance(ra1, dec1, ra2, dec2, false);
+    }
+
+    /** As {@link #getDistance}, with the rounding of version 0.1.0. */
+    public static double getVersion2Distance(double ra1, double dec1, double ra2, double dec2) {
+        return computeDistance(ra1, dec1, ra2, dec2, true);
+    }
+
+    private static double computeDistance(double ra1, double dec1, double ra2, double dec2, boolean usesArcsine) {
         double cosineProduct = DegreeMath.cos(dec1) * DegreeMath.cos(dec2);
         double halfRa = (ra2 - ra1) * 0.5;
         double haversine = sumSquares(DegreeMath.sin((dec2 - dec1) * 0.5), cosineProduct, DegreeMath.sin(halfRa));
-        if (haversine > 0.5) {
+        boolean isDistant = haversine > 0.5;
+        if (isDistant) {
             // The arcsine is ill-conditioned near 1, so measure the distance to the antipode instead.
-            return 180
-                    - invertHaversine(
-                            sumSquares(DegreeMath.sin((dec2 + dec1) * 0.5), cosineProduct, DegreeMath.cos(halfRa)));
+            haversine = sumSquares(DegreeMath.sin((dec2 + dec1) * 0.5), cosineProduct, DegreeMath.cos(halfRa));
         }
-        return invertHaversine(haversine);
+        double angle = usesArcsine && haversine >= SMALL_HAVERSINE
+                ? (360 / Math.PI) * StrictMath.asin(Math.sqrt(haversine))
+                : invertHaversine(haversine);
+        return isDistant ? 180 - angle : angle;
     }
 
     /** Returns an upper bound on the difference in ra between a point at {@code dec} and any point within the radius. */

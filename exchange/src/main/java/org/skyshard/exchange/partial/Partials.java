@@ -34,6 +34,10 @@ public final class Partials {
 
     /** Returns the names of the files whose concatenation is the payload. */
     public static List<String> listFileNames(Partial partial) {
+        // The name of a partial of 0.1.0 has no series.
+        if (partial.getFileNumbers().isEmpty()) {
+            return List.of(partial.getName());
+        }
         String series = getSeries(partial);
         return getFileNumbers(partial).stream()
                 .mapToObj(number -> createName(series, number))

@@ -1,5 +1,6 @@
 package org.skyshard.exchange.task;
 
+import org.skyshard.plan.Version2Plans;
 import com.google.common.base.Throwables;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,7 +81,8 @@ public final class RunningTask implements FragmentContext {
     RunningTask(TaskExecutor executor, TaskRequest request, Consumer<TaskEvent> listener) {
         this.executor = executor;
         this.request = request;
-        this.stage = PlanCodec.parseStage(request.getStage());
+        Stage parsedStage = PlanCodec.parseStage(request.getStage());
+        this.stage = hasVersion2Plan() ? Version2Plans.convertStage(parsedStage) : parsedStage;
         this.listener = listener;
         this.inlineByteLimit = request.getInlineByteLimit();
         this.sealInterval = new SealInterval(
@@ -105,8 +107,15 @@ public final class RunningTask implements FragmentContext {
         return UnitSets.decode(request.getUnits());
     }
 
+    private boolean hasVersion2Plan() {
+        return request.getPlanFormatVersion() == Version2Plans.FORMAT_VERSION;
+    }
+
     public PartialWriter createWriter() {
-        return new PartialWriter(scope, stage.getOutput().getPartitionCount(), request.getComputesRowChecksum());
+        int partitionCount = stage.getOutput().getPartitionCount();
+        // A node of 0.1.0 cannot read packed frames.
+        return new PartialWriter(
+                scope, partitionCount, request.getComputesRowChecksum(), partitionCount > 1 && !hasVersion2Plan());
     }
 
     /** Returns how long a scan should fold chunks into one partial. */

@@ -1,5 +1,6 @@
 package org.skyshard.exchange.task;
 
+import org.skyshard.plan.Version2Plans;
 import java.time.Duration;
 import java.util.PrimitiveIterator;
 import java.util.Set;
@@ -138,7 +139,8 @@ public final class TaskExecutor implements AutoCloseable {
     private Runnable submitTask(TaskRequest request, Consumer<TaskEvent> listener) {
         RunningTask task;
         try {
-            if (request.getPlanFormatVersion() != PlanTypes.FORMAT_VERSION) {
+            if (request.getPlanFormatVersion() != PlanTypes.FORMAT_VERSION
+                    && request.getPlanFormatVersion() != Version2Plans.FORMAT_VERSION) {
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE,
                         "the plan has format version " + request.getPlanFormatVersion() + ", expected "

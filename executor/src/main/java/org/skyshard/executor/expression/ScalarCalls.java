@@ -1,5 +1,6 @@
 package org.skyshard.executor.expression;
 
+import org.skyshard.executor.kernel.numeric.Version2Kernels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,6 +62,8 @@ final class ScalarCalls {
             case FRAME_LONGITUDE, FRAME_LATITUDE -> createFrameConversion(function, widenAll(arguments));
             case DISTANCE, POLYGON_AREA, POLYGONS_INTERSECT, POLYGON_WITHIN_POLYGON ->
                 graph.applyOperation(function, GeometryKernels.create(function), widenAll(arguments));
+            case VERSION_2_ATAN2, VERSION_2_POWER, VERSION_2_DISTANCE ->
+                graph.applyOperation(function, Version2Kernels.createOperation(function), widenAll(arguments));
             default -> Arithmetic.create(function, widenAll(arguments));
         };
     }
