@@ -13,6 +13,11 @@ one, B is dead and A crashes and restarts. In the other, C is cut off, A and B a
 of its disk from the moment of the partition. A majority has kept its disks in both, and A's files are identical. Starting is right in
 the first and loses the write in the second.
 
+Two ways around that argument were considered, and neither is a fix. A and C could exclude B while it is absent, so that C has every
+write. But C cannot tell a dead B from a cut-off one, so A and a returning B would then stop whenever C is cut off, although they are a
+majority that has never restarted: the same outage after another pair of faults. A could keep its position outside its directory, such as in
+shared memory. That does not survive the crash of a machine or container, and where it survives it can be an old copy too.
+
 **Cost.** A member's shutdown waits up to 1 s for members that do not answer.
 
 **Test.** `MemberRestartTest.restartsInTurnWhileOneMemberIsDown` and

@@ -10,7 +10,6 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -18,20 +17,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cli.release.ReleaseClient;
-import org.skyshard.cluster.file.LocalFileStore;
-import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.node.Counters;
-import org.skyshard.cluster.node.NodeConfiguration;
-import org.skyshard.cluster.node.NodeRole;
-import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.coordinator.release.GenerateRequest;
 import org.skyshard.coordinator.release.LoadOptions;
-import org.skyshard.exchange.protocol.TaskEvent;
-import org.skyshard.exchange.protocol.TaskRequest;
-import org.skyshard.exchange.task.TaskExecutor;
 
 /**
  * The README's known issues. Each test asserts the right behavior, and is expected to fail on that assertion. It is an error if

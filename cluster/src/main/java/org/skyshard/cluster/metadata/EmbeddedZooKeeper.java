@@ -12,6 +12,7 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -117,6 +118,10 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         } catch (IOException failure) {
             throw SkyshardException.classify(failure);
         }
+    }
+
+    DataTree getTree() {
+        return peer.getDatabase().getDataTree();
     }
 
     /** Keeps {@code record} if this member loses its quorum within {@code timeout}. */

@@ -22,6 +22,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileBlocks;
+import org.skyshard.cluster.proto.Allowance;
+import org.skyshard.cluster.proto.AllowanceRequest;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.FileBlock;
 import org.skyshard.cluster.proto.FlagRequest;
@@ -41,6 +43,7 @@ import org.skyshard.common.SkyshardException;
 /** Calls the control service of the metadata members. Thread-safe. */
 public final class MemberClient implements AutoCloseable {
     private static final Duration SELECTION_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration ALLOWANCE_TIMEOUT = Duration.ofSeconds(5);
 
     private final List<MemberAddress> members;
     private final GrpcChannels channels;
@@ -97,6 +100,26 @@ public final class MemberClient implements AutoCloseable {
         return Futures.inCompletionOrder(members.stream()
                 .map(member -> createFutureStub(member, timeout).updateFlag(request))
                 .toList());
+    }
+
+    /** Returns the first answer, or {@code maximumBytes} if there is none, as from members of an earlier version. */
+    long fetchAllowance(String path, long maximumBytes) {
+        AllowanceRequest request = AllowanceRequest.newBuilder()
+                .setPath(path)
+                .setMaximumBytes(maximumBytes)
+                .build();
+        for (ListenableFuture<Allowance> answer : Futures.inCompletionOrder(members.stream()
+                .map(member -> createFutureStub(member, ALLOWANCE_TIMEOUT).getAllowance(request))
+                .toList())) {
+            try {
+                return answer.get().getByteCount();
+            } catch (ExecutionException _) {
+                // Another member may answer.
+            } catch (InterruptedException interruption) {
+                throw Concurrency.restoreInterrupt(interruption);
+            }
+        }
+        return maximumBytes;
     }
 
     /** Returns the state of one member, waiting for a connection; its phase is UNREACHABLE after {@code timeout}. */

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.node.DirectoryLock;
+import org.skyshard.cluster.proto.Allowance;
+import org.skyshard.cluster.proto.AllowanceRequest;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.FileBlock;
 import org.skyshard.cluster.proto.FlagRequest;
@@ -32,6 +34,7 @@ import org.skyshard.cluster.proto.ProbeRequest;
 import org.skyshard.cluster.proto.ShutdownRecord;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.rpc.RpcServer;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,6 +78,7 @@ public final class MetadataMember implements AutoCloseable {
     private volatile String waitReason = "";
     private volatile boolean replaced;
     private volatile boolean relocated;
+    private volatile long smallestHeapBytes = Runtime.getRuntime().maxMemory();
     private boolean oldDataDiscarded;
     private boolean wasAheadOfLeader;
     private long nextLogNanos = System.nanoTime() + LOG_DELAY.toNanos();
@@ -130,6 +134,7 @@ public final class MetadataMember implements AutoCloseable {
         return state.setForceId(forceId)
                 .addAllMemberAddresses(listAddresses())
                 .setRelocated(relocated)
+                .setHeapBytes(Runtime.getRuntime().maxMemory())
                 .setIncarnation(incarnation)
                 .setWaitReason(waitReason)
                 .build();
@@ -226,6 +231,10 @@ public final class MetadataMember implements AutoCloseable {
     private void detectReplacement() {
         if (zooKeeper != null && !replaced) {
             List<MemberState> states = client.fetchStates(POLL_TIMEOUT);
+            smallestHeapBytes = states.stream()
+                    .mapToLong(MemberState::getHeapBytes)
+                    .filter(bytes -> bytes > 0)
+                    .reduce(Runtime.getRuntime().maxMemory(), Math::min);
             Optional<MemberState> leader = StartupPolicy.findLeader(states);
             List<String> reasons = leader.map(List::of).orElse(states).stream()
                     .flatMap(observer -> StartupChecks.checkMembership(
@@ -383,6 +392,20 @@ public final class MetadataMember implements AutoCloseable {
                     () -> flags.updateFlag(request)
                             .setMemberCount(configuration.members().size())
                             .build());
+        }
+
+        @Override
+        public void getAllowance(AllowanceRequest request, StreamObserver<Allowance> observer) {
+            RpcErrors.sendResponse(observer, () -> {
+                EmbeddedZooKeeper running = zooKeeper;
+                if (running == null || !isServing()) {
+                    throw new SkyshardException(ErrorCode.UNAVAILABLE, "this member is not part of a quorum");
+                }
+                return Allowance.newBuilder()
+                        .setByteCount(HeapAllowance.computeAllowance(
+                                running.getTree(), request.getPath(), smallestHeapBytes, request.getMaximumBytes()))
+                        .build();
+            });
         }
 
         @Override

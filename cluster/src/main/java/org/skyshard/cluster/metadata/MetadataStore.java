@@ -18,6 +18,17 @@ public interface MetadataStore {
     /** The limit on the total size of the paths and data of one commit. */
     int MAX_COMMIT_BYTES = 900_000;
 
+    /** The heap that an entry takes on a member, besides its path and data. */
+    int ENTRY_OVERHEAD_BYTES = 400;
+
+    /**
+     * Returns the bytes of the members' heap, up to {@code maximumBytes}, by which the subtree at {@code path} may grow without
+     * displacing others. Commits do not enforce it. It is {@code maximumBytes} if no member tells.
+     */
+    default long fetchAllowance(String path, long maximumBytes) {
+        return maximumBytes;
+    }
+
     Optional<VersionedValue> getValue(String path);
 
     /** Returns the sorted names of the children, or an empty list if {@code path} does not exist. */

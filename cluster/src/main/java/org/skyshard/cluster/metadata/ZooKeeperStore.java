@@ -68,6 +68,11 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     }
 
     @Override
+    public long fetchAllowance(String path, long maximumBytes) {
+        return isConnected() ? session.getMemberClient().fetchAllowance(path, maximumBytes) : maximumBytes;
+    }
+
+    @Override
     public Optional<VersionedValue> getValue(String path) {
         return session.sendIdempotent(client -> {
             try {

@@ -179,7 +179,8 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         long byteCount = stored.getPartsList().stream()
                 .mapToLong(FileReferenceMessage::getSizeBytes)
                 .sum();
-        Payload result = context.files().writeResult(lease.key().getId(), stored, tableChange != null);
+        boolean prefersFile = tableChange != null || !context.store().hasAllowance(query.user());
+        Payload result = context.files().writeResult(lease.key().getId(), stored, prefersFile);
         Consumer<JobRecord.Builder> completion = record -> record.setPhase(JobRecord.Phase.COMPLETED)
                 .setEndTime(context.clock().getMillis())
                 .setResult(result)

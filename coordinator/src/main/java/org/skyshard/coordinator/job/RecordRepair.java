@@ -53,7 +53,10 @@ final class RecordRepair {
                             .addAllParts(repairFiles(result.getPartsList()))
                             .build(),
                     result -> files.writeResult(
-                            record.getId(), result, !record.getTableName().isEmpty())));
+                            record.getId(),
+                            result,
+                            record.getResult().hasFile()
+                                    || !record.getTableName().isEmpty())));
         }
         repairedRecord = repaired.build();
     }

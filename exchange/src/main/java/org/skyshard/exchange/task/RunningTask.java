@@ -1,6 +1,5 @@
 package org.skyshard.exchange.task;
 
-import org.skyshard.plan.Version2Plans;
 import com.google.common.base.Throwables;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +35,7 @@ import org.skyshard.plan.PlanCodec;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
+import org.skyshard.plan.Version2Plans;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package org.skyshard.exchange.task;
 
-import org.skyshard.plan.Version2Plans;
 import java.time.Duration;
 import java.util.PrimitiveIterator;
 import java.util.Set;
@@ -35,6 +34,7 @@ import org.skyshard.executor.api.FragmentInstance;
 import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Stage;
+import org.skyshard.plan.Version2Plans;
 
 /**
  * Runs the tasks that a node receives. Interactive tasks have their own threads. Each other task gets threads of lower

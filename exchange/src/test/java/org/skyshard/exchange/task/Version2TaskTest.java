@@ -101,8 +101,8 @@ class Version2TaskTest {
         assertThat(event.join().getFailure().getMessage()).isEmpty();
         Map<Integer, ByteString> framesByPartition = event.join().getPartial().getInlinePartitionsMap();
         assertThat(framesByPartition).containsOnlyKeys(EXPECTED_PARTITION);
-        Batch rows = BatchCodec.decode(FrameCodec.unwrapBody(
-                framesByPartition.get(EXPECTED_PARTITION).asReadOnlyByteBuffer()));
+        Batch rows = BatchCodec.decode(
+                FrameCodec.unwrapBody(framesByPartition.get(EXPECTED_PARTITION).asReadOnlyByteBuffer()));
         assertThat(rows.rowCount()).isEqualTo(ROW_COUNT);
         assertThat(rows.columns())
                 .map(column -> column.getObject(0))
@@ -111,8 +111,13 @@ class Version2TaskTest {
 
     @Test
     void reportsAPartialOfItsPredecessorAsUnreadable() {
-        Partial partial =
-                Partial.newBuilder().setName("3k2j-17").setHolderId("worker-0").setPartitionCount(1).setByteCount(1).setRowCount(1).build();
+        Partial partial = Partial.newBuilder()
+                .setName("3k2j-17")
+                .setHolderId("worker-0")
+                .setPartitionCount(1)
+                .setByteCount(1)
+                .setRowCount(1)
+                .build();
         TaskRequest request = TaskRequest.newBuilder()
                 .putInputs(0, PartialList.newBuilder().addPartials(partial).build())
                 .build();

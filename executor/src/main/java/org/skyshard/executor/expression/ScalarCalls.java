@@ -1,6 +1,5 @@
 package org.skyshard.executor.expression;
 
-import org.skyshard.executor.kernel.numeric.Version2Kernels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.skyshard.executor.kernel.TimestampKernels;
 import org.skyshard.executor.kernel.numeric.GeometryKernels;
 import org.skyshard.executor.kernel.numeric.HealpixKernel;
 import org.skyshard.executor.kernel.numeric.ShiftKernels;
+import org.skyshard.executor.kernel.numeric.Version2Kernels;
 import org.skyshard.executor.kernel.text.StringKernels;
 import org.skyshard.plan.Function;
 

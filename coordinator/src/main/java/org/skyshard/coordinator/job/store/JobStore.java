@@ -40,6 +40,7 @@ public final class JobStore {
     private final ReleaseCatalog releases;
     private final TableDirectory tables;
     private final SharedBarrier barrier;
+    private final RecordAllowances allowances;
     private final WrittenRecords writtenRecords = new WrittenRecords();
     private final List<Consumer<JobRecord>> endListeners = new CopyOnWriteArrayList<>();
 
@@ -48,6 +49,12 @@ public final class JobStore {
         this.metadata = metadata;
         this.releases = releases;
         this.barrier = new SharedBarrier(metadata::awaitWriteBarrier);
+        this.allowances = new RecordAllowances(metadata);
+    }
+
+    /** Returns whether the records of {@code user} may grow in the metadata store. */
+    public boolean hasAllowance(String user) {
+        return allowances.hasAllowance(user);
     }
 
     /** Adds a listener for the updates that give a job its end time. */
@@ -83,8 +90,12 @@ public final class JobStore {
         return new SkyshardException(ErrorCode.NOT_FOUND, "there is no job " + id);
     }
 
-    /** Returns once a quorum has the record. */
+    /** Returns once a quorum has the record. Fails with LIMIT_EXCEEDED without an allowance, unless the job drops a table. */
     public void createRecord(JobRecord record) {
+        if (!JobIds.isValid(record.getDroppedJobId())) {
+            allowances.checkAllowance(record.getUser());
+        }
+        allowances.recordGrowth(record.getUser(), record.getSerializedSize() + MetadataStore.ENTRY_OVERHEAD_BYTES);
         List<MetadataOperation> operations = getDerivedOperations(JobRecord.getDefaultInstance(), record, false);
         operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), record.toByteArray()));
         for (int attempt = 1; ; attempt++) {
@@ -160,7 +171,11 @@ public final class JobStore {
             if (!isVisible(record.build())) {
                 throw createNotFound(id);
             }
+            JobRecord before = record.build();
             change.accept(record);
+            if (before.getPhase() == JobRecord.Phase.PENDING && needsAllowance(before, record.build())) {
+                allowances.checkAllowance(record.getUser());
+            }
         };
         long writeSequence = getWriteSequence();
         long writeId = ThreadLocalRandom.current().nextLong();
@@ -176,6 +191,13 @@ public final class JobStore {
         }
         barrier.awaitWriteAfter(writeSequence);
         return updateRecord(id, checkedChange, List::of, writeId, false);
+    }
+
+    /** Returns whether a change of a PENDING job enlarges its request or starts it. */
+    private static boolean needsAllowance(JobRecord before, JobRecord after) {
+        return after.getRequest().getSerializedSize() > before.getRequest().getSerializedSize()
+                || (isActive(after) && !JobIds.isValid(after.getDroppedJobId()))
+                || after.getPhase() == JobRecord.Phase.ERROR;
     }
 
     /**
@@ -235,6 +257,9 @@ public final class JobStore {
                     new MetadataOperation.Update(JobIds.getRecordPath(id), updated.toByteArray(), current.version()));
             try {
                 commitRecord(new VersionedRecord(updated, current.version() + 1), operations);
+                allowances.recordGrowth(
+                        updated.getUser(),
+                        updated.getSerializedSize() - current.record().getSerializedSize());
                 if (current.record().getEndTime() == 0 && updated.getEndTime() != 0) {
                     endListeners.forEach(listener -> listener.accept(updated));
                 }
