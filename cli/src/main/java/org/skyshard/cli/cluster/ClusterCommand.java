@@ -100,6 +100,7 @@ public final class ClusterCommand {
             if (!noWait) {
                 awaitUnitMoves(administration, workerId);
                 awaitJobMoves(administration, workerId);
+                checkMovedUnits(administration.fetchReplicationReport(), workerId);
             }
             System.out.println(workerId + (noWait ? " is draining." : " holds no replica."));
         }
@@ -175,6 +176,24 @@ public final class ClusterCommand {
                 ErrorCode.CONFLICT,
                 workerId
                         + " may still hold files of jobs, and their number has not changed for 5 minutes; the coordinators' logs name the cause. It stays draining; repeat the command to wait longer");
+    }
+
+    /** A worker that is down cannot report the replicas that it still stores of units that have moved. */
+    private static void checkMovedUnits(ReplicationReport report, String workerId) {
+        List<String> releaseNames = report.getReleasesList().stream()
+                .filter(release -> release.getUnavailableUnitCount() > 0)
+                .map(ReleaseReplication::getName)
+                .toList();
+        if (!releaseNames.isEmpty()
+                && findWorker(report, workerId)
+                        .filter(WorkerReplication::getLive)
+                        .isEmpty()) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    workerId + " is down, and may have the only replica of the unavailable chunks of "
+                            + String.join(", ", releaseNames)
+                            + "; everything else has moved. Start it and repeat the command, or those chunks may be lost");
+        }
     }
 
     /** A unit that has moved still counts while one of its assigned replicas is not verified. */

@@ -473,4 +473,21 @@ class ReplicaSafetyTest {
         await().atMost(TIMEOUT)
                 .untilAsserted(() -> assertThat(listHolders(jobId)).isEmpty());
     }
+
+    @Test
+    void refusesToConfirmDrainOfDeadWorkerWhoseMovedChunksAreUnavailable() throws IOException {
+        startCluster(2, 2);
+        publishRelease(100, 1);
+        drainWorker("worker-0");
+        cluster.stopNodes("worker-0");
+        drainWorker("worker-0");
+        for (Path file : NodeDisks.listFiles(
+                cluster.getNode("worker-1").getDataDirectory().resolve("files/releases"))) {
+            if (file.toString().contains("/detection")) {
+                Files.delete(file);
+            }
+        }
+
+        assertThat(runClusterCommand("drain", "worker-0").errorOutput()).contains("may have the only replica", "dr1");
+    }
 }
