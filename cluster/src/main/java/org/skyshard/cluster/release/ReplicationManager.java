@@ -87,7 +87,7 @@ final class ReplicationManager {
                 + POLL_INTERVAL_PER_WORKER.toNanos()
                         * services.membership().getWorkers().size();
         ReplicaMonitor.PollResult poll = monitor.pollWorkers(roles.isLeader() ? prioritizer : null);
-        roles.recordPoll(poll);
+        roles.recordPoll(poll, System.nanoTime());
         plansByHash
                 .keySet()
                 .removeIf(hash -> !services.membership().isConnected()
