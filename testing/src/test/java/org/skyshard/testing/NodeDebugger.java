@@ -21,6 +21,7 @@ import com.sun.jdi.request.EventRequestManager;
 import com.sun.jdi.request.StepRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.skyshard.cli.cluster.LocalNode;
@@ -37,6 +38,7 @@ public final class NodeDebugger implements AutoCloseable {
 
     private final VirtualMachine machine;
     private final EventRequestManager requests;
+    private final List<ThreadReference> detachedThreads = new ArrayList<>();
     private ThreadReference suspendedThread;
 
     public NodeDebugger(LocalNode node) throws IOException, IllegalConnectorArgumentsException {
@@ -99,7 +101,19 @@ public final class NodeDebugger implements AutoCloseable {
     /** Removes the breakpoints, and leaves the suspended thread so until the debugger is closed. */
     public void keepThreadSuspended() {
         removeBreakpoints();
+        detachThread();
+    }
+
+    /** Leaves the suspended thread so until {@link #resumeAllThreads}, or until the debugger is closed. */
+    public void detachThread() {
+        detachedThreads.add(suspendedThread);
         suspendedThread = null;
+    }
+
+    public void resumeAllThreads() {
+        resumeThread();
+        detachedThreads.forEach(ThreadReference::resume);
+        detachedThreads.clear();
     }
 
     /** Lets the suspended thread run until its method has returned. */
