@@ -12,8 +12,7 @@ so nothing bounded the number of tasks that each held batches of all columns.
 from a quarter of the heap, in a queue that users share fairly. With that, 64 jobs each of `TOP 2000 *`, of a selective `TOP 10 *` and of a wide cone completed
 without a heap error or a failed lookup (one run).
 
-**Still open.** In one of six runs of the original case, on a loaded machine, the coordinator logged an exhausted heap once. All jobs completed, and 14 of 107 lookups
-took over 2 s. The allocation was not traced; the estimate of `InputBuffers` ignores the width of a merge's batches.
+The same case also exhausted a coordinator once, and wide scans ended workers: see [CRASH13](bug-crash13-wide-scans-and-packed-parts.md).
 
 **Cost.** Wide interactive tasks run only as many at once as fit: about 62 MiB each for 1,000 columns.
 

@@ -2,8 +2,9 @@ package org.skyshard.testing;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.ImmutableList;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,12 @@ import org.skyshard.cluster.node.Ports;
 public final class ProcessCluster implements AutoCloseable {
     private static final long WORKER_HEAP_BYTES = 512L << 20;
     private static final long COORDINATOR_HEAP_BYTES = 768L << 20;
+
+    /** Netty tracks every buffer of gRPC, and logs one that is collected without having been released. */
+    private static final List<String> TEST_JVM_OPTIONS = List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=simple",
+            "-Dio.grpc.netty.shaded.io.netty.leakDetection.samplingInterval=1");
 
     /** The exit status and output of a {@code skyshard} command. */
     public record CommandResult(int exitStatus, String output, String errorOutput) {
@@ -74,7 +81,10 @@ public final class ProcessCluster implements AutoCloseable {
                         WORKER_HEAP_BYTES,
                         COORDINATOR_HEAP_BYTES,
                         settings,
-                        Lists.asList("-XX:TieredStopAtLevel=1", jvmOptions)));
+                        ImmutableList.<String>builder()
+                                .addAll(TEST_JVM_OPTIONS)
+                                .add(jvmOptions)
+                                .build()));
     }
 
     /** Runs the {@code skyshard} command in a new process. */
@@ -190,10 +200,27 @@ public final class ProcessCluster implements AutoCloseable {
         LocalFileStore.deleteTree(getNode(nodeId).getDataDirectory());
     }
 
+    /** Fails if a node has logged a leaked network buffer. */
     @Override
     public void close() {
         killAllNodes();
         Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        cluster.listNodes().stream()
+                .filter(node -> Files.exists(node.getLogFile()))
+                .forEach(ProcessCluster::checkLeaks);
+    }
+
+    private static void checkLeaks(LocalNode node) {
+        try {
+            String log = Files.readString(node.getLogFile(), StandardCharsets.ISO_8859_1);
+            int index = log.indexOf("LEAK: ");
+            if (index >= 0) {
+                throw new IllegalStateException(node.getId() + " leaked a network buffer: "
+                        + log.substring(index, Math.min(log.length(), index + 4000)));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private List<LocalNode> findNodes(String... nodeIds) {

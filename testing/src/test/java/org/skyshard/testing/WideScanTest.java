@@ -11,13 +11,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapQuery;
 
 /** Scans of 1,000 columns, on workers that have no page cache and buffers smaller than a chunk. */
 class WideScanTest {
@@ -98,5 +101,20 @@ class WideScanTest {
                 .readTree(client.getText("/admin/counters")).findValues("scan_bytes_read").stream()
                         .mapToLong(JsonNode::asLong)
                         .sum();
+    }
+
+    /** Each holds batches of 1,000 columns, which together exceed the workers' heaps. */
+    @Test
+    void completesManyWideScansAtOnce() {
+        List<String> jobIds = IntStream.range(0, 72)
+                .mapToObj(index -> client.submitJob(
+                        new TapQuery("SELECT TOP 1500 * FROM object WHERE ra > " + index + " ORDER BY dec", "parquet")))
+                .toList();
+        for (String jobId : jobIds) {
+            assertThat(client.waitForJob(jobId).checkCompleted().rowCount()).isEqualTo(1500);
+        }
+        for (String workerId : cluster.listNodeIds(NodeRole.WORKER)) {
+            assertThat(cluster.getNode(workerId).getLogFile()).content().doesNotContain("Java heap space");
+        }
     }
 }

@@ -92,7 +92,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     @Override
     public void handleQueued(AdmissionQueue.Ticket ticket) {
         tracker.setTicket(ticket);
-        boolean hasMemory = memory.tryBeginScan();
+        boolean hasMemory = memory.tryBeginScan(query.plan());
         if (!hasMemory || !ticket.isAdmitted()) {
             awaitCreation();
             lease.updateRecord(this::recordRelease);

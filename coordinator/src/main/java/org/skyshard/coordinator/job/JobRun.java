@@ -210,9 +210,7 @@ final class JobRun implements Runnable {
         long uploadBytes =
                 UPLOAD_COPY_COUNT * JobRequests.sumUploadBytes(JobRequests.readSummary(context.files(), record));
         return new QueryMemory(
-                isScan ? context.memoryBudget() : context.planningBudget(),
-                context.memoryBudget(),
-                budget -> budget.requestMemory(record.getUser(), textBytes, uploadBytes));
+                context.planningBudget(), context.memoryBudget(), isScan, record.getUser(), textBytes, uploadBytes);
     }
 
     private QueryRegistry.Registration registerJob(JobRecord record, QueryRequest request) {

@@ -1,18 +1,22 @@
 package org.skyshard.coordinator.query;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.common.chunk.MemoryTableData;
+import org.skyshard.common.chunk.BatchListTableData;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.task.TableProvider;
 import org.skyshard.executor.api.ChunkRouter;
+import org.skyshard.plan.Stage;
+import org.skyshard.plan.Stages;
 
 /** The uploads, TAP_SCHEMA tables and chunk routers of the running queries, for the stages that run on this coordinator. */
 public final class AttachedTables implements TableProvider {
@@ -42,8 +46,21 @@ public final class AttachedTables implements TableProvider {
         if (table == null) {
             throw new SkyshardException(ErrorCode.CANCELLED, "table " + name + " belongs to no running query");
         }
-        return new MemoryTableData(
+        return new BatchListTableData(
                 table.schema().columns().stream().map(ColumnSchema::type).toList(), table.batches());
+    }
+
+    /** A stored table may be loaded again for each scan. The memory of an upload is reserved with its request. */
+    @Override
+    public long estimateCopiedBytes(TaskRequest request, Stage stage) {
+        Map<String, AttachedTable> tables = tablesByQuery.getOrDefault(request.getQuery(), Map.of());
+        return Stages.streamNodes(stage.getRoot())
+                .map(node -> tables.get(node.getScan().getTable()))
+                .filter(Objects::nonNull)
+                .map(AttachedTable::schema)
+                .filter(schema -> !schema.name().startsWith(SchemaNames.TAP_UPLOAD + "."))
+                .mapToLong(schema -> (long) schema.estimateBytes(schema.rowCount()))
+                .sum();
     }
 
     @Override

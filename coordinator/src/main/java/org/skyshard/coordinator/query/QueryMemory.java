@@ -1,8 +1,9 @@
 package org.skyshard.coordinator.query;
 
-import java.util.function.Function;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.plan.QueryPlan;
 
 /**
  * One query's memory. Planning and interactive execution, which are short, draw on one budget, and scans on another, so that
@@ -14,43 +15,73 @@ public final class QueryMemory implements AutoCloseable {
         private static final long serialVersionUID = 1;
     }
 
+    /** The text, the plan and the row lists of an IN list of IDs, for each character of its text. */
+    private static final int BYTES_PER_CHARACTER = 24;
+
+    /** The messages and chunk lists of a plan, for each of its serialized bytes. A short text can have a large plan. */
+    private static final int BYTES_PER_PLAN_BYTE = 8;
+
+    /** Stands for the plan until it is known. */
+    private static final long ASSUMED_PLAN_BYTES = 64 << 10;
+
     private final QueryMemoryBudget scanBudget;
-    private final Function<QueryMemoryBudget, AdmissionQueue.Ticket> request;
-    private AdmissionQueue.Ticket ticket;
-    private boolean isScan;
+    private final String user;
+    private final long textBytes;
+    private final long uploadBytes;
+    private final boolean beganAsScan;
+
+    /** Null while a query that reserves nothing for planning is not known to be a scan. */
+    private AdmissionQueue.@Nullable Ticket ticket;
+
+    private boolean hasPlanSize;
 
     /** Covers the plan of a deferred scan until that is dropped. */
     private AdmissionQueue.@Nullable Ticket planningTicket;
 
-    /** For a query that is known to be a scan, {@code planningBudget} is {@code scanBudget}. */
+    /** {@code planningBudget} is null for a query that must not wait. {@code isScan} is true if an earlier plan has shown that. */
     public QueryMemory(
-            QueryMemoryBudget planningBudget,
+            @Nullable QueryMemoryBudget planningBudget,
             QueryMemoryBudget scanBudget,
-            Function<QueryMemoryBudget, AdmissionQueue.Ticket> request) {
+            boolean isScan,
+            String user,
+            long textLength,
+            long uploadBytes) {
         this.scanBudget = scanBudget;
-        this.request = request;
-        isScan = planningBudget.equals(scanBudget);
-        ticket = request.apply(planningBudget);
+        this.user = user;
+        this.uploadBytes = uploadBytes;
+        textBytes = BYTES_PER_CHARACTER * textLength;
+        // Otherwise the query would wait for the size of its plan behind larger scans.
+        beganAsScan = isScan && textBytes + uploadBytes > ASSUMED_PLAN_BYTES;
+        ticket = planningBudget == null
+                ? null
+                : requestMemory(beganAsScan ? scanBudget : planningBudget, ASSUMED_PLAN_BYTES);
+    }
+
+    private AdmissionQueue.Ticket requestMemory(QueryMemoryBudget budget, long planBytes) {
+        return budget.requestMemory(user, Math.max(textBytes, planBytes) + uploadBytes);
     }
 
     public AdmissionQueue.Ticket getTicket() {
-        return ticket;
+        return Objects.requireNonNull(ticket);
     }
 
     /** Call this while the query holds no plan. */
     public void awaitAdmission() throws InterruptedException {
         closePlanningTicket();
-        ticket.awaitAdmission();
+        if (ticket != null) {
+            ticket.awaitAdmission();
+        }
     }
 
     /** Requests the memory of a scan, and returns false if the scan must wait for it. */
-    public boolean tryBeginScan() {
-        if (!isScan) {
-            isScan = true;
+    public boolean tryBeginScan(QueryPlan plan) {
+        long planBytes = (long) BYTES_PER_PLAN_BYTE * plan.getSerializedSize();
+        if (!hasPlanSize && !(beganAsScan && planBytes <= Math.max(ASSUMED_PLAN_BYTES, textBytes))) {
             planningTicket = ticket;
-            ticket = request.apply(scanBudget);
+            ticket = requestMemory(scanBudget, planBytes);
         }
-        if (!ticket.isAdmitted()) {
+        hasPlanSize = true;
+        if (!getTicket().isAdmitted()) {
             return false;
         }
         closePlanningTicket();
@@ -66,6 +97,8 @@ public final class QueryMemory implements AutoCloseable {
     @Override
     public void close() {
         closePlanningTicket();
-        ticket.close();
+        if (ticket != null) {
+            ticket.close();
+        }
     }
 }

@@ -8,9 +8,6 @@ import org.skyshard.exchange.AdmissionQueue;
  * medium and large queries have a queue each, and none waits behind a much larger one. Thread-safe.
  */
 public final class QueryMemoryBudget {
-    /** The text, the plan and the row lists of an IN list of IDs, for each character of its text. */
-    private static final int BYTES_PER_CHARACTER = 24;
-
     private static final int SLOT_BYTES = 1 << 10;
 
     private final long maximumSmallBytes;
@@ -33,8 +30,7 @@ public final class QueryMemoryBudget {
     }
 
     /** The memory is reserved from the ticket's admission until it is closed. */
-    public AdmissionQueue.Ticket requestMemory(String user, long textLength, long uploadBytes) {
-        long byteCount = BYTES_PER_CHARACTER * textLength + uploadBytes;
+    public AdmissionQueue.Ticket requestMemory(String user, long byteCount) {
         AdmissionQueue queue = byteCount <= maximumSmallBytes
                 ? smallQueries
                 : byteCount <= maximumMediumBytes ? mediumQueries : largeQueries;

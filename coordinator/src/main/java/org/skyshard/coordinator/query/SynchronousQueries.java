@@ -124,13 +124,14 @@ public final class SynchronousQueries implements QueryService {
     private @Nullable QueryResult planAndRunQuery(
             QueryKey key, QueryRequest request, QueryRegistry.Registration registration) throws InterruptedException {
         // Lookups must not wait. The HTTP layer has reserved the uploads.
-        if (request.sql().length() <= QueryPreparer.MAXIMUM_SHORT_TEXT_LENGTH) {
-            return runPlan(key, request, registration, null);
-        }
+        boolean isShort = request.sql().length() <= QueryPreparer.MAXIMUM_SHORT_TEXT_LENGTH;
         try (QueryMemory memory = new QueryMemory(
-                planningBudget,
+                isShort ? null : planningBudget,
                 memoryBudget,
-                budget -> budget.requestMemory(request.user(), request.sql().length(), 0))) {
+                false,
+                request.user(),
+                request.sql().length(),
+                0)) {
             while (true) {
                 registration.setQueued(true);
                 memory.awaitAdmission();
@@ -145,7 +146,7 @@ public final class SynchronousQueries implements QueryService {
     }
 
     private @Nullable QueryResult runPlan(
-            QueryKey key, QueryRequest request, QueryRegistry.Registration registration, @Nullable QueryMemory memory)
+            QueryKey key, QueryRequest request, QueryRegistry.Registration registration, QueryMemory memory)
             throws InterruptedException {
         try (PreparedQuery query = preparer.prepareQuery(request, key.getId(), PinnedVersions.NONE, registration)) {
             request.trace().endPhase(QueryTrace.Phase.PLANNING);
@@ -167,7 +168,7 @@ public final class SynchronousQueries implements QueryService {
     }
 
     private QueryOutput runQuery(
-            QueryKey key, PreparedQuery query, QueryRegistry.Registration registration, @Nullable QueryMemory memory)
+            QueryKey key, PreparedQuery query, QueryRegistry.Registration registration, QueryMemory memory)
             throws InterruptedException {
         try {
             return runner.runQuery(
@@ -177,7 +178,7 @@ public final class SynchronousQueries implements QueryService {
                     new ExecutionObserver() {
                         @Override
                         public void handleQueued(AdmissionQueue.Ticket ticket) {
-                            if (memory != null && !memory.tryBeginScan()) {
+                            if (!memory.tryBeginScan(query.plan())) {
                                 throw new QueryMemory.DeferralException();
                             }
                         }

@@ -2,20 +2,25 @@ package org.skyshard.coordinator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.skyshard.exchange.AdmissionQueue.Ticket;
+import org.skyshard.plan.QueryPlan;
+import org.skyshard.plan.Stage;
 
 class QueryMemoryBudgetTest {
     private final QueryMemoryBudget budget = new QueryMemoryBudget(256 << 20);
 
     @Test
     void delaysALargeUploadButNoSmallOne() {
-        Ticket first = budget.requestMemory("user", 100, 1000L << 20);
-        Ticket second = budget.requestMemory("user", 100, 40 << 20);
+        Ticket first = budget.requestMemory("user", 1000L << 20);
+        Ticket second = budget.requestMemory("user", 40 << 20);
         assertThat(first.isAdmitted()).isTrue();
-        assertThat(budget.requestMemory("user", 100, 2 << 20).isAdmitted()).isTrue();
+        assertThat(budget.requestMemory("user", 2 << 20).isAdmitted()).isTrue();
         assertThat(second.isAdmitted()).isFalse();
         first.close();
         assertThat(second.isAdmitted()).isTrue();
@@ -23,11 +28,31 @@ class QueryMemoryBudgetTest {
 
     @Test
     void queuesLongTextsButLeavesRoomForAnotherUserAndForShortOnes() {
-        List<Ticket> tickets = Stream.generate(() -> budget.requestMemory("user", 1_500_000, 0))
+        List<Ticket> tickets = Stream.generate(() -> budget.requestMemory("user", 24 * 1_500_000))
                 .limit(200)
                 .toList();
         assertThat(tickets).filteredOn(Ticket::isAdmitted).hasSize(2);
-        assertThat(budget.requestMemory("other", 1_500_000, 0).isAdmitted()).isTrue();
-        assertThat(budget.requestMemory("user", 200, 0).isAdmitted()).isTrue();
+        assertThat(budget.requestMemory("other", 24 * 1_500_000).isAdmitted()).isTrue();
+        assertThat(budget.requestMemory("user", 24 * 200).isAdmitted()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false"})
+    void chargesAShortScanForItsLargePlan(boolean reservesForPlanning, boolean isKnownScan) {
+        QueryMemoryBudget planningBudget = reservesForPlanning ? new QueryMemoryBudget(1 << 30) : null;
+        QueryPlan plan = QueryPlan.newBuilder()
+                .addAllStages(Collections.nCopies(50_000, Stage.getDefaultInstance()))
+                .build();
+        List<QueryMemory> queries = Stream.generate(
+                        () -> new QueryMemory(planningBudget, budget, isKnownScan, "user", 200, 0))
+                .limit(1000)
+                .toList();
+        assertThat(queries.stream().filter(memory -> memory.tryBeginScan(plan)).count())
+                .isBetween(20L, 100L);
+        assertThat(new QueryMemory(planningBudget, budget, isKnownScan, "user", 200, 0)
+                        .tryBeginScan(QueryPlan.getDefaultInstance()))
+                .isTrue();
+        queries.subList(0, 999).forEach(QueryMemory::close);
+        assertThat(queries.getLast().tryBeginScan(plan)).isTrue();
     }
 }

@@ -9,7 +9,6 @@ import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +30,10 @@ public final class StoredRowReader implements BatchSource {
     /** A holder verifies a whole block before it sends the first byte, so later blocks are opened early. */
     private static final int OPENED_AHEAD_COUNT = 4;
 
-    /** One connection is often slower than a client's link, so blocks are received whole and in parallel while these permits last. */
+    /**
+     * A block is opened early only while these permits last, since each open stream fills a window of up to 8 MiB of network buffers.
+     * It is then received whole, because one connection is often slower than a client's link.
+     */
     private static final Semaphore BUFFER_MEBIBYTES =
             new Semaphore(Math.toIntExact(Runtime.getRuntime().maxMemory() / 16 >> 20));
 
@@ -44,29 +46,39 @@ public final class StoredRowReader implements BatchSource {
     }
 
     private final RangeOpener files;
-    private final Iterator<StoredRows.Block> unopenedBlocks;
+    private final Semaphore permits;
+    private final Queue<StoredRows.Block> unopenedBlocks;
     private final Queue<CompletableFuture<InputStream>> openedBlocks = new ArrayDeque<>();
     private final FrameCodec.Reader decoder = new FrameCodec.Reader();
     private InputStream input = InputStream.nullInputStream();
 
-    private StoredRowReader(List<StoredRows.Block> blocks, RangeOpener files) {
+    StoredRowReader(List<StoredRows.Block> blocks, RangeOpener files, Semaphore permits) {
+        this.permits = permits;
         this.files = files;
-        this.unopenedBlocks = blocks.iterator();
+        this.unopenedBlocks = new ArrayDeque<>(blocks);
     }
 
     public static BatchSource openRows(StoredRows rows, RangeOpener files) {
         return new RowRangeSource(
-                new StoredRowReader(rows.getBlocksList(), files), rows.getSkippedRowCount(), rows.getRowCount());
+                new StoredRowReader(rows.getBlocksList(), files, BUFFER_MEBIBYTES),
+                rows.getSkippedRowCount(),
+                rows.getRowCount());
     }
 
     @Override
     public @Nullable Batch readBatch() {
         Batch batch = decoder.readFrame(input);
-        while (batch == null && (!openedBlocks.isEmpty() || unopenedBlocks.hasNext())) {
+        while (batch == null && (!openedBlocks.isEmpty() || !unopenedBlocks.isEmpty())) {
             closeStream(input);
-            while (unopenedBlocks.hasNext() && openedBlocks.size() <= OPENED_AHEAD_COUNT) {
-                StoredRows.Block block = unopenedBlocks.next();
-                openedBlocks.add(CompletableFuture.supplyAsync(() -> openBlock(block), Thread::startVirtualThread));
+            while (!unopenedBlocks.isEmpty() && openedBlocks.size() <= OPENED_AHEAD_COUNT) {
+                int permitCount = countPermits(unopenedBlocks.element());
+                boolean hasPermits = permits.tryAcquire(permitCount);
+                if (!hasPermits && !openedBlocks.isEmpty()) {
+                    break;
+                }
+                StoredRows.Block block = unopenedBlocks.remove();
+                openedBlocks.add(CompletableFuture.supplyAsync(
+                        () -> openBlock(block, hasPermits ? permitCount : 0), Thread::startVirtualThread));
             }
             try {
                 input = openedBlocks.element().get();
@@ -79,30 +91,49 @@ public final class StoredRowReader implements BatchSource {
         return batch;
     }
 
-    /** Returns once the first byte has arrived. */
-    private InputStream openBlock(StoredRows.Block block) {
+    private static int countPermits(StoredRows.Block block) {
+        long mebibytes = block.getFrames().getByteCount() >> 20;
+        return mebibytes == 0 ? 0 : (int) Math.min(MAXIMUM_BUFFERED_MEBIBYTES, mebibytes + 1);
+    }
+
+    /** Returns once the first byte has arrived. The permits are released by a failure, or by closing the result. */
+    private InputStream openBlock(StoredRows.Block block, int permitCount) {
         FileInfo range = new FileInfo(
                 block.getFileName(),
                 block.getFrames().getByteCount(),
                 block.getFrames().getChecksum());
-        PushbackInputStream stream = new PushbackInputStream(
-                files.openRange(new FileReference(range, block.getHolderIdsList()), block.getOffset()));
-        int mebibytes = (int) (range.sizeBytes() >> 20) + 1;
+        AtomicInteger heldPermitCount = new AtomicInteger(permitCount);
         try {
-            if (mebibytes > 1 && mebibytes <= MAXIMUM_BUFFERED_MEBIBYTES && BUFFER_MEBIBYTES.tryAcquire(mebibytes)) {
-                return bufferBlock(stream, (int) range.sizeBytes(), mebibytes);
-            }
-            stream.unread(stream.readNBytes(1));
-            return stream;
-        } catch (IOException | RuntimeException e) {
-            closeStream(stream);
+            InputStream source = files.openRange(new FileReference(range, block.getHolderIdsList()), block.getOffset());
+            return new FilterInputStream(
+                    range.sizeBytes() < (long) permitCount << 20
+                            ? bufferBlock(source, (int) range.sizeBytes())
+                            : awaitFirstByte(source)) {
+                @Override
+                public void close() throws IOException {
+                    permits.release(heldPermitCount.getAndSet(0));
+                    super.close();
+                }
+            };
+        } catch (IOException | RuntimeException | Error e) {
+            permits.release(permitCount);
             throw SkyshardException.classify(e);
         }
     }
 
-    /** Closes {@code source}. The permits are released by a failure, or by closing the result. */
-    private static InputStream bufferBlock(InputStream source, int byteCount, int permitCount) throws IOException {
-        AtomicInteger heldPermitCount = new AtomicInteger(permitCount);
+    private static InputStream awaitFirstByte(InputStream source) throws IOException {
+        PushbackInputStream stream = new PushbackInputStream(source);
+        try {
+            stream.unread(stream.readNBytes(1));
+            return stream;
+        } catch (IOException | RuntimeException e) {
+            closeStream(stream);
+            throw e;
+        }
+    }
+
+    /** Closes {@code source}. */
+    private static InputStream bufferBlock(InputStream source, int byteCount) throws IOException {
         ByteString bytes = ByteString.EMPTY;
         try (source) {
             while (bytes.size() < byteCount) {
@@ -110,16 +141,8 @@ public final class StoredRowReader implements BatchSource {
                 ByteStreams.readFully(source, piece);
                 bytes = bytes.concat(UnsafeByteOperations.unsafeWrap(piece));
             }
-        } catch (IOException | RuntimeException e) {
-            BUFFER_MEBIBYTES.release(permitCount);
-            throw e;
         }
-        return new FilterInputStream(bytes.newInput()) {
-            @Override
-            public void close() {
-                BUFFER_MEBIBYTES.release(heldPermitCount.getAndSet(0));
-            }
-        };
+        return bytes.newInput();
     }
 
     @Override

@@ -153,6 +153,17 @@ public final class RunningTask implements FragmentContext {
         }
     }
 
+    /** Waits, without an interactive task's slot, until the node has memory for the tables that the task copies. */
+    void reserveTableMemory() {
+        int mebibytes = (int) (executor.tables.estimateCopiedBytes(request, stage) >> 20);
+        if (mebibytes > 0 && request.getInteractive()) {
+            InteractiveLane.releaseSlot();
+            wideBatchPermit = acquirePermits(executor.wideBatchMemory, mebibytes);
+        } else if (mebibytes > 0) {
+            wideBatchPermit = acquirePermits(executor.wideScanMemory, mebibytes);
+        }
+    }
+
     /** Waits for {@code count} permits in the turn of this task's user. Throws if the task is stopped meanwhile. */
     AdmissionQueue.Ticket acquirePermits(AdmissionQueue permits, int count) {
         AdmissionQueue.Ticket ticket = permits.enqueueWeighted(request.getUser(), count);

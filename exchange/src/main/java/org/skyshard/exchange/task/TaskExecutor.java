@@ -55,10 +55,10 @@ public final class TaskExecutor implements AutoCloseable {
     /** A scan task needs about 1 MiB that cannot spill, and as much again for each thread. */
     final AdmissionQueue scanPermits;
 
-    /** The mebibytes for the wide batches of interactive tasks, whose slots do not bound them. */
+    /** The mebibytes for the wide batches and copied tables of interactive tasks, whose slots do not bound them. */
     final AdmissionQueue wideBatchMemory;
 
-    /** The mebibytes for the wide batches of scan tasks, which a scan permit does not cover. */
+    /** The same for other tasks. */
     final AdmissionQueue wideScanMemory;
 
     final int coreCount;
@@ -184,6 +184,8 @@ public final class TaskExecutor implements AutoCloseable {
         try {
             if (stage.getKind() == Stage.Kind.CHUNKS && !task.getRequest().getInteractive()) {
                 task.acquireScanPermit();
+            } else if (stage.getKind() != Stage.Kind.CHUNKS) {
+                task.reserveTableMemory();
             }
             if (task.getRequest().getIsolated()) {
                 task.beginIsolatedRun();

@@ -27,6 +27,7 @@ import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.DataType;
+import org.skyshard.common.chunk.TableData;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
 import org.skyshard.exchange.protocol.QueryKey;
@@ -56,7 +57,7 @@ class UserSharesTest {
                 null,
                 new LocalFileStore(directory, 0),
                 null,
-                null,
+                new LargeTables(),
                 null);
     }
 
@@ -108,6 +109,30 @@ class UserSharesTest {
         stage = Stage.getDefaultInstance();
         assertThat(CompletableFuture.runAsync(createTask("alice", 0)::acquireScanPermit, Thread::startVirtualThread))
                 .succeedsWithin(TIMEOUT);
+    }
+
+    @Test
+    void queuesTasksThatCopyTablesBeyondAQuarterOfTheHeap() {
+        occupyPermits(100, 0, RunningTask::reserveTableMemory);
+        assertThat(executor.wideScanMemory.getRunningCount()).isBetween(1, 10);
+        assertThat(executor.wideScanMemory.getWaitingCount()).isGreaterThanOrEqualTo(90);
+    }
+
+    private static final class LargeTables implements TableProvider {
+        @Override
+        public TableData getTable(TaskRequest request, String table) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public int getIdColumn(TaskRequest request, String table) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public long estimateCopiedBytes(TaskRequest request, Stage stage) {
+            return 20 << 20;
+        }
     }
 
     private void occupyPermits(int taskCount, long inputBytes, Consumer<RunningTask> acquisition) {

@@ -47,3 +47,6 @@ export function setSignInListener(listener) {
 
 getElement("cancel-sign-in", HTMLButtonElement).onclick = () => dialog.close();
 dialog.onclose = () => (secret.value = errorText.textContent = "");
+
+// A page from the browser's back/forward cache has the rows of whoever was signed in when it was left.
+window.addEventListener("pageshow", event => event.persisted && location.reload());

@@ -201,6 +201,17 @@ class ConsoleTest {
                         .doesNotContain("private"));
     }
 
+    @Test
+    void clearsAPageThatReturnsFromTheBrowsersCache() {
+        runQuery("SELECT 'private' AS note");
+        browser.waitForText("#table", "private");
+        browser.runScript("dispatchEvent(new PageTransitionEvent('pageshow', {persisted: true}))");
+        await().atMost(Browser.TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() ->
+                        assertThat(browser.countElements("#table tbody tr")).isZero());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void reportsAnUnknownOutcomeIfATableChangeGetsNoResponse(boolean cancels) {

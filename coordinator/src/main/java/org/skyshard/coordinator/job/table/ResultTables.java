@@ -33,6 +33,7 @@ import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.coordinator.query.UserTables;
 import org.skyshard.coordinator.tapschema.AttachedTables;
+import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.protocol.StoredRows;
 
 /** Opens the results of jobs as tables. A small one is held in memory like an upload; workers scan the others. Thread-safe. */
@@ -51,7 +52,11 @@ final class ResultTables {
     /** By job ID. Results are immutable, so no entry goes stale. */
     private final AsyncCache<String, AttachedTable> smallTables;
 
+    /** The mebibytes of the tables that are being read into {@link #smallTables}. */
+    private final AdmissionQueue readMemory;
+
     ResultTables(JobStore store, JobFiles files, long cacheBytes) {
+        readMemory = new AdmissionQueue(() -> (int) Math.max(2, cacheBytes >> 20), Integer.MAX_VALUE);
         this.store = store;
         this.files = files;
         smallTables = Caffeine.newBuilder()
@@ -163,9 +168,22 @@ final class ResultTables {
     private AttachedTable loadTable(JobRecord record, String qualifiedName) {
         try {
             return smallTables
-                    .get(record.getId(), _ -> readTable(record, qualifiedName))
+                    .get(record.getId(), _ -> readWithinBudget(record, qualifiedName))
                     .get();
         } catch (InterruptedException | ExecutionException e) {
+            throw SkyshardException.classify(e);
+        }
+    }
+
+    private AttachedTable readWithinBudget(JobRecord record, String qualifiedName) {
+        int mebibytes = (int) (record.getByteCount() >> 20);
+        if (mebibytes == 0) {
+            return readTable(record, qualifiedName);
+        }
+        try (AdmissionQueue.Ticket ticket = readMemory.enqueueWeighted(record.getUser(), mebibytes)) {
+            ticket.awaitAdmission();
+            return readTable(record, qualifiedName);
+        } catch (InterruptedException e) {
             throw SkyshardException.classify(e);
         }
     }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -78,5 +81,40 @@ class ResultTablesTest {
             assertThat(batches).isEmpty();
             assertThat(readCount).hasPositiveValue();
         });
+    }
+
+    @Test
+    void readsNoMoreTablesAtOnceThanItsCacheHolds() {
+        CompletableFuture<InputStream> response = new CompletableFuture<>();
+        AtomicInteger readCount = new AtomicInteger();
+        JobFiles files = new JobFiles(
+                Reflection.newProxy(ReplicatedFiles.class, (_, _, _) -> {
+                    readCount.incrementAndGet();
+                    return response.join();
+                }),
+                null,
+                2);
+        JobResult result = JobResult.newBuilder()
+                .addColumns(StoredColumn.newBuilder().setName("x").setType("BIGINT"))
+                .addParts(FileReferenceMessage.newBuilder().setName("part"))
+                .build();
+        ResultTables tables = new ResultTables(null, files, 20 << 20);
+        for (int index = 0; index < 30; index++) {
+            JobRecord record = JobRecord.newBuilder()
+                    .setId("job-" + index)
+                    .setUser("user-" + index)
+                    .setRowCount(1)
+                    .setByteCount(5 << 20)
+                    .setResult(Payload.newBuilder().setInline(result.toByteString()))
+                    .build();
+            var _ = CompletableFuture.runAsync(
+                    () -> tables.openTable(record, "mydb.t", () -> {}), Thread::startVirtualThread);
+        }
+        await().during(Duration.ofMillis(300))
+                .atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(readCount).hasValue(4));
+        response.complete(InputStream.nullInputStream());
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(readCount).hasValue(30));
     }
 }
