@@ -80,3 +80,32 @@ SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
 SELECT object_id FROM (SELECT object_id, IN_UNIT(GALACTIC_LONGITUDE(ra, dec), 'rad') AS x, IN_UNIT(GALACTIC_LATITUDE(ra, dec), 'rad') AS y FROM object) t WHERE CONTAINS(POINT(IN_UNIT(x, 'deg'), IN_UNIT(y, 'deg')), CIRCLE('GALACTIC', 176.961291255641, -48.902644338462, 0.1)) = 1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+-- A coordinate keeps its frame through set operations, conditionals, aggregates, windows and arithmetic.
+SELECT object_id FROM object, (SELECT x, y FROM (VALUES (176.961291255641, -48.902644338462)) u (x, y) INTERSECT SELECT l, b FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (SELECT x, y FROM (VALUES (176.961291255641, -48.902644338462)) u (x, y) EXCEPT SELECT l, b FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b) WHERE l < 0) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (SELECT CASE WHEN l > 0 THEN l END, CASE WHEN l < 0 THEN 0 ELSE b END FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (SELECT COALESCE(l, 0), NULLIF(b, 0) FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (SELECT AVG(l), MAX(b) FILTER (WHERE l > 0) FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (SELECT ARG_MIN(l, b), PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY b DESC) FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (SELECT FIRST_VALUE(l) IGNORE NULLS OVER (), LAG(b, 0) OVER (ORDER BY l) FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (SELECT MOD(l + 360, 360), ROUND((b + b) / 2, 11) FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (SELECT (SELECT l FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) AS p, (SELECT b FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) AS q) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (VALUES (GALACTIC_L(45, 0), GALACTIC_B(45, 0)), (NULL, NULL)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b) WHERE DISTANCE(ra + 0 / COS(RADIANS(dec)), dec + 0, l, b) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b) WHERE CONTAINS(POINT(ra, dec), CIRCLE(l, -48.902644338462, 0.1)) = 1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT ROUND(IN_UNIT(d, 'arcmin')) FROM (SELECT 1.0 AS d UNION SELECT 2.0 UNION ALL SELECT DISTANCE(0, 0, 0, 3)) t
+=VALUES (60), (120), (180)
+SELECT IN_UNIT(CASE WHEN flags > 2 THEN ra ELSE 0 END, 'arcmin'), IN_UNIT(LAG(ra, 0) OVER (ORDER BY object_id), 'arcmin') FROM object
+=SELECT CASE WHEN flags > 2 THEN ra * 60 ELSE 0 END, ra * 60 FROM object

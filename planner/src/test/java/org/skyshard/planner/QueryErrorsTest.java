@@ -70,6 +70,7 @@ class QueryErrorsTest {
             SELECT 1 FROM object WHERE class = 1 | line 1, column 28: a comparison cannot combine VARCHAR and INTEGER
             SELECT 1 FROM object WHERE ra = 'north' | 'north' is not a valid DOUBLE
             SELECT 1 FROM object WHERE flags | WHERE needs a BOOLEAN, not INTEGER
+            SELECT DISTANCE(x, y, 0, 0) FROM (SELECT CASE WHEN flags > 1 THEN ra ELSE GALACTIC_L(ra, dec) END AS x, dec AS y FROM object) t | combine rows of different coordinate systems
             SELECT IN_UNIT(ra * 2, 'rad') FROM object | IN_UNIT needs a value with a known unit
             SELECT IN_UNIT(ra, 'mas/yr') FROM object | cannot convert 'deg' to 'mas/yr'
             SELECT IN_UNIT(ra, 'furlong') FROM object | unknown unit 'furlong'

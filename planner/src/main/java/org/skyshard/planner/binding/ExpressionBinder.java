@@ -120,11 +120,7 @@ final class ExpressionBinder {
         if (getFunctionName(call).equals("IN_UNIT")
                 || (call.getKind() == SqlKind.CAST && Types.isFloatingPoint(value.type()))) {
             Field source = findSource(call.operand(0), bind(call.operand(0)));
-            List<Field> visibleFields = new ArrayList<>();
-            for (Scope owner = scope; source != null && owner != null; owner = owner.parent) {
-                visibleFields.addAll(owner.fields);
-            }
-            Field coordinate = source == null ? null : FieldAnnotations.convertCoordinate(source, visibleFields);
+            Field coordinate = source == null ? null : FieldAnnotations.convertCoordinate(source, scope.getVisibleFields());
             String targetUnit = new UnitBinder(this).getTargetUnit(node);
             if (coordinate != null && !targetUnit.isEmpty()) {
                 coordinate = coordinate.withAnnotations(
@@ -132,7 +128,8 @@ final class ExpressionBinder {
             }
             return coordinate == null ? null : coordinate.withColumn(new Column(value.type()), null);
         }
-        return geometries.findComputedCoordinate(call, value);
+        Field computed = geometries.findComputedCoordinate(call, value);
+        return computed != null ? computed : new CoordinateBinder(this).deriveField(call, value);
     }
 
     /** Applies {@code function} to the select list item that the identifier denotes here; returns null if it denotes none. */

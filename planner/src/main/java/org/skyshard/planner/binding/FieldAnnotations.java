@@ -37,6 +37,13 @@ public final class FieldAnnotations {
                         field.position());
     }
 
+    /** As {@link #renameField}, for the only column of a query, whose name implies no system without the other coordinate. */
+    static Field isolateField(Field field, String name, List<Field> tableFields) {
+        // Coordinates are equatorial by default.
+        boolean keepsSystem = findCoordinateUcd(field, tableFields).startsWith("pos.eq.");
+        return keepsSystem ? renameField(field, name, tableFields) : renameField(field, "", tableFields).withName(name);
+    }
+
     /** Returns a field for a computed longitude or latitude in {@code frame}. */
     static Field createCoordinate(SkyFrame frame, boolean isLongitude) {
         return Field.create("", new Column(ValueType.DOUBLE))
@@ -84,6 +91,18 @@ public final class FieldAnnotations {
                 position);
     }
 
+    /** Returns the UCD of a value that is one of several coordinates; empty if they are both axes of one system, or none. */
+    static String mergeCoordinateUcds(Set<String> ucds) {
+        if (ucds.size() == 1) {
+            return ucds.iterator().next();
+        }
+        long systemCount = ucds.stream()
+                .map(ucd -> ucd.substring(0, ucd.lastIndexOf('.')))
+                .distinct()
+                .count();
+        return systemCount > 1 ? MIXED_UCD : "";
+    }
+
     private static String findCommonText(List<Field> fields, Function<ColumnSchema, String> annotation) {
         List<String> texts =
                 fields.stream().map(Field::schema).map(annotation).distinct().toList();
@@ -91,7 +110,7 @@ public final class FieldAnnotations {
     }
 
     /** Returns the UCD of the coordinate that {@code field} is, alone or with another of {@code tableFields}; empty if it is none. */
-    private static String findCoordinateUcd(Field field, List<Field> tableFields) {
+    static String findCoordinateUcd(Field field, List<Field> tableFields) {
         if (field.storedPosition()) {
             return getUcd(SkyFrame.ICRS, field.position() == Field.Position.STORED_RA);
         }
@@ -129,7 +148,7 @@ public final class FieldAnnotations {
                 .orElse(null);
     }
 
-    private static String getUcd(SkyFrame frame, boolean isLongitude) {
+    static String getUcd(SkyFrame frame, boolean isLongitude) {
         return switch (frame) {
             case ICRS, FK5 -> isLongitude ? "pos.eq.ra" : "pos.eq.dec";
             case GALACTIC -> isLongitude ? "pos.galactic.lon" : "pos.galactic.lat";

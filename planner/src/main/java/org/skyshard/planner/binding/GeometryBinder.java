@@ -100,10 +100,7 @@ final class GeometryBinder {
     Field findComputedCoordinate(SqlCall call, Scalar value) {
         String name = ExpressionBinder.getFunctionName(call);
         if (name.equals("COORD1") || name.equals("COORD2")) {
-            CoordinateSystem system = requireGeometry(name, call.operand(0)).system();
-            return system.equals(CoordinateSystem.DEFAULT)
-                    ? null
-                    : FieldAnnotations.createCoordinate(system.frame(), name.equals("COORD1"));
+            return findPointCoordinate(call);
         }
         return value instanceof Call conversion
                         && (conversion.function() == Function.FRAME_LONGITUDE
@@ -111,6 +108,28 @@ final class GeometryBinder {
                 ? FieldAnnotations.createCoordinate(
                         FrameConversion.getFrame(conversion, 3), conversion.function() == Function.FRAME_LONGITUDE)
                 : null;
+    }
+
+    /** Returns a field for a call of COORD1 or COORD2; null if nothing names the system of its point. */
+    @Nullable
+    Field findPointCoordinate(SqlCall call) {
+        String name = ExpressionBinder.getFunctionName(call);
+        CoordinateSystem system = requireGeometry(name, call.operand(0)).system();
+        return system.equals(CoordinateSystem.DEFAULT)
+                ? null
+                : FieldAnnotations.createCoordinate(system.frame(), name.equals("COORD1"));
+    }
+
+    /** Returns the system of a position. A coordinate without a source, such as a constant, has that of the other. */
+    private CoordinateSystem inferSystem(@Nullable Field longitude, @Nullable Field latitude) {
+        if (longitude != null && latitude != null) {
+            return CoordinateSystem.inferFromColumns(longitude, latitude);
+        }
+        Field source = longitude != null ? longitude : latitude;
+        Field coordinate = source == null
+                ? null
+                : FieldAnnotations.convertCoordinate(source, expressions.getScope().getVisibleFields());
+        return coordinate == null ? CoordinateSystem.DEFAULT : CoordinateSystem.inferFromColumns(coordinate, coordinate);
     }
 
     /** Returns the point of two coordinates, in the system that they imply. */
@@ -121,9 +140,7 @@ final class GeometryBinder {
         position.replaceAll(value -> Coercions.toDouble(name, value));
         return new Geometry(
                 GeometryType.POINT,
-                longitude == null || latitude == null
-                        ? CoordinateSystem.DEFAULT
-                        : CoordinateSystem.inferFromColumns(longitude, latitude),
+inferSystem(longitude, latitude),
                 position);
     }
 
@@ -277,9 +294,9 @@ final class GeometryBinder {
                 field = expressions.findSource(operand, value);
                 if (previousField != null && field != null) {
                     checkStoredPosition(name, declared, previousField, field);
-                    systems.set(
-                            systems.size() - 1,
-                            declared.isExplicit() ? declared : CoordinateSystem.inferFromColumns(previousField, field));
+                }
+                if (!systems.isEmpty() && !declared.isExplicit()) {
+                    systems.set(systems.size() - 1, inferSystem(previousField, field));
                 }
                 numbers.add(value);
                 systems.add(declared);

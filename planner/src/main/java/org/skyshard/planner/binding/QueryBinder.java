@@ -1,5 +1,7 @@
 package org.skyshard.planner.binding;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -139,13 +141,19 @@ public final class QueryBinder {
         List<Field> fields = new ArrayList<>();
         for (int index = 0; index < columnCount; index++) {
             List<Scalar> column = new ArrayList<>();
+            Set<String> ucds = new HashSet<>();
             for (SqlNode row : values.getOperandList()) {
-                column.add(expressions.bind(Clause.VALUES, ((SqlCall) row).operand(index)));
+                SqlNode node = ((SqlCall) row).operand(index);
+                column.add(expressions.bind(Clause.VALUES, node));
+                Field coordinate = new CoordinateBinder(expressions).deriveField(node, column.getLast());
+                if (coordinate != null) {
+                    ucds.add(FieldAnnotations.findCoordinateUcd(coordinate, List.of()));
+                }
             }
             valuesByColumn.add(ExpressionBinder.reportAt(values, () -> Coercions.unify("VALUES", column)));
             fields.add(Field.create(
                     "column" + (index + 1),
-                    new Column(valuesByColumn.getLast().getFirst().type())));
+                    new Column(valuesByColumn.getLast().getFirst().type())).withAnnotations("", FieldAnnotations.mergeCoordinateUcds(ucds), "", Field.Position.OTHER));
         }
         List<Column> columns = fields.stream().map(Field::column).toList();
         List<List<Constant>> constantRows = new ArrayList<>();

@@ -1,5 +1,6 @@
 package org.skyshard.planner.binding;
 
+import org.skyshard.planner.logical.Relations;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -85,6 +86,11 @@ final class Scope {
         }
         throw SqlErrors.create(
                 identifier, "column " + identifier + " is ambiguous; qualify it with a table name or alias");
+    }
+
+    /** Returns the fields of this scope and of the enclosing ones. */
+    List<Field> getVisibleFields() {
+        return parent == null ? fields : Relations.concatenate(fields, parent.getVisibleFields());
     }
 
     @Nullable

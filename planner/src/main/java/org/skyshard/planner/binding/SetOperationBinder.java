@@ -86,13 +86,31 @@ final class SetOperationBinder {
                 fields.set(index, fields.get(index).withColumn(new Column(type), null));
             }
         }
-        // The rows of INTERSECT and EXCEPT are those of the first input.
-        List<BoundQuery> sources = call.getKind() == SqlKind.UNION ? inputs : inputs.subList(0, 1);
-        List<List<Field>> tables = sources.stream().map(BoundQuery::fields).toList();
         for (int index = 0; index < fields.size(); index++) {
-            fields.set(index, FieldAnnotations.mergeFields(fields.get(index), getSourceFields(sources, index), tables));
+            fields.set(index, annotateField(call.getKind(), fields.get(index), inputs, index));
         }
         return fields;
+    }
+
+    private static Field annotateField(SqlKind kind, Field result, List<BoundQuery> inputs, int index) {
+        List<List<Field>> tables = inputs.stream().map(BoundQuery::fields).toList();
+        List<Field> sources = getSourceFields(inputs, index);
+        if (kind == SqlKind.UNION) {
+            return FieldAnnotations.mergeFields(result, sources, tables);
+        }
+        // The rows are those of the first input. It is compared with the second, whose coordinate system it can adopt.
+        Field first = FieldAnnotations.mergeFields(result, sources.subList(0, 1), tables);
+        String firstUcd = FieldAnnotations.findCoordinateUcd(sources.getFirst(), tables.getFirst());
+        String secondUcd = FieldAnnotations.findCoordinateUcd(sources.getLast(), tables.getLast());
+        boolean keepsSystem =
+                secondUcd.isEmpty() || secondUcd.equals(firstUcd) || (kind == SqlKind.EXCEPT && !firstUcd.isEmpty());
+        return keepsSystem
+                ? first
+                : first.withAnnotations(
+                        first.schema().unit(),
+                        firstUcd.isEmpty() ? secondUcd : FieldAnnotations.MIXED_UCD,
+                        first.schema().description(),
+                        Field.Position.OTHER);
     }
 
     /** Returns each input's field at {@code index}. A constant without a unit has that of the others, as in a sum. */
@@ -105,9 +123,7 @@ final class SetOperationBinder {
         List<Field> fields = new ArrayList<>();
         for (BoundQuery input : inputs) {
             Field field = input.fields().get(index);
-            boolean adoptsUnit = field.schema().unit().isEmpty()
-                    && input.relation() instanceof Relation.Project project
-                    && project.assignments().get(field.column()) instanceof Constant;
+            boolean adoptsUnit = field.schema().unit().isEmpty() && isConstant(input.relation(), field.column());
             fields.add(
                     adoptsUnit
                             ? field.withAnnotations(
@@ -115,6 +131,22 @@ final class SetOperationBinder {
                             : field);
         }
         return fields;
+    }
+
+    /** Returns true if {@code value} is a literal in each row of {@code relation}. */
+    private static boolean isConstant(Relation relation, Scalar value) {
+        if (!(Scalars.removeWideningCasts(value) instanceof Column column)) {
+            return value instanceof Constant;
+        }
+        return switch (relation) {
+            case Relation.Values values -> values.columns().contains(column);
+            case Relation.Project(var input, var assignments) ->
+                isConstant(input, assignments.getOrDefault(column, column));
+            case Relation.Union union -> union.inputs().stream().allMatch(input -> isConstant(input, column));
+            case Relation.Aggregate(var input, var keys, var _) -> keys.contains(column) && isConstant(input, column);
+            case Relation.Filter _, Relation.Sort _ -> isConstant(relation.getInputs().getFirst(), column);
+            default -> false;
+        };
     }
 
     private static Relation convert(BoundQuery input, List<Column> columns) {

@@ -39,6 +39,15 @@ final class UnitBinder {
                 Function.MULTIPLY, value, Constant.of(Unit.getConversionFactor(source, getTargetUnit(call))));
     }
 
+    /** Returns the unit that a function gives whatever its arguments' units are; empty for any other node. */
+    String getResultUnit(SqlNode node) {
+        return switch (ExpressionBinder.getFunctionName(node)) {
+            case "DISTANCE", "COORD1", "COORD2", "GALACTIC_L", "GALACTIC_B", "GALACTIC_LONGITUDE", "GALACTIC_LATITUDE", "ECLIPTIC_LONGITUDE", "ECLIPTIC_LATITUDE" -> "deg";
+            case "AREA" -> "deg**2";
+            default -> getTargetUnit(node);
+        };
+    }
+
     /** Returns the unit that a call of IN_UNIT gives; empty for any other node. */
     String getTargetUnit(@Nullable SqlNode node) {
         return node instanceof SqlCall call
@@ -65,34 +74,18 @@ final class UnitBinder {
         if (!(node instanceof SqlCall call)) {
             return "";
         }
-        return switch (call.getKind()) {
-            case PLUS, MINUS, MINUS_PREFIX, PLUS_PREFIX -> deriveCommonUnit(call.getOperandList());
-            case OVER, FILTER -> deriveUnit(call.operand(0));
+        String resultUnit = getResultUnit(call);
+        if (!resultUnit.isEmpty()) {
+            return resultUnit;
+        }
+        return deriveCommonUnit(switch (call.getKind()) {
+            case PLUS, MINUS, MINUS_PREFIX, PLUS_PREFIX -> call.getOperandList();
             default ->
                 switch (ExpressionBinder.getFunctionName(call)) {
-                    case NAME -> getTargetUnit(call);
-                    case "DISTANCE",
-                            "COORD1",
-                            "COORD2",
-                            "GALACTIC_LONGITUDE",
-                            "GALACTIC_LATITUDE",
-                            "ECLIPTIC_LONGITUDE",
-                            "ECLIPTIC_LATITUDE" -> "deg";
-                    case "AREA" -> "deg**2";
-                    case "ABS",
-                            "MIN",
-                            "MAX",
-                            "SUM",
-                            "AVG",
-                            "MEDIAN",
-                            "STDDEV_POP",
-                            "STDDEV_SAMP",
-                            "COALESCE",
-                            "GREATEST",
-                            "LEAST" -> deriveCommonUnit(call.getOperandList());
-                    default -> "";
+                    case "ABS", "SUM", "STDDEV_POP", "STDDEV_SAMP" -> call.getOperandList();
+                    default -> ValueOperands.findOperands(call);
                 };
-        };
+        });
     }
 
     /** A literal has the unit of the other operands. */

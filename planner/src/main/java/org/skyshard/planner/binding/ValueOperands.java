@@ -1,0 +1,51 @@
+package org.skyshard.planner.binding;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.fun.SqlCase;
+import org.skyshard.planner.logical.Relations;
+
+/** Finds the operands whose values a call selects or averages, and whose unit and coordinate system it therefore has. */
+final class ValueOperands {
+    private ValueOperands() {}
+
+    /** Returns an empty list for any other call. The operands of {@code call} must be valid. */
+    static List<SqlNode> findOperands(SqlCall call) {
+        if (call instanceof SqlCase conditional) {
+            return Relations.concatenate(
+                    conditional.getThenOperands(), List.of(Objects.requireNonNull(conditional.getElseOperand())));
+        }
+        List<SqlNode> operands = call.getOperandList();
+        return switch (call.getKind()) {
+            case OVER, FILTER, IGNORE_NULLS, RESPECT_NULLS -> operands.subList(0, 1);
+            case WITHIN_GROUP ->
+                List.of(OrderItem.parse(call.<SqlNodeList>operand(1).getFirst()).expression());
+            default ->
+                switch (ExpressionBinder.getFunctionName(call)) {
+                    case "COALESCE", "IFNULL", "GREATEST", "LEAST" -> operands;
+                    case "LAG", "LEAD" ->
+                        Stream.concat(operands.stream().limit(1), operands.stream().skip(2))
+                                .toList();
+                    case "NULLIF",
+                            "MIN",
+                            "MAX",
+                            "AVG",
+                            "MEDIAN",
+                            "QUANTILE_CONT",
+                            "QUANTILE_DISC",
+                            "ARG_MIN",
+                            "ARG_MAX",
+                            "MIN_BY",
+                            "MAX_BY",
+                            "FIRST_VALUE",
+                            "LAST_VALUE",
+                            "NTH_VALUE" -> operands.subList(0, 1);
+                    default -> List.of();
+                };
+        };
+    }
+}
