@@ -11,4 +11,4 @@
 - **Follow-up:** A second test found that guards which read earlier subqueries doubled the plan for each branch. They are now omitted at
   the threshold of CRASH2. The fuzzer found that a rewrite could give the references of a shared relation different columns, which
   `Relations.mapInputs` now prevents.
-- **Open:** A `CASE` in the `ON` clause of an outer join guards its subqueries only if it reads one input.
+- **Remainder:** [FAIL16](bug-fail16-case-in-outer-join.md).

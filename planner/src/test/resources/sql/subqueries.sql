@@ -103,3 +103,8 @@ SELECT object_id, v.visit_id FROM (SELECT object_id, tract, CASE WHEN is_primary
 =SELECT object_id, v.visit_id FROM object LEFT JOIN visit v ON v.visit_id = tract AND is_primary AND flags % 2 = 0
 WITH b AS (SELECT flags AS k, class, MAX(ra) AS f FROM object WHERE ra > 1 GROUP BY flags, class), w AS (SELECT g.k, MAX(g.f - r.f + i.f - z.f) AS f FROM b g JOIN b r ON r.k = g.k JOIN b i ON i.k = g.k JOIN b z ON z.k = g.k GROUP BY g.k) SELECT COUNT((SELECT airmass FROM visit WHERE visit_id = CAST(label AS INTEGER))) FROM (SELECT flags AS k, CASE WHEN is_primary THEN CAST(flags AS VARCHAR) ELSE class END AS label FROM object) u LEFT JOIN w w0 ON w0.k = u.k LEFT JOIN w w1 ON w1.k = u.k + 1 LEFT JOIN w w2 ON w2.k = u.k + 2 WHERE label < 'a' AND COALESCE(w0.k, w1.k, w2.k, 0) >= 0
 =SELECT COUNT(airmass) FROM object JOIN visit ON visit_id = flags WHERE is_primary
+-- A CASE that reads both inputs of an outer join guards its subquery.
+SELECT o.object_id, v.visit_id FROM object o LEFT JOIN visit v ON CASE WHEN v.visit_id = o.flags AND o.flags < 3 THEN CAST(CASE WHEN o.flags < 3 THEN '1' ELSE o.class END AS INTEGER) IN (SELECT visit_id FROM visit) END
+=SELECT o.object_id, v.visit_id FROM object o LEFT JOIN visit v ON v.visit_id = o.flags AND o.flags < 3
+SELECT o.object_id, v.visit_id FROM object o FULL JOIN visit v ON v.visit_id = o.flags AND CASE WHEN v.visit_id + o.flags < 6 THEN (SELECT MAX(CAST(CASE WHEN v.visit_id < 6 THEN '1' ELSE w.band END AS INTEGER)) FROM visit w) = 1 END
+=SELECT o.object_id, v.visit_id FROM object o FULL JOIN visit v ON v.visit_id = o.flags AND o.flags < 3

@@ -106,6 +106,7 @@ class PlanShapeTest implements PlanningContext {
             C S Cr P P | UnionAll | SELECT ra - LAG(ra) OVER (ORDER BY ra) FROM object
             C S Cr P P P | UnionAll | SELECT AVG(flux) OVER (ORDER BY ra ROWS BETWEEN 5 PRECEDING AND 5 FOLLOWING) FROM object
             Ch P S Pr P | Sort | SELECT mjd FROM detection WHERE SIN(flux) > 0.9 ORDER BY flux
+            Ch Ph Ph Ph P | HashJoin INNER | WITH r AS (SELECT ra, ROW_NUMBER() OVER (PARTITION BY visit_id ORDER BY band) AS n FROM detection) SELECT a.n - b.n FROM r a JOIN r b ON a.ra = b.ra + 1
             C | ParentKeyJoin ANTI | SELECT o.ra FROM object o LEFT JOIN detection d USING (object_id) WHERE d.object_id IS NULL
             C | ParentKeyJoin LEFT | SELECT (SELECT COUNT(*) FROM detection d WHERE d.object_id = o.object_id) FROM object o
             C | with overlap | SELECT b.object_id, COUNT(*) FROM object a JOIN object b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) * 3600 < 10 GROUP BY 1
@@ -172,6 +173,21 @@ class PlanShapeTest implements PlanningContext {
                                 .filter(scan -> scan.getTable().equals("object"))
                                 .count())
                 .isBetween(1L, (long) maximumScanCount);
+    }
+
+    @Test
+    void prunesTheStoredInputOfAChainOfSubqueries() {
+        String sql = IntStream.rangeClosed(1, 12)
+                .mapToObj(index -> "CROSS JOIN LATERAL (SELECT TOP 1 CAST(v.band || o.class AS INTEGER) FROM visit v) t" + index)
+                .collect(Collectors.joining(" ", "SELECT o.ra FROM object o ", " WHERE o.object_id = 5"));
+
+        assertThat(new Planner().plan(sql, this).plan().getStagesList().stream().flatMap(Stages::streamScans))
+                .filteredOn(scan -> scan.getTable().equals("object"))
+                .isNotEmpty()
+                .allMatch(scan -> scan.getColumnsCount() <= 3);
+        assertThat(new Planner().plan(sql, this).plan().getStagesList())
+                .filteredOn(stage -> stage.getConstraintsList().stream().anyMatch(ScanConstraint::hasIds))
+                .isNotEmpty();
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package org.skyshard.planner.binding;
 
+import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -256,11 +257,36 @@ final class FromBinder {
             return createFullJoinAsUnion(
                     Determinism.makeRepeatable(left), Determinism.makeRepeatable(right), condition, scope);
         }
+        if (guardsByBothInputs(condition, scope, left, right)) {
+            return createJoinOnMatches(type, KeyedRelation.addKeys(Determinism.makeRepeatable(left)), right, condition, scope);
+        }
         // A subquery that depends on the right input is joined to it, which may make it lateral.
         RelationBuilder leftBuilder = new RelationBuilder(scope, left);
         RelationBuilder rightBuilder = new RelationBuilder(scope, right);
         Scalar resolved = resolveInInputs(condition, scope, leftBuilder, rightBuilder);
         return Decorrelator.joinLateral(type, leftBuilder.getRelation(), rightBuilder.getRelation(), resolved);
+    }
+
+    /** Returns true if a CASE in {@code condition} reads both inputs and contains a subquery that can fail. */
+    private static boolean guardsByBothInputs(Scalar condition, Scope scope, Relation left, Relation right) {
+        RelationBuilder pairs = new RelationBuilder(scope, Relations.join(JoinType.INNER, left, right, Constant.TRUE));
+        return Scalars.contains(
+                condition,
+                part -> Scalars.matchCall(part, Function.CASE) != null
+                        && Scalars.contains(part, term -> pairs.canFail(scope.deferredValues.get(term)))
+                        && Stream.of(left, right)
+                                .noneMatch(input -> Collections.disjoint(
+                                        RelationBuilder.getDependencies(scope, part), input.getColumns())));
+    }
+
+    /** Evaluates {@code condition} in an inner join, where its subqueries see pairs of rows, and joins {@code left} with the matches. */
+    private static Relation createJoinOnMatches(
+            JoinType type, KeyedRelation left, Relation right, Scalar condition, Scope scope) {
+        Map<Column, Column> copies = Relations.createCopies(left.keys());
+        Relation matches = Relations.select(
+                createJoin(JoinType.INNER, left.relation(), right, condition, scope),
+                Relations.concatenate(left.keys(), right.getColumns()));
+        return Relations.join(type, left.relation(), Relations.rename(matches, copies), Relations.matchCopies(copies));
     }
 
     /** A CASE over one input is resolved whole, so that its conditions guard its subqueries. */

@@ -159,7 +159,7 @@ final class RelationBuilder {
         return new Call(Function.CASE, call.type(), arguments);
     }
 
-    private boolean canFail(DeferredValue value) {
+    boolean canFail(@Nullable DeferredValue value) {
         return value instanceof DeferredValue.Subquery subquery
                 && (Failures.canFail(subquery.relation())
                         || (value instanceof DeferredValue.Any any

@@ -16,7 +16,7 @@ public final class ChunkLocality {
     }
 
     public static boolean scansChunks(Relation relation) {
-        return Relations.contains(relation, node -> node instanceof Relation.Scan scan && isChunked(scan.table()));
+        return Relations.contains(relation, node -> (node instanceof Relation.Scan scan && isChunked(scan.table())) || (node instanceof Relation.Reference reference && reference.scansChunks()));
     }
 
     /** Returns the value's origin if it is a chunked table and no operator in between needs an exchange; else null. */
@@ -65,7 +65,7 @@ public final class ChunkLocality {
     private static boolean isLocalPath(Relation relation, Relation.Scan scan) {
         return switch (relation) {
             case Relation.Leaf _ -> relation == scan;
-            case Relation.Sort _, Relation.Shared _, Relation.Union _ -> false;
+            case Relation.Sort _, Relation.Shared _, Relation.Let _, Relation.Union _ -> false;
             case Relation.Aggregate(var input, var keys, var _) -> hasParentId(input, keys) && isLocalPath(input, scan);
             case Relation.Window window ->
                 hasParentId(window.input(), window.partition()) && isLocalPath(window.input(), scan);

@@ -172,7 +172,61 @@ public sealed interface Relation {
         }
     }
 
-    /** The identity of a shared relation. */
+    /**
+     * Evaluates {@code source} once, for the references with {@code key} in {@code input}, and outputs the rows of {@code input}.
+     * Each of those repeats the columns of one source row and does not depend on the others, so the source can be filtered.
+     * Unlike a shared relation, the source occurs only once in the tree.
+     */
+    record Let(Relation source, Relation input, SharedKey key) implements Unary {
+        @Override
+        public List<Relation> getInputs() {
+            return List.of(source, input);
+        }
+
+        @Override
+        public List<Scalar> getScalars() {
+            return List.of();
+        }
+    }
+
+    /**
+     * Reads the source of the enclosing {@link Let} with {@code key}.
+     *
+     * @param input a version of that source, from which sizes and other properties are derived; traversals do not visit it
+     * @param outerColumns the columns of enclosing queries that the source references
+     */
+    record Reference(SharedKey key, List<Column> columns, Relation input, List<Scalar> outerColumns, boolean scansChunks)
+            implements Unary {
+        public static Reference create(SharedKey key, Relation source) {
+            return new Reference(
+                    key,
+                    source.getColumns(),
+                    source,
+                    List.copyOf(Relations.getFreeColumns(source)),
+                    ChunkLocality.scansChunks(source));
+        }
+
+        public Reference withColumns(List<Column> newColumns) {
+            return new Reference(key, newColumns, input, outerColumns, scansChunks);
+        }
+
+        @Override
+        public List<Column> getColumns() {
+            return columns;
+        }
+
+        @Override
+        public List<Relation> getInputs() {
+            return List.of();
+        }
+
+        @Override
+        public List<Scalar> getScalars() {
+            return outerColumns;
+        }
+    }
+
+    /** The identity of a shared relation, or of the source of a {@link Let}. */
     final class SharedKey {
         /** Corrects the estimated row count of the input, where the rewrite that shares it knows better. */
         final double rowFraction;

@@ -1,5 +1,6 @@
 package org.skyshard.planner.logical;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -103,7 +104,9 @@ public final class Relations {
 
     public static Relation mapInputs(Relation relation, UnaryOperator<Relation> transform) {
         return switch (relation) {
-            case Relation.Leaf leaf -> leaf;
+            case Relation.Leaf _, Relation.Reference _ -> relation;
+            case Relation.Let(var source, var input, var key) ->
+                new Relation.Let(transform.apply(source), transform.apply(input), key);
             case Relation.Filter(var input, var condition) -> new Relation.Filter(transform.apply(input), condition);
             case Relation.Project(var input, var assignments) ->
                 new Relation.Project(transform.apply(input), assignments);
@@ -134,6 +137,21 @@ public final class Relations {
             }
         }
         return relation;
+    }
+
+    /** Applies {@code transform} to each reference with {@code key}. */
+    public static Relation mapReferences(
+            Relation relation, Relation.SharedKey key, java.util.function.Function<Relation.Reference, Relation> transform) {
+        return relation instanceof Relation.Reference reference && reference.key().equals(key)
+                ? transform.apply(reference)
+                : mapInputs(relation, input -> mapReferences(input, key, transform));
+    }
+
+    /** Returns the references with {@code key}. */
+    public static Stream<Relation.Reference> streamReferences(Relation relation, Relation.SharedKey key) {
+        return relation instanceof Relation.Reference reference && reference.key().equals(key)
+                ? Stream.of(reference)
+                : relation.getInputs().stream().flatMap(input -> streamReferences(input, key));
     }
 
     /** Returns true if the relation or any descendant satisfies the predicate. */

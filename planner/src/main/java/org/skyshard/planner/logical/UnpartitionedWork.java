@@ -27,11 +27,7 @@ public final class UnpartitionedWork {
     }
 
     private static boolean isUnpartitioned(Relation relation) {
-        return !Relations.contains(
-                relation,
-                node -> node instanceof Relation.Scan scan
-                        && (scan.table().kind() == TableKind.PARTITIONED
-                                || scan.table().kind() == TableKind.CHILD));
+        return !ChunkLocality.scansChunks(relation);
     }
 
     /** Only keys and distances keep a join from examining a pair. */

@@ -8,7 +8,7 @@ import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Types;
 
 /** Proves, or ensures, that a window orders its tied rows alike in every evaluation. */
-final class WindowTies {
+public final class WindowTies {
     private WindowTies() {}
 
     /** Returns true if the window's results are a function of its input's rows. */
@@ -22,7 +22,7 @@ final class WindowTies {
     }
 
     /** Appends a row key to the order of each window on a parent ID of one table, which then needs no gather to be repeatable. */
-    static Relation breakTies(Relation original) {
+    public static Relation breakTies(Relation original) {
         if (original instanceof Relation.Shared) {
             return original;
         }

@@ -1,5 +1,6 @@
 package org.skyshard.planner.physical;
 
+import java.util.Objects;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -127,12 +128,27 @@ public final class StagePlanner {
             case Relation.Shared(var input, var key) -> {
                 Fragment fragment = sharedFragments.get(key);
                 if (fragment == null) {
-                    fragment = stages.materialize(stages.gather(plan(input, Set.of())));
+                    fragment = storeRows(relation, plan(input, Set.of()));
                     sharedFragments.put(key, fragment);
                 }
                 yield List.of(fragment);
             }
+            case Relation.Let(var source, var input, var key) -> {
+                // A copy of this node may have another source, but is never nested in it.
+                sharedFragments.put(key, storeRows(source, plan(source, Set.of())));
+                yield plan(input, groupingKeys);
+            }
+            case Relation.Reference reference -> List.of(Objects.requireNonNull(sharedFragments.get(reference.key())));
         };
+    }
+
+    /** Ends the stages of {@code branches}, and returns a fragment that reads their rows: in partitions if they are many. */
+    private Fragment storeRows(Relation relation, List<Fragment> branches) {
+        double bytes = estimator.estimateBytes(relation);
+        Fragment stored = branches.stream().allMatch(Fragment::isSingle) || bytes <= stages.getOptions().broadcastBytes()
+                ? stages.gather(branches)
+                : stages.colocate(branches, relation.getColumns(), bytes);
+        return stored.isSingle() ? stages.materialize(stored) : stored;
     }
 
     private Fragment planAggregate(Relation.Aggregate aggregate) {

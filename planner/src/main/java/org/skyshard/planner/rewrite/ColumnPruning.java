@@ -30,6 +30,13 @@ final class ColumnPruning {
             case Relation.Scan(var table, var indexes, var batches) ->
                 new Relation.Scan(table, retain(indexes, required), batches);
             case Relation.Values values -> values;
+            case Relation.Reference reference -> reference.withColumns(retain(reference.columns(), required));
+            case Relation.Let(var source, var input, var key) -> {
+                Relation pruned = prune(input, required);
+                Set<Column> referenced = new HashSet<>();
+                Relations.streamReferences(pruned, key).forEach(reference -> referenced.addAll(reference.columns()));
+                yield new Relation.Let(prune(source, referenced), pruned, key);
+            }
             case Relation.Shared shared ->
                 Relations.mapInputs(shared, input -> prune(input, new HashSet<>(input.getColumns())));
             case Relation.Project(var input, var assignments) ->

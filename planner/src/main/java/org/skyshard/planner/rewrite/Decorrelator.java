@@ -1,5 +1,6 @@
 package org.skyshard.planner.rewrite;
 
+import org.skyshard.planner.logical.WindowTies;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -33,14 +34,8 @@ public final class Decorrelator {
     /** The number of repeated operators in a domain's source up to which it is copied once more. */
     private static final int MAXIMUM_REPEATED_OPERATORS = 24;
 
-    /** Beyond this number of repeated operators, even a subquery that can fail is evaluated for rows that earlier subqueries exclude. */
-    private static final int MAXIMUM_EXACT_DOMAIN_OPERATORS = 60;
-
     /** Beyond this number of repeated operators, a source that cannot be reduced is evaluated once and stored. */
     private static final int MAXIMUM_EVALUATED_OPERATORS = 100;
-
-    /** The evaluations of the first table after four subqueries that have each doubled the plan. */
-    private static final int MINIMUM_DOUBLED_EVALUATIONS = 16;
 
     /** A join with global aggregates, and the value of each aggregate's column as an expression over it. */
     public record AggregateJoin(Relation relation, Map<Column, Scalar> values) {}
@@ -118,20 +113,18 @@ public final class Decorrelator {
         sourceColumns.retainAll(left.getColumns());
         sourceColumns.addAll(outerColumns);
         Relation source = findDomainSource(left, sourceColumns, !canFail);
-        Relation repeated = Determinism.isRepeatable(source) ? source : left;
-        if (countRepeatedOperators(repeated) > MAXIMUM_EXACT_DOMAIN_OPERATORS && hasDoubledRepeatedly(repeated)) {
-            source = findDomainSource(left, outerColumns, true);
-        }
         Relation probe = left;
-        if (countRepeatedOperators(source) > MAXIMUM_EVALUATED_OPERATORS) {
-            probe = new Relation.Shared(left, new Relation.SharedKey());
+        if (!Determinism.isRepeatable(source)) {
+            probe = WindowTies.breakTies(left);
             source = probe;
+        }
+        Relation.Reference stored = null;
+        if (!Determinism.isRepeatable(source) || countRepeatedOperators(source) > MAXIMUM_EVALUATED_OPERATORS) {
+            stored = Relation.Reference.create(new Relation.SharedKey(), left);
+            probe = stored;
+            source = stored;
         } else {
             addParentIds(source, left.getColumns(), outerColumns);
-        }
-        if (!Determinism.isRepeatable(source)) {
-            probe = Determinism.makeRepeatable(left);
-            source = probe;
         }
         Map<Column, Column> parameters = Relations.createCopies(outerColumns);
         Relation domain = Relations.rename(
@@ -142,8 +135,9 @@ public final class Decorrelator {
                 probe,
                 new DomainPushdown(domain, parameters).push(right),
                 Scalars.conjoin(Relations.matchCopies(parameters), condition));
-        Relations.checkSize(joined);
-        return joined;
+        Relation result = stored == null ? joined : new Relation.Let(left, joined, stored.key());
+        Relations.checkSize(result);
+        return result;
     }
 
     /** Filters by the guards in order. One that needs a skipped column of {@code leftColumns} is omitted, as are later ones that can fail. */
@@ -238,6 +232,8 @@ public final class Decorrelator {
             case Relation.Project project ->
                 columns.stream().allMatch(column -> project.assignments().get(column) == column);
             case Relation.Filter _, Relation.Shared _ -> countRepeatedOperators(left) > threshold;
+            case Relation.Let let ->
+                let.source().getColumns().containsAll(columns) && countRepeatedOperators(let) > threshold;
             case Relation.Join join ->
                 join.left().getColumns().containsAll(columns)
                         && (join.type() == JoinType.LEFT
@@ -247,24 +243,6 @@ public final class Decorrelator {
             default -> false;
         };
         return isSkipped ? skipOperators(left.getInputs().getFirst(), columns, threshold) : left;
-    }
-
-    /** Earlier subqueries repeat the first table of their left input, whereas a reused WITH query usually repeats others. */
-    private static boolean hasDoubledRepeatedly(Relation relation) {
-        Relation first = relation;
-        while (!first.getInputs().isEmpty()) {
-            first = first.getInputs().getFirst();
-        }
-        return countEvaluations(relation, first) >= MINIMUM_DOUBLED_EVALUATIONS;
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private static int countEvaluations(Relation relation, Relation leaf) {
-        return relation == leaf
-                ? 1
-                : relation.getInputs().stream()
-                        .mapToInt(input -> countEvaluations(input, leaf))
-                        .sum();
     }
 
     /** Returns the number of evaluations of operators beyond the first of each. */

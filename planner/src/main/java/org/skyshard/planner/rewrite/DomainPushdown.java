@@ -1,5 +1,6 @@
 package org.skyshard.planner.rewrite;
 
+import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ final class DomainPushdown {
     private final Map<Column, Column> parameters;
     private final List<Column> domainColumns;
     private final Map<Relation.SharedKey, Relation> sharedRelations = new HashMap<>();
+    private final Map<Relation.SharedKey, Relation.Reference> references = new HashMap<>();
 
     /** {@code parameters} maps each outer column to the domain's column. */
     DomainPushdown(Relation domain, Map<Column, Column> parameters) {
@@ -54,8 +56,21 @@ final class DomainPushdown {
                         inputs.stream().map(this::push).toList(), Relations.concatenate(columns, domainColumns));
             case Relation.Join join -> pushJoin(join);
             case Relation.Shared shared -> pushShared(shared);
+            case Relation.Let let -> pushLet(let);
+            case Relation.Reference reference ->
+                Objects.requireNonNull(references.get(reference.key()))
+                        .withColumns(Relations.concatenate(reference.columns(), domainColumns));
             case Relation.Leaf _ -> throw new IllegalStateException("a leaf cannot be correlated");
         };
+    }
+
+    private Relation pushLet(Relation.Let let) {
+        Relation source = let.source();
+        if (Decorrelator.references(source, parameters.keySet())) {
+            source = push(source);
+            references.put(let.key(), Relation.Reference.create(let.key(), source));
+        }
+        return new Relation.Let(source, push(let.input()), let.key());
     }
 
     /** All references read one evaluation for the whole domain. */

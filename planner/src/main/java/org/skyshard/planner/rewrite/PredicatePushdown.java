@@ -45,11 +45,26 @@ final class PredicatePushdown {
             case Relation.Sort sort when sort.limit() == 0 -> Relations.createEmpty(sort.getColumns());
             case Relation.Union union -> Relations.mapInputs(union, input -> push(input, conjuncts));
             case Relation.Join join -> pushIntoJoin(join, conjuncts);
+            case Relation.Let let -> pushIntoLet(let, conjuncts);
             case Relation.Aggregate aggregate
             when !aggregate.keys().isEmpty() -> pushOnKeys(aggregate, aggregate.keys(), conjuncts);
             case Relation.Window window -> pushOnKeys(window, window.partition(), conjuncts);
             default -> filter(Relations.mapInputs(relation, PredicatePushdown::rewrite), conjuncts);
         };
+    }
+
+    private static Relation pushIntoLet(Relation.Let let, List<Scalar> conjuncts) {
+        // All copies of a shared relation read one evaluation, so their sources must keep the same rows.
+        boolean isSourceShared = Relations.contains(
+                let.input(),
+                node -> node instanceof Relation.Shared
+                        && Relations.streamReferences(node, let.key()).findAny().isPresent());
+        List<Scalar> remaining = new ArrayList<>(conjuncts);
+        Relation source = push(
+                let.source(), isSourceShared ? List.of() : removeOver(let, remaining, let.source().getColumns()));
+        Relation.Reference filtered = Relation.Reference.create(let.key(), source);
+        Relation input = Relations.mapReferences(let.input(), let.key(), reference -> filtered.withColumns(reference.columns()));
+        return new Relation.Let(source, push(input, remaining), let.key());
     }
 
     private static Relation pushOnKeys(Relation relation, List<Column> keys, List<Scalar> conjuncts) {

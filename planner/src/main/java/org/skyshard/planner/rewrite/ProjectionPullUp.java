@@ -27,7 +27,7 @@ final class ProjectionPullUp {
     private ProjectionPullUp() {}
 
     static Relation rewrite(Relation relation) {
-        if (!(relation instanceof Relation.Join)) {
+        if (!(relation instanceof Relation.Join || relation instanceof Relation.Let)) {
             return Relations.mapInputs(relation, ProjectionPullUp::rewrite);
         }
         Result pulled = pull(relation);
@@ -40,6 +40,7 @@ final class ProjectionPullUp {
         return switch (relation) {
             case Relation.Project project -> pullFromProject(project);
             case Relation.Join join -> pullFromJoin(join);
+            case Relation.Let let -> pullFromLet(let);
             case Relation.Filter(var input, var condition) -> {
                 Result pulled = pull(input);
                 yield new Result(
@@ -70,6 +71,15 @@ final class ProjectionPullUp {
         return new Result(
                 new Relation.Project(input.relation(), assignments),
                 Relations.mapValues(deferred, value -> Scalars.substitute(value, copies)));
+    }
+
+    /** Each reference computes the deferred values of the source, unless they move further. */
+    private static Result pullFromLet(Relation.Let let) {
+        Result source = pull(let.source());
+        Relation completed = Relations.extend(Relation.Reference.create(let.key(), source.relation()), source.deferred());
+        Result input = pull(Relations.mapReferences(
+                let.input(), let.key(), reference -> Relations.select(completed, reference.columns())));
+        return new Result(new Relation.Let(source.relation(), input.relation(), let.key()), input.deferred());
     }
 
     private static Result pullFromJoin(Relation.Join join) {
