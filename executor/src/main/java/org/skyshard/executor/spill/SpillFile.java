@@ -117,6 +117,10 @@ public final class SpillFile implements AutoCloseable {
     }
 
     private SkyshardException createFailure(ErrorCode code, String action, Exception cause) {
+        return createFailure(code, action, path, cause);
+    }
+
+    static SkyshardException createFailure(ErrorCode code, String action, @Nullable Path path, Exception cause) {
         return new SkyshardException(code, "cannot " + action + " spill file " + path + ": " + cause, cause);
     }
 

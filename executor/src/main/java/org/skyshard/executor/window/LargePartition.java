@@ -1,5 +1,6 @@
 package org.skyshard.executor.window;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,7 @@ final class LargePartition implements AutoCloseable {
 
     @Override
     public void close() {
+        spilledCalls.stream().filter(Objects::nonNull).forEach(SpilledCall::close);
         memory.close();
         blocks.close();
     }

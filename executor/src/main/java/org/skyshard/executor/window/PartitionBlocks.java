@@ -1,5 +1,7 @@
 package org.skyshard.executor.window;
 
+import org.skyshard.common.vector.BatchBuilder;
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +45,21 @@ final class PartitionBlocks implements AutoCloseable {
 
     Batch concatenateBlocks(IntStream indexes) {
         return Batches.concatenate(types, indexes.mapToObj(this::getBlock).toList());
+    }
+
+    /** Returns {@code columns} of the row at each of {@code positions}. It reads each block, and copies each row, only once. */
+    Batch gatherRows(int[] positions, List<Integer> columns) {
+        int[] sorted = Arrays.stream(positions).sorted().distinct().toArray();
+        BatchBuilder rows = new BatchBuilder(columns.stream().map(types::get).toList());
+        for (int position : sorted) {
+            Batch block = getBlock(findBlock(position));
+            for (int index = 0; index < columns.size(); index++) {
+                rows.getColumn(index).appendRow(block.getColumn(columns.get(index)), position % blockRowCount);
+            }
+        }
+        rows.commitRows(sorted.length);
+        int[] indexes = Arrays.stream(positions).map(position -> Arrays.binarySearch(sorted, position)).toArray();
+        return Batches.gather(rows.build(), indexes, 0, indexes.length);
     }
 
     List<DataType> getTypes() {

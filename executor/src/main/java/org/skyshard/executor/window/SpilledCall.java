@@ -1,5 +1,6 @@
 package org.skyshard.executor.window;
 
+import org.skyshard.plan.WindowCalls;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.ColumnBuilder;
@@ -16,14 +17,21 @@ interface SpilledCall {
         return 0;
     }
 
+    /** Deletes the call's spill files. */
+    default void close() {}
+
     /** Returns null for a call that depends only on the position of a row and of its first peer. */
     static @Nullable SpilledCall create(
             WindowCall call, PartitionBlocks blocks, SpilledFrames frames, ExecutionContext context) {
         return switch (call.getKind()) {
-            case AGGREGATE ->
-                new RangeAggregator(call.getAggregate()).isCombinable()
-                        ? new SpilledAggregate(call, blocks, frames, context)
-                        : new StreamedAggregate(call, blocks, frames, context);
+            case AGGREGATE -> {
+                if (new RangeAggregator(call.getAggregate()).isCombinable()) {
+                    yield new SpilledAggregate(call, blocks, frames, context);
+                }
+                yield WindowCalls.coversPartition(call, frames.isOrdered())
+                        ? new StreamedAggregate(call, blocks, context)
+                        : new RankedAggregate(call, blocks, frames, context);
+            }
             case LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> new SpilledValues(call, blocks, frames);
             case CUME_DIST ->
                 (block, results) -> Arrays.stream(frames.findGroupStarts(block, 1))

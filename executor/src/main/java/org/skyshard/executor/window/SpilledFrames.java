@@ -27,6 +27,10 @@ final class SpilledFrames {
         this.peerStarts = Suppliers.memoize(() -> new MarkedRows(blocks, this::findPeerStarts));
     }
 
+    boolean isOrdered() {
+        return !orderKeys.isEmpty();
+    }
+
     /** See {@link Frames#computeFrames}. */
     List<Ranges> computeFrames(WindowCall call, int block) {
         Ranges frames = new Ranges(

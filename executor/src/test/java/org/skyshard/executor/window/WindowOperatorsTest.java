@@ -1,5 +1,7 @@
 package org.skyshard.executor.window;
 
+import org.skyshard.plan.AggregateCall;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -175,7 +177,7 @@ class WindowOperatorsTest {
     }
 
     @Test
-    void spillsLargePartitionAndNamesTheLimitOfQuadraticFrames() {
+    void spillsLargePartitionWithRunningFrames() {
         Random random = new Random(1);
         List<List<Object>> rows = createRows(random, 30_000);
         OperatorHarness harness = new OperatorHarness(spillDirectory, 2 << 20, random);
@@ -190,8 +192,51 @@ class WindowOperatorsTest {
         assertThat(harness.getSpillFileCount()).isPositive();
 
         call.getAggregateBuilder().setDistinct(true);
-        assertThatThrownBy(() -> runWindow(harness, window.setCalls(0, call).build(), rows, -1))
-                .hasMessageContaining("query memory limit of 2097152 bytes");
+        assertThat(runWindow(harness, window.setCalls(0, call).build(), rows, -1))
+                .hasSize(rows.size())
+                .allMatch(row -> (Long) row.getLast() == (Integer) row.get(UNIQUE_COLUMN) + 1L);
+    }
+
+    /** The reference checks a sample of the rows, because it reads every frame. */
+    @ParameterizedTest
+    @CsvSource({"0, 30000, 100000", "1, 30000, 100000", "2, 14000, 2000000", "3, 14000, 2000000", "4, 3000, 1000000000"})
+    void computesPercentilesAndDistinctAggregatesOfWideFrames(int seed, int rowCount, long memoryBytes) {
+        Random random = new Random(seed);
+        List<List<Object>> rows = createRows(random, rowCount);
+        int orderColumn = seed == 3 ? RandomRows.SMALL_INTEGER : UNIQUE_COLUMN;
+        Window.Builder window = Window.newBuilder().addOrderKeys(SortKey.newBuilder().setColumn(orderColumn));
+        while (window.getCallsCount() < 12) {
+            WindowCall.Builder call = createCall(random, List.of(orderColumn)).toBuilder();
+            for (WindowCall.Bound.Builder bound : List.of(call.getStartBuilder(), call.getEndBuilder())) {
+                bound.getOffsetBuilder().setLongValue(random.nextInt(orderColumn == UNIQUE_COLUMN ? rowCount / 2 : 3));
+            }
+            if (call.getFrameUnit() == WindowCall.FrameUnit.GROUPS) {
+                // The reference takes quadratic time for one such frame.
+                call.setFrameUnit(WindowCall.FrameUnit.RANGE);
+            }
+            AggregateCall.Builder aggregate = call.getAggregateBuilder();
+            boolean isPercentile = aggregate.getFunction().name().startsWith("PERCENTILE");
+            if (aggregate.getArgumentColumnsCount() > 0 && (isPercentile || window.getCallsCount() % 3 > 0)) {
+                aggregate.setDistinct(!isPercentile || aggregate.getDistinct());
+                window.addCalls(call);
+            }
+        }
+
+        List<List<Object>> output =
+                runWindow(new OperatorHarness(spillDirectory, memoryBytes, random), window.build(), rows, -1);
+
+        assertThat(output)
+                .isEqualTo(runWindow(new OperatorHarness(spillDirectory, 1L << 30, random), window.build(), rows, -1));
+        List<List<Object>> partition = output.stream()
+                .sorted((left, right) -> ReferenceWindow.compareRows(window.getOrderKeysList(), left, right))
+                .toList();
+        ReferenceWindow reference = new ReferenceWindow(partition, window.getOrderKeysList());
+        for (int index : List.of(0, random.nextInt(rowCount), random.nextInt(rowCount), rowCount - 1)) {
+            for (int call = 0; call < window.getCallsCount(); call++) {
+                reference.assertResult(window.getCalls(call), index, partition.get(index).get(TYPES.size() + call));
+            }
+        }
+        assertThat(spillDirectory).isEmptyDirectory();
     }
 
     private static void assertClusteredOutput(

@@ -24,18 +24,29 @@ final class ClusterEngine implements FuzzEngine {
     private static final int RESTART_INTERVAL_SECONDS = 3;
     private static final int BURST_SIZE = 20;
 
+    /** With several coordinators, one of this many queries is a job, and one of this many kills hits a coordinator. */
+    private static final int FAILOVER_PERIOD = 4;
+
     private final Path directory;
     private final ProcessCluster cluster;
-    private final TapClient client;
+    private final FailoverClient client;
+    private final ClusterShape shape;
+    private final int coordinatorCount;
     private final BurstGate gate;
     private final CountDownLatch closing = new CountDownLatch(1);
-    private final FutureTask<Integer> restarts = new FutureTask<>(this::restartWorkersInTurn);
+    private final FutureTask<String> restarts = new FutureTask<>(this::restartNodesInTurn);
     private boolean restarting;
     private int releaseCount;
 
     /** A cluster for a long run uses the optimizing compiler, which a short one cannot amortize. */
     ClusterEngine(Path directory, ClusterShape shape, boolean longRunning) throws IOException {
+        this(directory, shape, longRunning, 1);
+    }
+
+    private ClusterEngine(Path directory, ClusterShape shape, boolean longRunning, int coordinatorCount) throws IOException {
         this.directory = directory;
+        this.shape = shape;
+        this.coordinatorCount = coordinatorCount;
         gate = new BurstGate(shape.scanBytesPerSecond() > 0 ? BURST_SIZE : 1);
         Map<String, String> settings = Map.of(
                 "planner.exchange_bytes",
@@ -49,33 +60,33 @@ final class ClusterEngine implements FuzzEngine {
                 new ClusterLayout(
                         ClusterLayout.FORMAT_VERSION,
                         MemberAddress.allocateLocalAddresses(1),
-                        1,
+                        coordinatorCount,
                         shape.workerCount(),
-                        Ports.findFreeRange(1),
+                        Ports.findFreeRange(coordinatorCount),
                         2,
                         512L << 20,
                         1L << 30,
                         settings,
                         longRunning ? List.of() : List.of("-XX:TieredStopAtLevel=1")));
-        client = new TapClient(cluster.getUrl(0));
+        client = new FailoverClient(cluster, coordinatorCount);
     }
 
-    /** Returns a factory that starts a cluster of another shape for each round, in subdirectories. */
-    static Factory createFactory(Path directory, boolean longRunning) {
+    /** Returns a factory that starts a cluster of another shape for each round, in subdirectories. Several coordinators are killed in turn. */
+    static Factory createFactory(Path directory, boolean longRunning, int coordinatorCount) {
         return (catalog, reference, seed) -> {
             ClusterShape shape = ClusterShape.pick(seed, catalog);
             System.out.println("seed " + seed + ": " + shape);
             ClusterEngine engine =
-                    new ClusterEngine(Files.createTempDirectory(directory, "seed" + seed + "-"), shape, longRunning);
+                    new ClusterEngine(Files.createTempDirectory(directory, "seed" + seed + "-"), shape, longRunning, coordinatorCount);
             try {
                 engine.loadCatalog(catalog, reference, shape.chunkBytes());
             } catch (Exception failure) {
                 engine.close();
                 throw failure;
             }
-            if (shape.restartsWorkers()) {
+            if (shape.restartsWorkers() || coordinatorCount > 1) {
                 engine.restarting = true;
-                Thread.ofPlatform().name("worker restarts").start(engine.restarts);
+                Thread.ofPlatform().name("node restarts").start(engine.restarts);
             }
             return engine;
         };
@@ -125,12 +136,12 @@ final class ClusterEngine implements FuzzEngine {
     public List<? extends List<?>> executeQuery(String sql) {
         gate.awaitGroup();
         String uploadSql = FuzzCatalog.referToUploadedTargets(sql);
-        if (uploadSql.equals(sql) || sql.hashCode() % 2 == 0) {
-            return client.fetchRows(sql);
-        }
-        return client.executeQuery(
-                        new TapQuery(uploadSql, "csv").withUpload("target", directory.resolve("target.parquet")))
-                .readCsvRows();
+        TapQuery query = uploadSql.equals(sql) || sql.hashCode() % 2 == 0
+                ? new TapQuery(sql, "csv")
+                : new TapQuery(uploadSql, "csv").withUpload("target", directory.resolve("target.parquet"));
+        return coordinatorCount > 1 && sql.length() % FAILOVER_PERIOD == 0
+                ? client.executeJob(query)
+                : client.executeQuery(query);
     }
 
     @Override
@@ -140,19 +151,25 @@ final class ClusterEngine implements FuzzEngine {
         try (cluster;
                 client) {
             if (restarting) {
-                System.out.println("workers killed and restarted: " + Futures.getUnchecked(restarts));
+                System.out.println(Futures.getUnchecked(restarts) + ", requests repeated: " + client.getRepeatedRequestCount());
             }
         }
     }
 
-    private int restartWorkersInTurn() throws IOException, InterruptedException {
+    /** Returns a summary of the kills. */
+    private String restartNodesInTurn() throws IOException, InterruptedException {
         List<String> workers = cluster.listNodeIds(NodeRole.WORKER);
-        int restartCount = 0;
-        while (!closing.await(RESTART_INTERVAL_SECONDS, TimeUnit.SECONDS)) {
-            String worker = workers.get(restartCount++ % workers.size());
-            cluster.killNodes(worker);
-            cluster.restartNodes(worker);
+        int workerKillCount = 0;
+        int coordinatorKillCount = 0;
+        for (int step = 0; !closing.await(RESTART_INTERVAL_SECONDS, TimeUnit.SECONDS); step++) {
+            if (coordinatorCount > 1 && step % FAILOVER_PERIOD == 1) {
+                client.restartCoordinator(coordinatorKillCount++ % coordinatorCount);
+            } else if (shape.restartsWorkers()) {
+                String worker = workers.get(workerKillCount++ % workers.size());
+                cluster.killNodes(worker);
+                cluster.restartNodes(worker);
+            }
         }
-        return restartCount;
+        return "workers killed: " + workerKillCount + ", coordinators killed: " + coordinatorKillCount;
     }
 }

@@ -28,8 +28,6 @@ final class Fuzzer {
     private static final int MAXIMUM_REPORTS_PER_SIGNATURE = 2;
     private static final int MAXIMUM_REPORTED_WRONG_ANSWERS = 40;
     private static final int MAXIMUM_ROW_COUNT = 100_000;
-    private static final Pattern FRAME_LIMIT =
-            Pattern.compile("DISTINCT window function exceed the query memory limit of \\d{1,6} bytes");
     private static final int MAXIMUM_MINIMIZATION_STEPS = 400;
 
     enum Outcome {
@@ -43,8 +41,6 @@ final class Fuzzer {
         /** The reference failed, timed out or returned too many rows, so the engine did not run the query. */
         SKIPPED,
 
-        /** The documented limit on many wide frames of a percentile or DISTINCT window function, in a round that allows about 100 kB. */
-        WINDOW_FRAME_LIMIT_EXCEEDED,
         WRONG_ANSWER,
         ENGINE_FAILED
     }
@@ -236,9 +232,8 @@ final class Fuzzer {
                                 Throwables.getRootCause(failure).getStackTrace())
                         .limit(3)
                         .toList();
-                boolean isFrameLimit = FRAME_LIMIT.matcher(failure.toString()).find();
                 return new Verdict(
-                        isFrameLimit ? Outcome.WINDOW_FRAME_LIMIT_EXCEEDED : Outcome.ENGINE_FAILED,
+                        Outcome.ENGINE_FAILED,
                         failure + "\n  at " + frames);
             }
             ResultComparator comparator = new ResultComparator(query);

@@ -1,5 +1,10 @@
 package org.skyshard.executor.aggregate.accumulator;
 
+import org.skyshard.common.vector.BytesDictionary;
+import org.skyshard.common.vector.BytesColumn;
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
@@ -40,6 +45,10 @@ final class ArgExtremumAccumulator implements Accumulator {
             output.writeBytes(bytes);
         }
 
+        Datum reuseEqual(@Nullable Datum other) {
+            return other != null && compareWith(other) == 0 ? other : this;
+        }
+
         int compareWith(Datum other) {
             return word != other.word ? Long.compare(word, other.word) : Arrays.compareUnsigned(bytes, other.bytes);
         }
@@ -53,6 +62,8 @@ final class ArgExtremumAccumulator implements Accumulator {
 
     private Datum[] values = new Datum[0];
     private long datumBytes;
+    private @Nullable Datum lastMergedKey;
+    private @Nullable Datum lastMergedValue;
 
     ArgExtremumAccumulator(List<DataType> argumentTypes, boolean maximum) {
         valueType = argumentTypes.get(0);
@@ -76,12 +87,14 @@ final class ArgExtremumAccumulator implements Accumulator {
         long[] keyWords = OrderedKeys.isSupported(keyType)
                 ? OrderedKeys.gatherKeys(keyColumn, rows, valid, lease)
                 : new long[rows.getCount()];
+        Int2ObjectMap<Datum> longKeys = new Int2ObjectOpenHashMap<>();
+        Int2ObjectMap<Datum> longValues = new Int2ObjectOpenHashMap<>();
         grouping.visitPositions((group, position) -> {
             if (Bitmaps.isSet(valid, position)
                     && (keys[group] == null
                             || Integer.signum(Long.compare(keyWords[position], keys[group].word)) * direction >= 0)) {
                 int row = rows.getRow(position);
-                addPair(group, new Datum(keyType, keyColumn, row), new Datum(valueType, valueColumn, row));
+                addPair(group, encodeDatum(keyType, keyColumn, row, longKeys), encodeDatum(valueType, valueColumn, row, longValues));
             }
         });
     }
@@ -107,21 +120,25 @@ final class ArgExtremumAccumulator implements Accumulator {
     @Override
     public void mergeState(int group, StateReader input) {
         if (input.readCount() != 0) {
-            addPair(group, new Datum(input), new Datum(input));
+            // The frames of a window all merge the same state, and then share its arrays.
+            lastMergedKey = new Datum(input).reuseEqual(lastMergedKey);
+            lastMergedValue = new Datum(input).reuseEqual(lastMergedValue);
+            addPair(group, lastMergedKey, lastMergedValue);
         }
     }
 
     @Override
     public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
+        if (!OrderedKeys.isSupported(valueType)) {
+            return OrderedBytes.decodeValues(valueType, count, index -> values[groups[index]] == null ? null : values[groups[index]].bytes);
+        }
         ColumnBuilder results = ColumnBuilder.create(valueType);
         for (int i = 0; i < count; i++) {
             Datum value = values[groups[i]];
             if (value == null) {
                 results.appendNull();
-            } else if (OrderedKeys.isSupported(valueType)) {
-                OrderedKeys.appendValue(value.word, valueType, results);
             } else {
-                OrderedBytes.appendValue(value.bytes, valueType, results);
+                OrderedKeys.appendValue(value.word, valueType, results);
             }
         }
         return results.build();
@@ -130,6 +147,14 @@ final class ArgExtremumAccumulator implements Accumulator {
     @Override
     public long getRetainedBytes() {
         return 16L * keys.length + datumBytes;
+    }
+
+    /** {@code longData} has the long dictionary entries of {@code column} that were encoded before, by their codes. */
+    private static Datum encodeDatum(DataType type, ColumnVector column, int row, Int2ObjectMap<Datum> longData) {
+        return column instanceof BytesColumn(int[] codes, BytesDictionary dictionary)
+                        && dictionary.getLength(codes[row]) > OrderedBytes.MAXIMUM_COPIED_BYTES
+                ? longData.computeIfAbsent(codes[row], (int _) -> new Datum(type, column, row))
+                : new Datum(type, column, row);
     }
 
     private void addPair(int group, Datum key, Datum value) {

@@ -24,9 +24,6 @@ final class BytesExtremumAccumulator implements Accumulator {
     private static final int ARRAY_OVERHEAD_BYTES = 24;
     private static final int PREFIX_BYTES = 7;
 
-    /** Groups and results share the array of a longer value. */
-    private static final int MAXIMUM_COPIED_BYTES = 64;
-
     private final DataType type;
     private final int direction;
     private byte[][] extrema = new byte[0][];
@@ -94,22 +91,7 @@ final class BytesExtremumAccumulator implements Accumulator {
 
     @Override
     public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
-        ColumnBuilder results = ColumnBuilder.create(type);
-        // The frames of a window share their extremum, whose copies could exceed the heap.
-        IdentityHashMap<byte[], Integer> longValueIndexes = new IdentityHashMap<>();
-        int[] indexes = new int[count];
-        int valueCount = 0;
-        for (int i = 0; i < count; i++) {
-            byte[] value = extrema[groups[i]];
-            Integer earlier = value != null && value.length > MAXIMUM_COPIED_BYTES
-                    ? longValueIndexes.putIfAbsent(value, valueCount)
-                    : null;
-            if (earlier == null) {
-                OrderedBytes.appendValue(value, type, results);
-            }
-            indexes[i] = earlier == null ? valueCount++ : earlier;
-        }
-        return valueCount == count ? results.build() : Vectors.gather(results.build(), indexes, count);
+        return OrderedBytes.decodeValues(type, count, index -> extrema[groups[index]]);
     }
 
     @Override
@@ -163,7 +145,7 @@ final class BytesExtremumAccumulator implements Accumulator {
             if (value == null) {
                 value = Arrays.copyOfRange(dictionary.data(), start, end);
             }
-            if (value.length > MAXIMUM_COPIED_BYTES) {
+            if (value.length > OrderedBytes.MAXIMUM_COPIED_BYTES) {
                 longValues.put(code, value);
             }
             addValue(group, value);

@@ -1,5 +1,8 @@
 package org.skyshard.executor.aggregate.input;
 
+import org.skyshard.common.vector.Vectors;
+import java.util.function.IntFunction;
+import java.util.IdentityHashMap;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -13,6 +16,9 @@ import org.skyshard.common.vector.DecimalColumn;
 
 /** Maps the values that {@link OrderedKeys} does not support to byte arrays with the same order, compared unsigned. */
 public final class OrderedBytes {
+    /** Groups and results share the array of a longer value. */
+    public static final int MAXIMUM_COPIED_BYTES = 64;
+
     private OrderedBytes() {}
 
     public static byte[] encodeValue(ColumnVector column, int row) {
@@ -36,6 +42,25 @@ public final class OrderedBytes {
         } else {
             output.appendBytes(bytes, 0, bytes.length);
         }
+    }
+
+    /** Returns a column of {@code count} values. The frames of a window share a long array, whose copies could exceed the heap. */
+    public static ColumnVector decodeValues(DataType type, int count, IntFunction<byte @Nullable []> values) {
+        ColumnBuilder results = ColumnBuilder.create(type);
+        IdentityHashMap<byte[], Integer> longValueIndexes = new IdentityHashMap<>();
+        int[] indexes = new int[count];
+        int valueCount = 0;
+        for (int i = 0; i < count; i++) {
+            byte[] value = values.apply(i);
+            Integer earlier = value != null && value.length > MAXIMUM_COPIED_BYTES
+                    ? longValueIndexes.putIfAbsent(value, valueCount)
+                    : null;
+            if (earlier == null) {
+                appendValue(value, type, results);
+            }
+            indexes[i] = earlier == null ? valueCount++ : earlier;
+        }
+        return valueCount == count ? results.build() : Vectors.gather(results.build(), indexes, count);
     }
 
     /** Returns an encoded DECIMAL as the nearest double. */

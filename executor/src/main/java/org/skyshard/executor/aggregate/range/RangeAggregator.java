@@ -63,14 +63,18 @@ public final class RangeAggregator {
             ArrayLease lease) {
         int count = frames.getFirst().starts().length;
         if (!definition.isCombinable()) {
-            boolean slides = SlidingValues.supportsCall(call)
-                    && frames.stream()
-                                    .mapToLong(RangeAggregator::computeMeanWidth)
-                                    .sum()
-                            > MAXIMUM_COPIED_WIDTH;
-            return slides
-                    ? new SlidingValues(call, batch, rows, count).aggregateFrames(frames)
-                    : aggregateEachFrame(batch, rows, frames, context);
+            if (frames.stream().mapToLong(RangeAggregator::computeMeanWidth).sum() <= MAXIMUM_COPIED_WIDTH) {
+                return aggregateEachFrame(batch, rows, frames, context);
+            }
+            RankedValues values = new BatchRanks(call, batch, rows, count);
+            if (SlidingValues.supportsCall(call)) {
+                return new SlidingValues(call, values).aggregateFrames(frames);
+            }
+            IntervalTree tree = new IntervalTree(call, count);
+            DistinctIntervals intervals = new DistinctIntervals(values, tree::addIntervals);
+            intervals.addFrames(frames);
+            intervals.finishFrames();
+            return tree.computeResults();
         }
         int widthLimit = definition.isAdditive() ? MAXIMUM_ADDITIVE_WIDTH : MAXIMUM_SCANNED_WIDTH;
 

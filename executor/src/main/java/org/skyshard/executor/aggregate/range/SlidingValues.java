@@ -1,131 +1,116 @@
 package org.skyshard.executor.aggregate.range;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Objects;
-import org.skyshard.common.vector.Batch;
+import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.aggregate.accumulator.PercentileRanks;
-import org.skyshard.executor.operator.RowBatch;
-import org.skyshard.executor.sort.RowComparator;
-import org.skyshard.executor.sort.RowSorter;
+import org.skyshard.executor.spill.SpilledIntArray;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
-import org.skyshard.plan.PlanTypes;
-import org.skyshard.plan.SortKey;
 
 /**
  * Percentiles and distinct counts over wide window frames. Values are replaced by their ranks, and a Fenwick tree counts
  * the ranks in the frame, so a row that enters or leaves it costs logarithmic time.
  */
-final class SlidingValues {
-    private static final int NO_VALUE = -1;
-
+public final class SlidingValues {
     private final AggregateCall call;
-    private final ColumnVector values;
-    /** For each position, the rank of its value among the distinct values; NO_VALUE if it is NULL or filtered out. */
-    private final int[] ranks;
-    /** For each rank, a position with that value. */
-    private final int[] positions;
+    private final RankedValues values;
+    private final SlidingFrame frame;
+    /** The number of nodes of the tree; a count needs none. */
+    private final int nodeCount;
 
-    private final int[] multiplicities;
-    private final int[] tree;
+    private final IntList tree;
     private int valueCount;
 
-    SlidingValues(AggregateCall call, RowBatch batch, int[] rows, int count) {
+    public SlidingValues(AggregateCall call, RankedValues values) {
         this.call = call;
-        values = Vectors.gather(batch.getColumn(call.getArgumentColumns(0)), rows, count);
-        ranks = new int[count];
-        positions = new int[count];
-        multiplicities = new int[count];
-        tree = new int[count + 1];
-        ColumnVector filter = call.hasFilterColumn() ? batch.getColumn(call.getFilterColumn()) : null;
-        Batch column = new Batch(count, List.of(values));
-        List<SortKey> keys = List.of(SortKey.getDefaultInstance());
-        RowComparator comparator = new RowComparator(keys);
-        int rank = NO_VALUE;
-        for (int position : RowSorter.sortRows(column, keys)) {
-            if (rank == NO_VALUE || comparator.compare(column, positions[rank], column, position) != 0) {
-                positions[++rank] = position;
-            }
-            boolean passes = filter == null || Boolean.TRUE.equals(filter.getObject(rows[position]));
-            ranks[position] = passes && !values.isNull(position) ? rank : NO_VALUE;
-        }
+        this.values = values;
+        frame = new SlidingFrame(values, call.getDistinct(), (rank, _, change) -> countValue(rank, change));
+        nodeCount = call.getFunction() == AggregateFunction.COUNT ? 0 : values.getMaximumRank();
+        tree = values.createArray(Math.addExact(nodeCount + 1, nodeCount / SpilledIntArray.PAGE_SIZE));
     }
 
-    static boolean supportsCall(AggregateCall call) {
+    public static boolean supportsCall(AggregateCall call) {
         return switch (call.getFunction()) {
-            case COUNT, PERCENTILE_CONT, PERCENTILE_DISC -> call.getArgumentColumnsCount() == 1;
+            case COUNT, PERCENTILE_CONT, PERCENTILE_DISC -> true;
             default -> false;
         };
     }
 
-    /** Returns one result for each position, over the union of its disjoint ranges. */
-    ColumnVector aggregateFrames(List<Ranges> frames) {
-        ColumnBuilder results = ColumnBuilder.create(PlanTypes.toDataType(call.getResultType()));
-        int[] starts = new int[frames.size()];
-        int[] ends = new int[frames.size()];
-        for (int position = 0; position < ranks.length; position++) {
-            for (int part = 0; part < frames.size(); part++) {
-                int start = frames.get(part).starts()[position];
-                int end = Math.max(start, frames.get(part).ends()[position]);
-                countRows(starts[part], Math.min(start, ends[part]), -1);
-                countRows(Math.max(start, ends[part]), end, 1);
-                starts[part] = start;
-                ends[part] = end;
+    /** Returns one result for each frame, over the union of its disjoint ranges. The frames follow those of the last call. */
+    public ColumnVector aggregateFrames(List<Ranges> frames) {
+        int count = frames.getFirst().starts().length;
+        if (call.getFunction() == AggregateFunction.COUNT) {
+            ColumnBuilder results = ColumnBuilder.create(DataType.BIGINT);
+            for (int index = 0; index < count; index++) {
+                frame.moveTo(frames, index);
+                results.appendLong(valueCount);
             }
-            appendResult(results);
+            return results.build();
+        }
+        int[] valueCounts = new int[count];
+        int[] lowerRanks = new int[count];
+        int[] upperRanks = new int[count];
+        for (int index = 0; index < count; index++) {
+            frame.moveTo(frames, index);
+            valueCounts[index] = valueCount;
+            if (valueCount > 0) {
+                PercentileRanks percentile = PercentileRanks.computeRanks(call, valueCount);
+                lowerRanks[index] = findRank(percentile.lower());
+                upperRanks[index] =
+                        percentile.upper() == percentile.lower() ? lowerRanks[index] : findRank(percentile.upper());
+            }
+        }
+        ColumnVector lowerValues = values.gatherByRank(lowerRanks);
+        return call.getFunction() == AggregateFunction.PERCENTILE_DISC
+                ? lowerValues
+                : interpolateValues(valueCounts, lowerValues, values.gatherByRank(upperRanks));
+    }
+
+    private ColumnVector interpolateValues(int[] valueCounts, ColumnVector lowerValues, ColumnVector upperValues) {
+        ColumnBuilder results = ColumnBuilder.create(DataType.DOUBLE);
+        for (int index = 0; index < valueCounts.length; index++) {
+            if (valueCounts[index] == 0) {
+                results.appendNull();
+            } else {
+                results.appendDouble(PercentileRanks.computeRanks(call, valueCounts[index])
+                        .interpolateValues(getNumber(lowerValues, index), getNumber(upperValues, index)));
+            }
         }
         return results.build();
     }
 
-    private void countRows(int start, int end, int change) {
-        for (int position = start; position < end; position++) {
-            int rank = ranks[position];
-            if (rank == NO_VALUE) {
-                continue;
-            }
-            multiplicities[rank] += change;
-            if (!call.getDistinct() || multiplicities[rank] == Math.max(change, 0)) {
-                valueCount += change;
-                for (int node = rank + 1; node < tree.length; node += Integer.lowestOneBit(node)) {
-                    tree[node] += change;
-                }
-            }
+    private static double getNumber(ColumnVector column, int row) {
+        return ((Number) Objects.requireNonNull(column.getObject(row))).doubleValue() + 0.0;
+    }
+
+    private void countValue(int rank, int change) {
+        valueCount += change;
+        for (long node = rank; node <= nodeCount; node += Long.lowestOneBit(node)) {
+            int index = getIndex((int) node);
+            tree.set(index, tree.getInt(index) + change);
         }
     }
 
-    private void appendResult(ColumnBuilder results) {
-        if (call.getFunction() == AggregateFunction.COUNT) {
-            results.appendLong(valueCount);
-        } else if (valueCount == 0) {
-            results.appendNull();
-        } else {
-            PercentileRanks percentile = PercentileRanks.computeRanks(call, valueCount);
-            if (call.getFunction() == AggregateFunction.PERCENTILE_DISC) {
-                results.appendRange(values, findPosition(percentile.lower()), 1);
-            } else {
-                results.appendDouble(
-                        percentile.interpolateValues(findNumber(percentile.lower()), findNumber(percentile.upper())));
-            }
-        }
-    }
-
-    private double findNumber(long precedingCount) {
-        return ((Number) Objects.requireNonNull(values.getObject(findPosition(precedingCount)))).doubleValue() + 0.0;
-    }
-
-    /** Returns a position of the value that follows {@code precedingCount} values of the frame. */
-    private int findPosition(long precedingCount) {
-        int rank = 0;
+    /** Returns the rank of the value that follows {@code precedingCount} values of the frame. */
+    private int findRank(long precedingCount) {
+        int node = 0;
         long remaining = precedingCount;
-        for (int step = Integer.highestOneBit(tree.length); step > 0; step >>= 1) {
-            if (rank + step < tree.length && tree[rank + step] <= remaining) {
-                rank += step;
-                remaining -= tree[rank];
+        for (int step = Integer.highestOneBit(nodeCount); step > 0; step >>= 1) {
+            long count = node + step <= nodeCount ? tree.getInt(getIndex(node + step)) : Long.MAX_VALUE;
+            if (count <= remaining) {
+                node += step;
+                remaining -= count;
             }
         }
-        return positions[rank];
+        return node + 1;
+    }
+
+    /** The upper levels are stored together, so that a path through a spilled tree reads few pages. */
+    private int getIndex(int node) {
+        return node % SpilledIntArray.PAGE_SIZE == 0 ? nodeCount + node / SpilledIntArray.PAGE_SIZE : node;
     }
 }

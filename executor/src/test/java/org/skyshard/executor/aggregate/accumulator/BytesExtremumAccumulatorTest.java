@@ -1,5 +1,7 @@
 package org.skyshard.executor.aggregate.accumulator;
 
+import org.skyshard.executor.aggregate.state.StateWriter;
+import org.skyshard.executor.aggregate.state.StateReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
@@ -34,6 +36,37 @@ class BytesExtremumAccumulatorTest {
 
         assertThat(results.dictionary().size()).isEqualTo(1);
         assertThat(results.getObject(frameCount - 1)).isEqualTo(text);
+    }
+
+    @Test
+    void storesALongArgumentMaximumOnceForAllFramesThatShareIt() {
+        int frameCount = 2_000;
+        String text = "z".repeat(20_000);
+        List<DataType> types = List.of(DataType.VARCHAR, DataType.BIGINT);
+        Accumulator accumulator = new ArgExtremumAccumulator(types, true);
+        accumulator.resize(frameCount);
+        int[] groups = IntStream.range(0, frameCount).toArray();
+        int addedCount = frameCount / 2;
+        accumulator.addRows(
+                Batches.fromRows(types, List.of(List.of(text, 1L))).columns(),
+                InputRows.createFromList(new int[addedCount], addedCount),
+                Grouping.createFromIds(groups, addedCount),
+                createFullBitmap(addedCount),
+                ArrayLease.UNPOOLED);
+        StateWriter writer = new StateWriter();
+        accumulator.writeState(0, writer);
+        writer.finishState();
+        StateReader reader = new StateReader(writer.buildColumn());
+        for (int group = addedCount; group < frameCount; group++) {
+            reader.seekRow(0);
+            accumulator.mergeState(group, reader);
+        }
+
+        BytesColumn results =
+                (BytesColumn) accumulator.computeResults(AggregateCall.getDefaultInstance(), groups, frameCount);
+
+        assertThat(results.dictionary().size()).isLessThanOrEqualTo(2);
+        assertThat(List.of(results.getObject(0), results.getObject(frameCount - 1))).containsOnly(text);
     }
 
     private static long[] createFullBitmap(int bitCount) {
