@@ -63,5 +63,5 @@ and below `UNION ALL`. Expressions that can fail now move above the joins, with 
 the set operation, `DISTINCT` and limits still evaluate them first.
 
 ## Still quadratic
-Counts over an inequality (the pairs are enumerated), `SUM` or `AVG` with `DISTINCT` over a wide moving frame, a nearest match
-with an equality on a column of few values, and the nearest match of rows far outside the catalog's footprint.
+Counts over an inequality (the pairs are enumerated), and the nearest match of rows far outside the catalog's footprint.
+[K21](bug-k21-quadratic-queries.md) has the later changes.

@@ -117,3 +117,11 @@ WITH d AS (SELECT detection_id, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (CAST
 =SELECT detection_id, v.visit_id FROM detection JOIN visit v ON detection_id - v.visit_id * 20 BETWEEN 7 AND 9
 SELECT o.object_id, t.name FROM object o JOIN TAP_UPLOAD.targets t ON o.object_id BETWEEN t.object_id - 129 AND t.object_id + 127
 SELECT o.object_id, t.name FROM object o JOIN TAP_UPLOAD.targets t ON ABS(o.object_id - t.object_id) <= 3
+-- Bounds on DATE_DIFF and on integer quotients use the interval index.
+WITH d AS (SELECT detection_id, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (CAST(detection_id * 700 AS INTEGER)) SECOND AS t FROM detection), v AS (SELECT visit_id, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (visit_id * 1234) MINUTE AS t FROM visit) SELECT detection_id, visit_id FROM d JOIN v ON ABS(DATE_DIFF('hour', d.t, v.t)) <= 2
+WITH d AS (SELECT detection_id, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (CAST(detection_id * 700 AS INTEGER)) SECOND AS t FROM detection), v AS (SELECT visit_id, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (visit_id * 1234) MINUTE AS t FROM visit) SELECT detection_id, visit_id FROM d JOIN v ON DATE_DIFF('day', d.t, v.t) = -1
+WITH d AS (SELECT detection_id, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (CAST(detection_id * 700 AS INTEGER)) SECOND AS t FROM detection), v AS (SELECT visit_id, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (visit_id * 1234) MINUTE AS t FROM visit) SELECT detection_id, visit_id FROM d JOIN v ON DATE_DIFF('month', d.t, v.t) = 0
+SELECT detection_id, v.visit_id FROM detection d JOIN visit v ON (d.detection_id - v.visit_id) / 7 BETWEEN -2 AND 1
+=SELECT detection_id, v.visit_id FROM detection d JOIN visit v ON d.detection_id - v.visit_id BETWEEN -20 AND 13
+SELECT a.object_id, MIN(DISTANCE(a.ra, a.dec, b.ra, b.dec)) FROM object a JOIN object b ON a.class = b.class AND a.object_id <> b.object_id GROUP BY 1
+WITH v AS (SELECT visit_id, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (visit_id) DAY AS t FROM visit) SELECT a.visit_id, b.visit_id FROM v a JOIN v b ON EXTRACT(WEEK FROM a.t) - EXTRACT(WEEK FROM b.t) = 1

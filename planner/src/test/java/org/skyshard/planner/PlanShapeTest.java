@@ -121,6 +121,8 @@ class PlanShapeTest implements PlanningContext {
             C | interval index | SELECT visit_id FROM (SELECT MJD_TO_TIMESTAMP(mjd) AS t FROM detection) d JOIN (SELECT visit_id, MJD_TO_TIMESTAMP(60000 + ra) AS t FROM visit) v ON ABS(d.t - v.t) < INTERVAL '1' MINUTE
             C | interval index | SELECT visit_id FROM (SELECT MJD_TO_TIMESTAMP(mjd) AS t FROM detection) d JOIN (SELECT visit_id, MJD_TO_TIMESTAMP(60000 + ra) AS t FROM visit) v ON TIMESTAMP_TO_MJD(d.t) > TIMESTAMP_TO_MJD(v.t)
             C | interval index | SELECT visit_id FROM (SELECT MJD_TO_TIMESTAMP(mjd) AS t FROM detection) d JOIN (SELECT visit_id, MJD_TO_TIMESTAMP(60000 + ra) AS t FROM visit) v ON d.t - v.t >= 0
+            C | interval index | SELECT visit_id FROM (SELECT MJD_TO_TIMESTAMP(mjd) AS t FROM detection) d JOIN (SELECT visit_id, MJD_TO_TIMESTAMP(60000 + ra) AS t FROM visit) v ON ABS(DATE_DIFF('minute', d.t, v.t)) < 5
+            C | interval index | SELECT visit_id FROM (SELECT MJD_TO_TIMESTAMP(mjd) AS t FROM detection) d JOIN (SELECT visit_id, MJD_TO_TIMESTAMP(60000 + ra) AS t FROM visit) v ON DATE_DIFF('month', d.t, v.t) = 0
             C | interval index | SELECT v.ra FROM object o JOIN visit v ON o.object_id BETWEEN v.visit_id - 5 AND v.visit_id + 5
             C C S | PartialLimit 5 | SELECT TOP 5 a.ra, b.mjd FROM object a, detection b
             C S | Filter | SELECT ra FROM object QUALIFY RANK() OVER (ORDER BY flux) <= 3
@@ -173,6 +175,18 @@ class PlanShapeTest implements PlanningContext {
                                 .filter(scan -> scan.getTable().equals("object"))
                                 .count())
                 .isBetween(1L, (long) maximumScanCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a.class = b.class, true", "a.object_id = b.object_id + 1, false"})
+    void searchesRingsForANearestMatchOnlyIfItsKeyHasFewValues(String condition, boolean expectedRings) {
+        String sql = "SELECT a.object_id, MIN(DISTANCE(a.ra, a.dec, b.ra, b.dec)) FROM object a JOIN object b ON "
+                + condition + " GROUP BY 1";
+
+        assertThat(new Planner().plan(sql, this).plan().getStagesList().stream()
+                        .flatMap(stage -> Stages.streamNodes(stage.getRoot()))
+                        .anyMatch(node -> node.hasNeighborJoin()))
+                .isEqualTo(expectedRings);
     }
 
     @Test

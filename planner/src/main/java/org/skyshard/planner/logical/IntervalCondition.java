@@ -53,6 +53,10 @@ public record IntervalCondition(Scalar leftMinimum, Scalar leftMaximum, Scalar r
                         addInequalities(join, call.getArgument(0), call.getArgument(1), inequalities);
                     case GREATER, GREATER_OR_EQUAL ->
                         addInequalities(join, call.getArgument(1), call.getArgument(0), inequalities);
+                    case EQUAL -> {
+                        addDifferenceBounds(join, call.getArgument(0), call.getArgument(1), inequalities);
+                        addDifferenceBounds(join, call.getArgument(1), call.getArgument(0), inequalities);
+                    }
                     default -> {}
                 }
             }
@@ -92,6 +96,12 @@ public record IntervalCondition(Scalar leftMinimum, Scalar leftMaximum, Scalar r
         if (lowerBound != null && upperBound != null) {
             inequalities.add(new Inequality(lowerBound, upperBound));
         }
+        addDifferenceBounds(join, smaller, larger, inequalities);
+    }
+
+    /** Adds the inequalities that {@code smaller <= larger} implies if either is a difference. */
+    private static void addDifferenceBounds(
+            Relation.Join join, Scalar smaller, Scalar larger, List<Inequality> inequalities) {
         addDifferences(join, smaller, ValueRange.derive(join, larger).maximum(), false, inequalities);
         addDifferences(join, larger, -ValueRange.derive(join, smaller).minimum(), true, inequalities);
     }
@@ -114,6 +124,9 @@ public record IntervalCondition(Scalar leftMinimum, Scalar leftMaximum, Scalar r
             // A quotient may underflow to 0, so a bound near 0 is widened.
             double bound = Math.abs(maximum) < Double.MIN_NORMAL ? Double.MIN_NORMAL : maximum;
             addDifferences(join, first, bound * Constant.getNumber(last), negated, inequalities);
+        } else if (call.function() == Function.DIVIDE && Types.isInteger(call.type()) && Constant.getNumber(last) >= 1) {
+            // An integer quotient, such as DATE_DIFF, is truncated by less than 1.
+            addDifferences(join, first, (maximum + 1) * Constant.getNumber(last), negated, inequalities);
         } else if (call.function() == Function.SUBTRACT
                 && !Failures.canFail(join, first)
                 && !Failures.canFail(join, last)) {

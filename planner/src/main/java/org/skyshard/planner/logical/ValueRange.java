@@ -1,5 +1,7 @@
 package org.skyshard.planner.logical;
 
+import com.google.common.base.Enums;
+import java.time.temporal.ChronoField;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -116,6 +118,7 @@ public record ValueRange(double minimum, double maximum) {
             case SIN, COS, SIGN -> enclose(-1, 1);
             case DISTANCE -> enclose(0, 180);
             case TIMESTAMP_MICROSECONDS -> enclose(-MAXIMUM_MICROSECONDS, MAXIMUM_MICROSECONDS);
+            case TIMESTAMP_FIELD -> deriveTimestampField(String.valueOf(((Constant) call.getArgument(0)).value()));
             case FRAME_LONGITUDE -> enclose(0, 360);
             case FRAME_LATITUDE -> enclose(-90, 90);
             case RADIANS -> first.multiply(enclose(Math.PI / 180));
@@ -131,6 +134,14 @@ public record ValueRange(double minimum, double maximum) {
                                 .toList());
             default -> UNBOUNDED;
         };
+    }
+
+    /** The ISO week is no {@link ChronoField}, and stays unbounded. */
+    private static ValueRange deriveTimestampField(String name) {
+        return Enums.getIfPresent(ChronoField.class, name)
+                .toJavaUtil()
+                .map(field -> enclose((double) field.range().getMinimum(), (double) field.range().getMaximum()))
+                .orElse(UNBOUNDED);
     }
 
     private static ValueRange combineAlternatives(Call call, List<ValueRange> ranges) {

@@ -39,6 +39,9 @@ final class NearestMatch {
     private static final double MAXIMUM_RADIUS_DEGREES = 15;
     private static final long MAXIMUM_MATCH_COUNT = 10_000;
 
+    /** A join on keys with at most this many values still compares a fixed fraction of all pairs. */
+    private static final double MAXIMUM_KEY_COUNT = 100;
+
     /** Each ring doubles the references to the left input. */
     private static final int MAXIMUM_OPERATOR_COUNT = 60;
 
@@ -138,12 +141,20 @@ final class NearestMatch {
         return join.type() == JoinType.INNER
                 && distance.type() == ValueType.DOUBLE
                 && condition.distance() == null
-                && condition.keys().isEmpty()
+                && estimateKeyCount(join, condition) <= MAXIMUM_KEY_COUNT
                 && estimator.estimateRows(join.left()) * estimator.estimateRows(join.right())
                         > options.nestedLoopPairs()
                 && Relations.countOperators(join) <= MAXIMUM_OPERATOR_COUNT
                 && !Failures.canFail(join, join.condition())
                 && !Failures.canFail(join, distance);
+    }
+
+    /** Estimates the distinct join keys of the larger input; 1 if the join has no key. */
+    private double estimateKeyCount(Relation.Join join, JoinCondition condition) {
+        boolean isLeftLarger = estimator.estimateRows(join.left()) > estimator.estimateRows(join.right());
+        return estimator.estimateGroups(
+                isLeftLarger ? join.left() : join.right(),
+                condition.keys().stream().map(key -> isLeftLarger ? key.left() : key.right()).toList());
     }
 
     /** The first circle is expected to hold twice the needed rows, if the right rows fill their bounding box evenly. */
