@@ -61,16 +61,6 @@ class KnownIssuesTest {
         assertThat(load.exitStatus()).as(load.errorOutput()).isZero();
     }
 
-    @Test
-    @ExpectedToFail(value = "K20", withExceptions = AssertionError.class)
-    void computesARunningMedianBeyondMemory() throws IOException {
-        startCluster(1, Map.of("query.scan_memory", "100k"));
-        generateRelease(20_000);
-        assertAnswered(
-                "SELECT MAX(m) FROM (SELECT MEDIAN(mjd) OVER (ORDER BY detection_id) AS m FROM detection) AS t",
-                "reading each from disk");
-    }
-
     /** The query has about 10^12 pairs, so no machine enumerates them within the limit. */
     @Test
     @ExpectedToFail(value = "K21", withExceptions = AssertionError.class)
@@ -78,63 +68,6 @@ class KnownIssuesTest {
         startCluster(1, Map.of("query.sync_time_limit", "10s"));
         generateRelease(30_000);
         assertAnswered("SELECT COUNT(*) FROM detection AS a JOIN detection AS b ON a.mjd < b.mjd", "time_limit");
-    }
-
-    @Test
-    @ExpectedToFail(value = "FAIL15", withExceptions = AssertionError.class)
-    void plansALongChainOfDependentSubqueries() throws IOException {
-        startCluster(1, Map.of());
-        generateRelease(1000);
-        assertAnswered(
-                "SELECT COUNT(*) FROM (SELECT dec AS v FROM object) AS s0"
-                        + IntStream.rangeClosed(1, 14)
-                                .mapToObj(index ->
-                                        " CROSS JOIN LATERAL (SELECT TOP 1 o.dec AS v FROM object AS o WHERE o.dec + o.ra > s%d.v ORDER BY o.dec) AS s%d"
-                                                .formatted(index - 1, index))
-                                .collect(Collectors.joining()),
-                "relational operators");
-    }
-
-    @Test
-    @ExpectedToFail(value = "FAIL16", withExceptions = AssertionError.class)
-    void guardsASubqueryByACaseInTheConditionOfAnOuterJoin() throws IOException {
-        startCluster(1, Map.of());
-        generateRelease(1000);
-        assertAnswered(
-                "SELECT COUNT(*) FROM object AS o LEFT JOIN visit AS v ON CASE WHEN v.visit_id = o.tract AND o.object_class = '1'"
-                        + " THEN CAST(o.object_class AS INTEGER) IN (SELECT visit_id FROM visit) END",
-                "cannot CAST");
-    }
-
-    @Test
-    @ExpectedToFail(value = "FAIL17", withExceptions = AssertionError.class)
-    void evaluatesNoSubqueryForRowsThatAnEarlierOneExcludes() throws IOException {
-        startCluster(1, Map.of());
-        generateRelease(300);
-        // The fourth subquery has no rows.
-        assertAnswered(
-                "SELECT COUNT(*) FROM object AS o"
-                        + IntStream.rangeClosed(1, 4)
-                                .mapToObj(index ->
-                                        " CROSS JOIN LATERAL (SELECT TOP 1 CAST(v.band || o.object_class AS VARCHAR) AS x, CAST(v.mjd + o.ra AS INTEGER) AS y FROM visit AS v WHERE v.visit_id + o.ra < %d ORDER BY v.visit_id) AS s%d"
-                                                .formatted(index == 4 ? -5 : 370, index))
-                                .collect(Collectors.joining())
-                        + " CROSS JOIN LATERAL (SELECT TOP 1 CAST(o.object_class || v.band AS INTEGER) AS x FROM visit AS v WHERE v.visit_id < 3 ORDER BY 1) AS t",
-                "cannot CAST");
-    }
-
-    @Test
-    @ExpectedToFail(value = "CRASH12", withExceptions = AssertionError.class)
-    void computesARunningArgumentMaximumOfLongText() throws IOException {
-        startCluster(1, Map.of());
-        Path file = Files.writeString(
-                directory.resolve("t.csv"),
-                IntStream.range(0, 200_000)
-                        .mapToObj(index -> index + "," + "z".repeat(index == 5 ? 20_000 : 1))
-                        .collect(Collectors.joining("\n", "id,note\n", "\n")));
-        String sql =
-                "SELECT MAX(m) FROM (SELECT ARG_MAX(note, CHAR_LENGTH(note)) OVER (ORDER BY id) AS m FROM TAP_UPLOAD.t) AS s";
-        assertAnswered(new TapQuery(sql, "csv").withUpload("t", file), "exhausted the heap");
     }
 
     private void assertAnswered(String sql, String knownMessage) {
