@@ -183,16 +183,18 @@ class PlanShapeTest implements PlanningContext {
         String sql = "SELECT a.object_id, MIN(DISTANCE(a.ra, a.dec, b.ra, b.dec)) FROM object a JOIN object b ON "
                 + condition + " GROUP BY 1";
 
-        assertThat(new Planner().plan(sql, this).plan().getStagesList().stream()
-                        .flatMap(stage -> Stages.streamNodes(stage.getRoot()))
-                        .anyMatch(node -> node.hasNeighborJoin()))
+        assertThat(new Planner()
+                        .plan(sql, this).plan().getStagesList().stream()
+                                .flatMap(stage -> Stages.streamNodes(stage.getRoot()))
+                                .anyMatch(node -> node.hasNeighborJoin()))
                 .isEqualTo(expectedRings);
     }
 
     @Test
     void prunesTheStoredInputOfAChainOfSubqueries() {
         String sql = IntStream.rangeClosed(1, 12)
-                .mapToObj(index -> "CROSS JOIN LATERAL (SELECT TOP 1 CAST(v.band || o.class AS INTEGER) FROM visit v) t" + index)
+                .mapToObj(index ->
+                        "CROSS JOIN LATERAL (SELECT TOP 1 CAST(v.band || o.class AS INTEGER) FROM visit v) t" + index)
                 .collect(Collectors.joining(" ", "SELECT o.ra FROM object o ", " WHERE o.object_id = 5"));
 
         assertThat(new Planner().plan(sql, this).plan().getStagesList().stream().flatMap(Stages::streamScans))

@@ -75,7 +75,9 @@ class SubqueryChainTest {
                 + " SELECT a.x FROM w a, w b) t";
         assertEquivalent(
                 "WITH c AS (SELECT TOP 100000 flags AS x FROM object), d AS (SELECT s0.x AS f, t.x FROM c s0"
-                        + repeatSubquery(DEPENDENT_SUBQUERY, 9).replace("TOP 1 v.visit_id", "MIN(v.visit_id)").replace(" ORDER BY v.visit_id", "")
+                        + repeatSubquery(DEPENDENT_SUBQUERY, 9)
+                                .replace("TOP 1 v.visit_id", "MIN(v.visit_id)")
+                                .replace(" ORDER BY v.visit_id", "")
                         + sharingSubquery + ") SELECT x FROM d WHERE f = 1 UNION ALL SELECT x FROM d WHERE f = 2",
                 "SELECT flags + 9 FROM object WHERE flags IN (1, 2)");
     }
@@ -88,7 +90,8 @@ class SubqueryChainTest {
     }
 
     private static void assertEquivalent(String sql, String expectedSql) {
-        List<List<Object>> expected = PlanRunner.execute(TestCatalog.WITH_ORPHANS, PlannerOptions.DEFAULT, expectedSql, 0);
+        List<List<Object>> expected =
+                PlanRunner.execute(TestCatalog.WITH_ORPHANS, PlannerOptions.DEFAULT, expectedSql, 0);
         assertThat(expected).isNotEmpty();
         for (PlannerOptions options :
                 List.of(PlannerOptions.DEFAULT, PlannerOptions.scaleTo(0), PlannerOptions.scaleTo(2000))) {

@@ -1,13 +1,13 @@
 package org.skyshard.executor.window;
 
-import org.skyshard.common.vector.BatchBuilder;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.api.ExecutionContext;
@@ -58,7 +58,9 @@ final class PartitionBlocks implements AutoCloseable {
             }
         }
         rows.commitRows(sorted.length);
-        int[] indexes = Arrays.stream(positions).map(position -> Arrays.binarySearch(sorted, position)).toArray();
+        int[] indexes = Arrays.stream(positions)
+                .map(position -> Arrays.binarySearch(sorted, position))
+                .toArray();
         return Batches.gather(rows.build(), indexes, 0, indexes.length);
     }
 

@@ -1,12 +1,12 @@
 package org.skyshard.executor.window;
 
-import org.skyshard.plan.WindowCalls;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.executor.aggregate.range.RangeAggregator;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.plan.WindowCall;
+import org.skyshard.plan.WindowCalls;
 
 /** Evaluates a window call by random access to a spilled partition, with memory that does not grow with its frames. */
 interface SpilledCall {

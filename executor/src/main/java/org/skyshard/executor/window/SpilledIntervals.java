@@ -79,7 +79,8 @@ final class SpilledIntervals implements DistinctIntervals.Receiver, AutoCloseabl
                     row++;
                 }
                 Batch slice = Batches.slice(batch, firstRow, row - firstRow);
-                tree.addIntervals(slice, getBounds(slice, startColumn, offset), getBounds(slice, startColumn + 1, offset));
+                tree.addIntervals(
+                        slice, getBounds(slice, startColumn, offset), getBounds(slice, startColumn + 1, offset));
                 if (row == batch.rowCount()) {
                     batch = sorted.readBatch();
                     row = 0;

@@ -2,7 +2,6 @@ package org.skyshard.executor.window;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -62,7 +61,9 @@ final class SpilledRanks implements RankedValues, AutoCloseable {
                         .filter(row -> RankedValues.hasValue(call, input::getColumn, row))
                         .toArray();
                 for (int index = 0; index < argumentTypes.size(); index++) {
-                    arguments.getColumn(index).appendRows(input.getColumn(call.getArgumentColumns(index)), rows, 0, rows.length);
+                    arguments
+                            .getColumn(index)
+                            .appendRows(input.getColumn(call.getArgumentColumns(index)), rows, 0, rows.length);
                 }
                 for (int row : rows) {
                     arguments.getColumn(argumentTypes.size()).appendLong(blocks.getStart(block) + row);

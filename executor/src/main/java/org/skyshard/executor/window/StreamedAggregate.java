@@ -1,17 +1,11 @@
 package org.skyshard.executor.window;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
-import java.util.Objects;
-import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
-import org.skyshard.common.vector.Batches;
-import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.executor.aggregate.AggregateOperators;
-import org.skyshard.executor.aggregate.range.Ranges;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;

@@ -1,9 +1,6 @@
 package org.skyshard.executor.window;
 
-import org.skyshard.plan.AggregateCall;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
@@ -25,6 +23,7 @@ import org.skyshard.executor.aggregate.OperatorHarness;
 import org.skyshard.executor.aggregate.RandomRows;
 import org.skyshard.executor.aggregate.ReferenceAggregates;
 import org.skyshard.executor.aggregate.range.RangeAggregator;
+import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.Literal;
 import org.skyshard.plan.PlanNode;
@@ -199,12 +198,14 @@ class WindowOperatorsTest {
 
     /** The reference checks a sample of the rows, because it reads every frame. */
     @ParameterizedTest
-    @CsvSource({"0, 30000, 100000", "1, 30000, 100000", "2, 14000, 2000000", "3, 14000, 2000000", "4, 3000, 1000000000"})
+    @CsvSource({"0, 30000, 100000", "1, 30000, 100000", "2, 14000, 2000000", "3, 14000, 2000000", "4, 3000, 1000000000"
+    })
     void computesPercentilesAndDistinctAggregatesOfWideFrames(int seed, int rowCount, long memoryBytes) {
         Random random = new Random(seed);
         List<List<Object>> rows = createRows(random, rowCount);
         int orderColumn = seed == 3 ? RandomRows.SMALL_INTEGER : UNIQUE_COLUMN;
-        Window.Builder window = Window.newBuilder().addOrderKeys(SortKey.newBuilder().setColumn(orderColumn));
+        Window.Builder window =
+                Window.newBuilder().addOrderKeys(SortKey.newBuilder().setColumn(orderColumn));
         while (window.getCallsCount() < 12) {
             WindowCall.Builder call = createCall(random, List.of(orderColumn)).toBuilder();
             for (WindowCall.Bound.Builder bound : List.of(call.getStartBuilder(), call.getEndBuilder())) {
@@ -233,7 +234,8 @@ class WindowOperatorsTest {
         ReferenceWindow reference = new ReferenceWindow(partition, window.getOrderKeysList());
         for (int index : List.of(0, random.nextInt(rowCount), random.nextInt(rowCount), rowCount - 1)) {
             for (int call = 0; call < window.getCallsCount(); call++) {
-                reference.assertResult(window.getCalls(call), index, partition.get(index).get(TYPES.size() + call));
+                reference.assertResult(
+                        window.getCalls(call), index, partition.get(index).get(TYPES.size() + call));
             }
         }
         assertThat(spillDirectory).isEmptyDirectory();

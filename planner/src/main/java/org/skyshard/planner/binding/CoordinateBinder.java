@@ -1,6 +1,5 @@
 package org.skyshard.planner.binding;
 
-import org.skyshard.common.sky.SkyFrame;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -9,6 +8,7 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Types;
@@ -85,7 +85,8 @@ final class CoordinateBinder {
     private String findUcd(@Nullable Field field) {
         return field == null
                 ? ""
-                : FieldAnnotations.findCoordinateUcd(field, expressions.getScope().getVisibleFields());
+                : FieldAnnotations.findCoordinateUcd(
+                        field, expressions.getScope().getVisibleFields());
     }
 
     private static List<SqlNode> findArithmeticOperands(SqlCall call) {
@@ -95,8 +96,16 @@ final class CoordinateBinder {
             case DIVIDE, MOD, CAST, FLOOR, CEIL -> operands.subList(0, 1);
             default ->
                 switch (ExpressionBinder.getFunctionName(call)) {
-                    case "IN_UNIT", "MOD", "ROUND", "TRUNCATE", "FLOOR", "CEIL", "CEILING", "DEGREES", "RADIANS", "SUM" ->
-                        operands.subList(0, 1);
+                    case "IN_UNIT",
+                            "MOD",
+                            "ROUND",
+                            "TRUNCATE",
+                            "FLOOR",
+                            "CEIL",
+                            "CEILING",
+                            "DEGREES",
+                            "RADIANS",
+                            "SUM" -> operands.subList(0, 1);
                     default -> List.of();
                 };
         };

@@ -120,7 +120,8 @@ final class ExpressionBinder {
         if (getFunctionName(call).equals("IN_UNIT")
                 || (call.getKind() == SqlKind.CAST && Types.isFloatingPoint(value.type()))) {
             Field source = findSource(call.operand(0), bind(call.operand(0)));
-            Field coordinate = source == null ? null : FieldAnnotations.convertCoordinate(source, scope.getVisibleFields());
+            Field coordinate =
+                    source == null ? null : FieldAnnotations.convertCoordinate(source, scope.getVisibleFields());
             String targetUnit = new UnitBinder(this).getTargetUnit(node);
             if (coordinate != null && !targetUnit.isEmpty()) {
                 coordinate = coordinate.withAnnotations(

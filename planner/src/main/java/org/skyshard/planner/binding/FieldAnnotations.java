@@ -41,7 +41,9 @@ public final class FieldAnnotations {
     static Field isolateField(Field field, String name, List<Field> tableFields) {
         // Coordinates are equatorial by default.
         boolean keepsSystem = findCoordinateUcd(field, tableFields).startsWith("pos.eq.");
-        return keepsSystem ? renameField(field, name, tableFields) : renameField(field, "", tableFields).withName(name);
+        return keepsSystem
+                ? renameField(field, name, tableFields)
+                : renameField(field, "", tableFields).withName(name);
     }
 
     /** Returns a field for a computed longitude or latitude in {@code frame}. */

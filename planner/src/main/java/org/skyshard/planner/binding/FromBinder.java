@@ -1,6 +1,5 @@
 package org.skyshard.planner.binding;
 
-import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -258,7 +258,8 @@ final class FromBinder {
                     Determinism.makeRepeatable(left), Determinism.makeRepeatable(right), condition, scope);
         }
         if (guardsByBothInputs(condition, scope, left, right)) {
-            return createJoinOnMatches(type, KeyedRelation.addKeys(Determinism.makeRepeatable(left)), right, condition, scope);
+            return createJoinOnMatches(
+                    type, KeyedRelation.addKeys(Determinism.makeRepeatable(left)), right, condition, scope);
         }
         // A subquery that depends on the right input is joined to it, which may make it lateral.
         RelationBuilder leftBuilder = new RelationBuilder(scope, left);

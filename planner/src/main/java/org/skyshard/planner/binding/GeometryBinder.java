@@ -128,8 +128,11 @@ final class GeometryBinder {
         Field source = longitude != null ? longitude : latitude;
         Field coordinate = source == null
                 ? null
-                : FieldAnnotations.convertCoordinate(source, expressions.getScope().getVisibleFields());
-        return coordinate == null ? CoordinateSystem.DEFAULT : CoordinateSystem.inferFromColumns(coordinate, coordinate);
+                : FieldAnnotations.convertCoordinate(
+                        source, expressions.getScope().getVisibleFields());
+        return coordinate == null
+                ? CoordinateSystem.DEFAULT
+                : CoordinateSystem.inferFromColumns(coordinate, coordinate);
     }
 
     /** Returns the point of two coordinates, in the system that they imply. */
@@ -138,10 +141,7 @@ final class GeometryBinder {
         Field longitude = expressions.findSource(longitudeNode, position.getFirst());
         Field latitude = expressions.findSource(latitudeNode, position.getLast());
         position.replaceAll(value -> Coercions.toDouble(name, value));
-        return new Geometry(
-                GeometryType.POINT,
-inferSystem(longitude, latitude),
-                position);
+        return new Geometry(GeometryType.POINT, inferSystem(longitude, latitude), position);
     }
 
     /** Returns the coordinates that a HEALPix index is computed from: ICRS, if the query names the point's frame. */

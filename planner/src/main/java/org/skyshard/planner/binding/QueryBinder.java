@@ -1,12 +1,12 @@
 package org.skyshard.planner.binding;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -152,8 +152,9 @@ public final class QueryBinder {
             }
             valuesByColumn.add(ExpressionBinder.reportAt(values, () -> Coercions.unify("VALUES", column)));
             fields.add(Field.create(
-                    "column" + (index + 1),
-                    new Column(valuesByColumn.getLast().getFirst().type())).withAnnotations("", FieldAnnotations.mergeCoordinateUcds(ucds), "", Field.Position.OTHER));
+                            "column" + (index + 1),
+                            new Column(valuesByColumn.getLast().getFirst().type()))
+                    .withAnnotations("", FieldAnnotations.mergeCoordinateUcds(ucds), "", Field.Position.OTHER));
         }
         List<Column> columns = fields.stream().map(Field::column).toList();
         List<List<Constant>> constantRows = new ArrayList<>();

@@ -1,6 +1,5 @@
 package org.skyshard.planner.binding;
 
-import org.skyshard.planner.logical.Relations;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +15,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlWindow;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.planner.logical.Aggregation;
+import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;

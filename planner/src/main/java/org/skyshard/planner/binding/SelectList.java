@@ -68,7 +68,9 @@ final class SelectList {
                     name,
                     value,
                     source.geometry(),
-                    items.size() == 1 ? FieldAnnotations.isolateField(source, name, expressions.getScope().fields) : FieldAnnotations.renameField(source, name, expressions.getScope().fields));
+                    items.size() == 1
+                            ? FieldAnnotations.isolateField(source, name, expressions.getScope().fields)
+                            : FieldAnnotations.renameField(source, name, expressions.getScope().fields));
         }
         String unit = new UnitBinder(expressions).getResultUnit(node);
         if (!unit.isEmpty()) {

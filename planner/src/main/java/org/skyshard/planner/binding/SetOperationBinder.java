@@ -144,7 +144,8 @@ final class SetOperationBinder {
                 isConstant(input, assignments.getOrDefault(column, column));
             case Relation.Union union -> union.inputs().stream().allMatch(input -> isConstant(input, column));
             case Relation.Aggregate(var input, var keys, var _) -> keys.contains(column) && isConstant(input, column);
-            case Relation.Filter _, Relation.Sort _ -> isConstant(relation.getInputs().getFirst(), column);
+            case Relation.Filter _, Relation.Sort _ ->
+                isConstant(relation.getInputs().getFirst(), column);
             default -> false;
         };
     }

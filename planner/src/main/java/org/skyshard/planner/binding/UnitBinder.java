@@ -42,7 +42,15 @@ final class UnitBinder {
     /** Returns the unit that a function gives whatever its arguments' units are; empty for any other node. */
     String getResultUnit(SqlNode node) {
         return switch (ExpressionBinder.getFunctionName(node)) {
-            case "DISTANCE", "COORD1", "COORD2", "GALACTIC_L", "GALACTIC_B", "GALACTIC_LONGITUDE", "GALACTIC_LATITUDE", "ECLIPTIC_LONGITUDE", "ECLIPTIC_LATITUDE" -> "deg";
+            case "DISTANCE",
+                    "COORD1",
+                    "COORD2",
+                    "GALACTIC_L",
+                    "GALACTIC_B",
+                    "GALACTIC_LONGITUDE",
+                    "GALACTIC_LATITUDE",
+                    "ECLIPTIC_LONGITUDE",
+                    "ECLIPTIC_LATITUDE" -> "deg";
             case "AREA" -> "deg**2";
             default -> getTargetUnit(node);
         };
@@ -78,14 +86,15 @@ final class UnitBinder {
         if (!resultUnit.isEmpty()) {
             return resultUnit;
         }
-        return deriveCommonUnit(switch (call.getKind()) {
-            case PLUS, MINUS, MINUS_PREFIX, PLUS_PREFIX -> call.getOperandList();
-            default ->
-                switch (ExpressionBinder.getFunctionName(call)) {
-                    case "ABS", "SUM", "STDDEV_POP", "STDDEV_SAMP" -> call.getOperandList();
-                    default -> ValueOperands.findOperands(call);
-                };
-        });
+        return deriveCommonUnit(
+                switch (call.getKind()) {
+                    case PLUS, MINUS, MINUS_PREFIX, PLUS_PREFIX -> call.getOperandList();
+                    default ->
+                        switch (ExpressionBinder.getFunctionName(call)) {
+                            case "ABS", "SUM", "STDDEV_POP", "STDDEV_SAMP" -> call.getOperandList();
+                            default -> ValueOperands.findOperands(call);
+                        };
+                });
     }
 
     /** A literal has the unit of the other operands. */

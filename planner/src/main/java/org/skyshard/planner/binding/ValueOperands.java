@@ -28,7 +28,9 @@ final class ValueOperands {
                 switch (ExpressionBinder.getFunctionName(call)) {
                     case "COALESCE", "IFNULL", "GREATEST", "LEAST" -> operands;
                     case "LAG", "LEAD" ->
-                        Stream.concat(operands.stream().limit(1), operands.stream().skip(2))
+                        Stream.concat(
+                                        operands.stream().limit(1),
+                                        operands.stream().skip(2))
                                 .toList();
                     case "NULLIF",
                             "MIN",

@@ -16,7 +16,10 @@ public final class ChunkLocality {
     }
 
     public static boolean scansChunks(Relation relation) {
-        return Relations.contains(relation, node -> (node instanceof Relation.Scan scan && isChunked(scan.table())) || (node instanceof Relation.Reference reference && reference.scansChunks()));
+        return Relations.contains(
+                relation,
+                node -> (node instanceof Relation.Scan scan && isChunked(scan.table()))
+                        || (node instanceof Relation.Reference reference && reference.scansChunks()));
     }
 
     /** Returns the value's origin if it is a chunked table and no operator in between needs an exchange; else null. */

@@ -124,7 +124,9 @@ public record IntervalCondition(Scalar leftMinimum, Scalar leftMaximum, Scalar r
             // A quotient may underflow to 0, so a bound near 0 is widened.
             double bound = Math.abs(maximum) < Double.MIN_NORMAL ? Double.MIN_NORMAL : maximum;
             addDifferences(join, first, bound * Constant.getNumber(last), negated, inequalities);
-        } else if (call.function() == Function.DIVIDE && Types.isInteger(call.type()) && Constant.getNumber(last) >= 1) {
+        } else if (call.function() == Function.DIVIDE
+                && Types.isInteger(call.type())
+                && Constant.getNumber(last) >= 1) {
             // An integer quotient, such as DATE_DIFF, is truncated by less than 1.
             addDifferences(join, first, (maximum + 1) * Constant.getNumber(last), negated, inequalities);
         } else if (call.function() == Function.SUBTRACT

@@ -35,7 +35,8 @@ public record KeyedRelation(Relation relation, List<Column> keys) {
                 yield new KeyedRelation(Relations.mapInputs(relation, _ -> input.relation), input.keys);
             }
             // The input of a shared relation must have the same columns in all references.
-            case Relation.Shared _, Relation.Let _, Relation.Reference _, Relation.Expand _ -> numberDuplicates(relation);
+            case Relation.Shared _, Relation.Let _, Relation.Reference _, Relation.Expand _ ->
+                numberDuplicates(relation);
         };
     }
 

@@ -195,7 +195,8 @@ public sealed interface Relation {
      * @param input a version of that source, from which sizes and other properties are derived; traversals do not visit it
      * @param outerColumns the columns of enclosing queries that the source references
      */
-    record Reference(SharedKey key, List<Column> columns, Relation input, List<Scalar> outerColumns, boolean scansChunks)
+    record Reference(
+            SharedKey key, List<Column> columns, Relation input, List<Scalar> outerColumns, boolean scansChunks)
             implements Unary {
         public static Reference create(SharedKey key, Relation source) {
             return new Reference(

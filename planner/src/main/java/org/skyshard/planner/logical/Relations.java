@@ -1,6 +1,5 @@
 package org.skyshard.planner.logical;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.planner.scalar.Column;
@@ -141,15 +141,19 @@ public final class Relations {
 
     /** Applies {@code transform} to each reference with {@code key}. */
     public static Relation mapReferences(
-            Relation relation, Relation.SharedKey key, java.util.function.Function<Relation.Reference, Relation> transform) {
-        return relation instanceof Relation.Reference reference && reference.key().equals(key)
+            Relation relation,
+            Relation.SharedKey key,
+            java.util.function.Function<Relation.Reference, Relation> transform) {
+        return relation instanceof Relation.Reference reference
+                        && reference.key().equals(key)
                 ? transform.apply(reference)
                 : mapInputs(relation, input -> mapReferences(input, key, transform));
     }
 
     /** Returns the references with {@code key}. */
     public static Stream<Relation.Reference> streamReferences(Relation relation, Relation.SharedKey key) {
-        return relation instanceof Relation.Reference reference && reference.key().equals(key)
+        return relation instanceof Relation.Reference reference
+                        && reference.key().equals(key)
                 ? Stream.of(reference)
                 : relation.getInputs().stream().flatMap(input -> streamReferences(input, key));
     }

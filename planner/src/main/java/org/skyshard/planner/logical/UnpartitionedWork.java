@@ -1,6 +1,5 @@
 package org.skyshard.planner.logical;
 
-import org.skyshard.common.schema.TableKind;
 import org.skyshard.planner.scalar.Scalar;
 
 /** Estimates the work on replicated tables, uploads and VALUES alone, which no pruning of chunks reduces. */

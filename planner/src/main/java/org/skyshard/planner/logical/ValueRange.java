@@ -140,7 +140,8 @@ public record ValueRange(double minimum, double maximum) {
     private static ValueRange deriveTimestampField(String name) {
         return Enums.getIfPresent(ChronoField.class, name)
                 .toJavaUtil()
-                .map(field -> enclose((double) field.range().getMinimum(), (double) field.range().getMaximum()))
+                .map(field -> enclose((double) field.range().getMinimum(), (double)
+                        field.range().getMaximum()))
                 .orElse(UNBOUNDED);
     }
 

@@ -1,6 +1,5 @@
 package org.skyshard.planner.physical;
 
-import java.util.Objects;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.skyshard.common.schema.TableSchema;
@@ -145,7 +145,8 @@ public final class StagePlanner {
     /** Ends the stages of {@code branches}, and returns a fragment that reads their rows: in partitions if they are many. */
     private Fragment storeRows(Relation relation, List<Fragment> branches) {
         double bytes = estimator.estimateBytes(relation);
-        Fragment stored = branches.stream().allMatch(Fragment::isSingle) || bytes <= stages.getOptions().broadcastBytes()
+        Fragment stored = branches.stream().allMatch(Fragment::isSingle)
+                        || bytes <= stages.getOptions().broadcastBytes()
                 ? stages.gather(branches)
                 : stages.colocate(branches, relation.getColumns(), bytes);
         return stored.isSingle() ? stages.materialize(stored) : stored;

@@ -1,6 +1,5 @@
 package org.skyshard.planner.rewrite;
 
-import org.skyshard.planner.logical.WindowTies;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -22,6 +21,7 @@ import org.skyshard.planner.logical.Failures;
 import org.skyshard.planner.logical.KeyedRelation;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.logical.WindowTies;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;

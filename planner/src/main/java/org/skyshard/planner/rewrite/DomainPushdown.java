@@ -1,9 +1,9 @@
 package org.skyshard.planner.rewrite;
 
-import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.planner.logical.Relation;

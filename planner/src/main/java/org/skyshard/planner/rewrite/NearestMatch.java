@@ -154,7 +154,9 @@ final class NearestMatch {
         boolean isLeftLarger = estimator.estimateRows(join.left()) > estimator.estimateRows(join.right());
         return estimator.estimateGroups(
                 isLeftLarger ? join.left() : join.right(),
-                condition.keys().stream().map(key -> isLeftLarger ? key.left() : key.right()).toList());
+                condition.keys().stream()
+                        .map(key -> isLeftLarger ? key.left() : key.right())
+                        .toList());
     }
 
     /** The first circle is expected to hold twice the needed rows, if the right rows fill their bounding box evenly. */

@@ -61,9 +61,13 @@ final class PredicatePushdown {
                         && Relations.streamReferences(node, let.key()).findAny().isPresent());
         List<Scalar> remaining = new ArrayList<>(conjuncts);
         Relation source = push(
-                let.source(), isSourceShared ? List.of() : removeOver(let, remaining, let.source().getColumns()));
+                let.source(),
+                isSourceShared
+                        ? List.of()
+                        : removeOver(let, remaining, let.source().getColumns()));
         Relation.Reference filtered = Relation.Reference.create(let.key(), source);
-        Relation input = Relations.mapReferences(let.input(), let.key(), reference -> filtered.withColumns(reference.columns()));
+        Relation input =
+                Relations.mapReferences(let.input(), let.key(), reference -> filtered.withColumns(reference.columns()));
         return new Relation.Let(source, push(input, remaining), let.key());
     }
 

@@ -76,7 +76,8 @@ final class ProjectionPullUp {
     /** Each reference computes the deferred values of the source, unless they move further. */
     private static Result pullFromLet(Relation.Let let) {
         Result source = pull(let.source());
-        Relation completed = Relations.extend(Relation.Reference.create(let.key(), source.relation()), source.deferred());
+        Relation completed =
+                Relations.extend(Relation.Reference.create(let.key(), source.relation()), source.deferred());
         Result input = pull(Relations.mapReferences(
                 let.input(), let.key(), reference -> Relations.select(completed, reference.columns())));
         return new Result(new Relation.Let(source.relation(), input.relation(), let.key()), input.deferred());

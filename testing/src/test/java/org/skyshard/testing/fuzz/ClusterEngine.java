@@ -14,7 +14,6 @@ import org.skyshard.cli.cluster.ClusterLayout;
 import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.node.Ports;
-import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.testing.ProcessCluster;
@@ -43,7 +42,8 @@ final class ClusterEngine implements FuzzEngine {
         this(directory, shape, longRunning, 1);
     }
 
-    private ClusterEngine(Path directory, ClusterShape shape, boolean longRunning, int coordinatorCount) throws IOException {
+    private ClusterEngine(Path directory, ClusterShape shape, boolean longRunning, int coordinatorCount)
+            throws IOException {
         this.directory = directory;
         this.shape = shape;
         this.coordinatorCount = coordinatorCount;
@@ -76,8 +76,8 @@ final class ClusterEngine implements FuzzEngine {
         return (catalog, reference, seed) -> {
             ClusterShape shape = ClusterShape.pick(seed, catalog);
             System.out.println("seed " + seed + ": " + shape);
-            ClusterEngine engine =
-                    new ClusterEngine(Files.createTempDirectory(directory, "seed" + seed + "-"), shape, longRunning, coordinatorCount);
+            ClusterEngine engine = new ClusterEngine(
+                    Files.createTempDirectory(directory, "seed" + seed + "-"), shape, longRunning, coordinatorCount);
             try {
                 engine.loadCatalog(catalog, reference, shape.chunkBytes());
             } catch (Exception failure) {
@@ -151,7 +151,8 @@ final class ClusterEngine implements FuzzEngine {
         try (cluster;
                 client) {
             if (restarting) {
-                System.out.println(Futures.getUnchecked(restarts) + ", requests repeated: " + client.getRepeatedRequestCount());
+                System.out.println(
+                        Futures.getUnchecked(restarts) + ", requests repeated: " + client.getRepeatedRequestCount());
             }
         }
     }

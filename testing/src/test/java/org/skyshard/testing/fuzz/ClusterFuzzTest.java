@@ -12,7 +12,11 @@ class ClusterFuzzTest {
     @Test
     void answersGeneratedQueriesLikeOneDatabase() throws Exception {
         FuzzOptions options = FuzzOptions.readProperties(1, 200);
-        new Fuzzer(options, ClusterEngine.createFactory(directory, options.queriesPerRound() > 500, Integer.getInteger("fuzz.coordinators", 1)), System.out)
+        new Fuzzer(
+                        options,
+                        ClusterEngine.createFactory(
+                                directory, options.queriesPerRound() > 500, Integer.getInteger("fuzz.coordinators", 1)),
+                        System.out)
                 .verifyRounds();
     }
 }

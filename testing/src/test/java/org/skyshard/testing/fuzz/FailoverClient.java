@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.common.client.JobSummary;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.testing.ProcessCluster;

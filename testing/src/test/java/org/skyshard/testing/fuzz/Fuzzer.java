@@ -19,7 +19,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Compares an engine with a reference database on generated queries, and prints each failure in minimized form. */
@@ -232,9 +231,7 @@ final class Fuzzer {
                                 Throwables.getRootCause(failure).getStackTrace())
                         .limit(3)
                         .toList();
-                return new Verdict(
-                        Outcome.ENGINE_FAILED,
-                        failure + "\n  at " + frames);
+                return new Verdict(Outcome.ENGINE_FAILED, failure + "\n  at " + frames);
             }
             ResultComparator comparator = new ResultComparator(query);
             Optional<String> difference = comparator.findDifference(actual, expected);

@@ -1,14 +1,14 @@
 package org.skyshard.executor.aggregate.accumulator;
 
-import org.skyshard.common.vector.BytesDictionary;
-import org.skyshard.common.vector.BytesColumn;
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.aggregate.input.InputRows;
@@ -94,7 +94,10 @@ final class ArgExtremumAccumulator implements Accumulator {
                     && (keys[group] == null
                             || Integer.signum(Long.compare(keyWords[position], keys[group].word)) * direction >= 0)) {
                 int row = rows.getRow(position);
-                addPair(group, encodeDatum(keyType, keyColumn, row, longKeys), encodeDatum(valueType, valueColumn, row, longValues));
+                addPair(
+                        group,
+                        encodeDatum(keyType, keyColumn, row, longKeys),
+                        encodeDatum(valueType, valueColumn, row, longValues));
             }
         });
     }
@@ -130,7 +133,8 @@ final class ArgExtremumAccumulator implements Accumulator {
     @Override
     public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
         if (!OrderedKeys.isSupported(valueType)) {
-            return OrderedBytes.decodeValues(valueType, count, index -> values[groups[index]] == null ? null : values[groups[index]].bytes);
+            return OrderedBytes.decodeValues(
+                    valueType, count, index -> values[groups[index]] == null ? null : values[groups[index]].bytes);
         }
         ColumnBuilder results = ColumnBuilder.create(valueType);
         for (int i = 0; i < count; i++) {

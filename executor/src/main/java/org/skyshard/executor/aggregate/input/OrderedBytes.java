@@ -1,11 +1,10 @@
 package org.skyshard.executor.aggregate.input;
 
-import org.skyshard.common.vector.Vectors;
-import java.util.function.IntFunction;
-import java.util.IdentityHashMap;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.BytesColumn;
@@ -13,6 +12,7 @@ import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
+import org.skyshard.common.vector.Vectors;
 
 /** Maps the values that {@link OrderedKeys} does not support to byte arrays with the same order, compared unsigned. */
 public final class OrderedBytes {

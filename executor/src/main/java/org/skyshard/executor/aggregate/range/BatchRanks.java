@@ -34,7 +34,8 @@ final class BatchRanks implements RankedValues {
         RowComparator comparator = new RowComparator(keys);
         for (int position : RowSorter.sortRows(values, keys)) {
             if (RankedValues.hasValue(call, batch::getColumn, rows[position])) {
-                if (getMaximumRank() == NO_VALUE || comparator.compare(values, positions.topInt(), values, position) != 0) {
+                if (getMaximumRank() == NO_VALUE
+                        || comparator.compare(values, positions.topInt(), values, position) != 0) {
                     positions.add(position);
                 }
                 ranks[position] = getMaximumRank();

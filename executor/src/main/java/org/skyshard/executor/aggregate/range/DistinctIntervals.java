@@ -58,7 +58,8 @@ public final class DistinctIntervals {
 
     private void flushIntervals() {
         if (!positions.isEmpty()) {
-            receiver.addIntervals(values.gatherByPosition(positions.toIntArray()), starts.toIntArray(), ends.toIntArray());
+            receiver.addIntervals(
+                    values.gatherByPosition(positions.toIntArray()), starts.toIntArray(), ends.toIntArray());
             List.of(positions, starts, ends).forEach(IntArrayList::clear);
         }
     }

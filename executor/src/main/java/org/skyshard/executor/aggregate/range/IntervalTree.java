@@ -81,7 +81,8 @@ public final class IntervalTree {
     /** Adds the states of the inner nodes to their leaves. No value may be added afterwards. */
     public void completeLeaves() {
         int[] children = IntStream.range(ROOT + 1, 2 * leafCount).toArray();
-        accumulator.combineGroups(children, IntStream.of(children).map(child -> child / 2).toArray(), children.length);
+        accumulator.combineGroups(
+                children, IntStream.of(children).map(child -> child / 2).toArray(), children.length);
     }
 
     /** Completes the leaves, and returns the result of each. */

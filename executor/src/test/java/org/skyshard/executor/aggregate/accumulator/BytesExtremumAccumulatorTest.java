@@ -1,7 +1,5 @@
 package org.skyshard.executor.aggregate.accumulator;
 
-import org.skyshard.executor.aggregate.state.StateWriter;
-import org.skyshard.executor.aggregate.state.StateReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
@@ -12,6 +10,8 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.executor.aggregate.input.InputRows;
+import org.skyshard.executor.aggregate.state.StateReader;
+import org.skyshard.executor.aggregate.state.StateWriter;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.AggregateCall;
 
@@ -66,7 +66,8 @@ class BytesExtremumAccumulatorTest {
                 (BytesColumn) accumulator.computeResults(AggregateCall.getDefaultInstance(), groups, frameCount);
 
         assertThat(results.dictionary().size()).isLessThanOrEqualTo(2);
-        assertThat(List.of(results.getObject(0), results.getObject(frameCount - 1))).containsOnly(text);
+        assertThat(List.of(results.getObject(0), results.getObject(frameCount - 1)))
+                .containsOnly(text);
     }
 
     private static long[] createFullBitmap(int bitCount) {
