@@ -9,7 +9,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.zip.CRC32C;
@@ -99,7 +98,7 @@ public final class SpilledIntArray extends AbstractIntList implements AutoClosea
             if (writtenPages.get(pageIndex)) {
                 readPage(pageIndex, page);
             } else {
-                Arrays.fill(page.array(), (byte) 0);
+                page.clear().put(new byte[PAGE_BYTES]);
             }
             pages.put(pageIndex, page);
         }
@@ -159,7 +158,7 @@ public final class SpilledIntArray extends AbstractIntList implements AutoClosea
 
     private static int computeChecksum(int pageIndex, ByteBuffer page) {
         CRC32C checksum = new CRC32C();
-        checksum.update(page.array(), 0, CHECKSUM_OFFSET);
+        checksum.update(page.array(), page.arrayOffset(), CHECKSUM_OFFSET);
         return (int) checksum.getValue() ^ pageIndex;
     }
 
