@@ -6,7 +6,7 @@
 - **Cause:** A subquery reads its left input twice. A shared input was evaluated once, but still occurred twice in the tree, so the planner
   evaluated the subquery for a superset of its rows to stop the doubling.
 - **Fix:** `Relation.Let` holds such an input once, and `Relation.Reference` reads it. The superset is now used only for subqueries that cannot
-  fail. Filters, column pruning and failing select lists pass through the new operator. Both are logical, so the plan format is unchanged.
+  fail. It is also avoided if a value that it reads can fail. Filters, column pruning and failing select lists pass through the new operator. Both are logical, so the plan format is unchanged.
 - **Also:** A shared input of any size, such as a reused `WITH` query with ties, was gathered on one node. A large one is now hash partitioned.
 - **Cost:** From about the sixth subquery that can fail, each one exchanges the outer rows instead of staying in their chunks.
 - **Tests:** `SubqueryChainTest`, `PlanShapeTest.prunesTheStoredInputOfAChainOfSubqueries` and its case with `WITH r`.

@@ -45,6 +45,18 @@ class SubqueryChainTest {
     }
 
     @Test
+    void evaluatesNoOuterValueForRowsThatAnEarlierSubqueryExcludes() {
+        String exists =
+                " AND EXISTS (SELECT 1 FROM visit v WHERE v.visit_id + o.%s < %d GROUP BY band HAVING COUNT(*) > 0)";
+        assertEquivalent(
+                "SELECT o.object_id FROM (SELECT o.*, " + PARTIAL_CAST + " AS n FROM object o) o WHERE TRUE"
+                        + exists.formatted("dec", 1000).repeat(6) + exists.formatted("flags", 3)
+                        + exists.replace("v.visit_id + o.%s", "v.airmass + o.%s")
+                                .formatted("n", 1000),
+                "SELECT object_id FROM object WHERE flags < 3");
+    }
+
+    @Test
     void plansALongChainOfDependentSubqueries() {
         assertEquivalent(
                 "SELECT s0.object_id, s30.x FROM (SELECT object_id, flags AS x FROM object) s0"

@@ -215,7 +215,8 @@ public final class Decorrelator {
 
     /**
      * Skips the joins of earlier subqueries, which would otherwise double the plan for each further one. With
-     * {@code allowsSuperset}, it also skips operators that remove rows, once they have begun to double it.
+     * {@code allowsSuperset}, it also skips operators that remove rows, once they have begun to double it, unless a value
+     * could then fail for a removed row.
      */
     private static Relation findDomainSource(Relation left, Set<Column> columns, boolean allowsSuperset) {
         if (!allowsSuperset || countRepeatedOperators(left) <= MAXIMUM_REPEATED_OPERATORS) {
@@ -223,7 +224,12 @@ public final class Decorrelator {
         }
         Relation source = skipOperators(left, columns, MAXIMUM_REPEATED_OPERATORS);
         // A source that is not repeatable would be replaced by the whole left input.
-        return Determinism.isRepeatable(source) ? source : skipOperators(source, columns, 0);
+        source = Determinism.isRepeatable(source) ? source : skipOperators(source, columns, 0);
+        boolean hasFallibleValue = Relations.contains(
+                ColumnPruning.prune(source, columns),
+                node -> node instanceof Relation.Project(var input, var assignments)
+                        && assignments.values().stream().anyMatch(value -> Failures.canFail(input, value)));
+        return hasFallibleValue ? findDomainSource(left, columns, false) : source;
     }
 
     /** Skips the operators that keep all rows, and those that may remove some if they have more than {@code threshold} repeated operators. */
