@@ -1,5 +1,9 @@
 package org.skyshard.tap;
 
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.net.http.HttpResponse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -110,6 +114,52 @@ class RequestMemoryTest extends ServerFixture {
                         + "\r\n\r\n" + form));
             }
             await().atMost(Duration.ofMinutes(1)).until(() -> backend.blockedCount.get() == queryCount);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void readsNoMoreFormsThanRunningQueriesMayHold() throws Exception {
+        startServer(null);
+        String form = "QUERY=block&unknown=" + "x".repeat(8 << 20);
+        int fittingCount = Math.toIntExact(Runtime.getRuntime().maxMemory() / 8 / form.length());
+        List<Future<HttpResponse<String>>> responses = new ArrayList<>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                while (responses.size() < fittingCount + 5) {
+                    responses.add(executor.submit(() -> sendPost("/tap/sync", form)));
+                }
+                await().during(Duration.ofSeconds(3))
+                        .atMost(Duration.ofMinutes(1))
+                        .untilAsserted(() -> assertThat(backend.blockedCount.get()).isBetween(fittingCount * 3 / 4 - 1, fittingCount * 3 / 4 + 1));
+                assertThat(client.fetchRows("one")).hasSize(1);
+            } finally {
+                backend.unblockLatch.countDown();
+            }
+            for (Future<HttpResponse<String>> response : responses) {
+                assertThat(response.get().statusCode()).isEqualTo(200);
+            }
+        }
+    }
+
+    @Test
+    void refusesLongUrlsBeyondAQuarterOfTheHeap() throws Exception {
+        startServer(null);
+        String request = "GET /tap/sync?QUERY=block&unknown=" + "x".repeat(250_000) + " HTTP/1.1\r\nHost: localhost\r\n\r\n";
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            while (backend.blockedCount.get() == sockets.size()) {
+                assertThat((long) sockets.size() * request.length()).isLessThan(Runtime.getRuntime().maxMemory() / 16);
+                sockets.add(openSocket(request));
+                await().pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(1)).atMost(Duration.ofMinutes(1))
+                        .until(() -> backend.blockedCount.get() == sockets.size() || sockets.getLast().getInputStream().available() > 0);
+            }
+            assertThat(sockets).hasSizeGreaterThan(100);
+            assertThat(sockets.getLast().getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 503");
+            assertThat(client.fetchRows("one")).hasSize(1);
         } finally {
             for (Socket socket : sockets) {
                 socket.close();

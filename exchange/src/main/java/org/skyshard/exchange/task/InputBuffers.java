@@ -38,7 +38,7 @@ final class InputBuffers {
         return new AdmissionQueue(() -> slotCount, slotCount - maximumWeight);
     }
 
-    /** Runs {@code work}, which reads the GATHER inputs and possibly one partition of the others, once their buffers fit. */
+    /** Runs {@code work}, which reads the GATHER inputs and possibly one partition of the others or of a stored table, once their buffers fit. */
     void runWithBuffers(RunningTask task, boolean readsPartition, Runnable work) {
         long inputBytes = task.getRequest().getInteractive() ? 0 : estimateInputBytes(task, readsPartition);
         if (inputBytes * COPY_COUNT < UNIT_BYTES / 4) {
@@ -56,7 +56,7 @@ final class InputBuffers {
     }
 
     private static long estimateInputBytes(RunningTask task, boolean readsPartition) {
-        long bytes = 0;
+        long bytes = readsPartition ? task.countStoredUnitBytes() : 0;
         for (PartialList input : task.getRequest().getInputsMap().values()) {
             if (readsPartition || !input.getPartitioned()) {
                 bytes += input.getPartialsList().stream()

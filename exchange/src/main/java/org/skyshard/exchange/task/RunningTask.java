@@ -55,6 +55,9 @@ public final class RunningTask implements FragmentContext {
     /** A scan permit covers one batch of this many columns for each thread. */
     private static final int SCAN_COLUMNS_PER_MEBIBYTE = (1 << 20) / Float.BYTES / Batch.TARGET_ROW_COUNT;
 
+    /** The window of a block's stream, and the queue of its sender. */
+    private static final long MAXIMUM_STREAM_BYTES = 10 << 20;
+
     private final TaskExecutor executor;
     private final TaskRequest request;
     private final Stage stage;
@@ -153,15 +156,27 @@ public final class RunningTask implements FragmentContext {
         }
     }
 
-    /** Waits, without an interactive task's slot, until the node has memory for the tables that the task copies. */
+    /** Waits, without an interactive task's slot, until the node has memory for the tables that the task copies or streams. */
     void reserveTableMemory() {
-        int mebibytes = (int) (executor.tables.estimateCopiedBytes(request, stage) >> 20);
+        // InputBuffers covers the stored rows of other tasks.
+        long streamBytes = request.getInteractive() ? Math.min(MAXIMUM_STREAM_BYTES, countStoredUnitBytes()) : 0;
+        int mebibytes = (int) ((executor.tables.estimateCopiedBytes(request, stage) + streamBytes) >> 20);
         if (mebibytes > 0 && request.getInteractive()) {
             InteractiveLane.releaseSlot();
             wideBatchPermit = acquirePermits(executor.wideBatchMemory, mebibytes);
         } else if (mebibytes > 0) {
             wideBatchPermit = acquirePermits(executor.wideScanMemory, mebibytes);
         }
+    }
+
+    /** Returns the size of the largest unit of a stored table. */
+    long countStoredUnitBytes() {
+        return request.getStoredRowsMap().values().stream()
+                .mapToLong(rows -> rows.getBlocksList().stream()
+                        .mapToLong(block -> block.getFrames().getByteCount())
+                        .sum())
+                .max()
+                .orElse(0);
     }
 
     /** Waits for {@code count} permits in the turn of this task's user. Throws if the task is stopped meanwhile. */

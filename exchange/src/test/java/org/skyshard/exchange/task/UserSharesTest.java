@@ -1,5 +1,8 @@
 package org.skyshard.exchange.task;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import org.skyshard.exchange.protocol.FrameBlock;
+import org.skyshard.exchange.protocol.StoredRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -41,6 +44,7 @@ class UserSharesTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     private final CountDownLatch endOfTasks = new CountDownLatch(1);
+    private final TaskRequest.Builder request = TaskRequest.newBuilder();
     private TaskExecutor executor;
     private Stage stage = Stage.getDefaultInstance();
 
@@ -118,6 +122,22 @@ class UserSharesTest {
         assertThat(executor.wideScanMemory.getWaitingCount()).isGreaterThanOrEqualTo(90);
     }
 
+    @Test
+    void queuesReadsOfStoredTables() {
+        request.putStoredRows(0, StoredRows.newBuilder().addBlocks(StoredRows.Block.newBuilder().setFrames(FrameBlock.newBuilder().setByteCount(8 << 20))).build());
+        InputBuffers buffers = new InputBuffers(64 << 20, 64);
+        AtomicInteger readerCount = new AtomicInteger();
+        occupyPermits(20, 0, task -> buffers.runWithBuffers(task, true, () -> {
+            readerCount.incrementAndGet();
+            Uninterruptibles.awaitUninterruptibly(endOfTasks);
+        }));
+        assertThat(readerCount).hasValue(1);
+
+        request.setInteractive(true);
+        createTask("alice", 0).reserveTableMemory();
+        assertThat(executor.wideBatchMemory.getUsedSlotCount()).isEqualTo(20 + 8);
+    }
+
     private static final class LargeTables implements TableProvider {
         @Override
         public TableData getTable(TaskRequest request, String table) {
@@ -147,7 +167,7 @@ class UserSharesTest {
     }
 
     private RunningTask createTask(String user, long inputBytes) {
-        TaskRequest request = TaskRequest.newBuilder()
+        TaskRequest taskRequest = request.clone()
                 .setQuery(QueryKey.newBuilder().setId(user))
                 .setUser(user)
                 .setStage(stage.toByteString())
@@ -157,6 +177,6 @@ class UserSharesTest {
                                 .addPartials(Partial.newBuilder().setByteCount(inputBytes))
                                 .build())
                 .build();
-        return new RunningTask(executor, request, _ -> {});
+        return new RunningTask(executor, taskRequest, _ -> {});
     }
 }

@@ -1,5 +1,8 @@
 package org.skyshard.tap.http;
 
+import org.skyshard.exchange.AdmissionQueue;
+import java.util.function.LongConsumer;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -49,6 +52,8 @@ public final class HttpCall {
     private final Response response;
     private final RequestSettings settings;
     private final List<BufferBudget.Reservation> reservations = new ArrayList<>(0);
+    private final List<AdmissionQueue.Ticket> textTickets = new ArrayList<>(0);
+    private LongConsumer textReservation = _ -> {};
     private Map<String, String> pathParameters = Map.of();
     private @Nullable RequestParameters parameters;
     private @Nullable User user;
@@ -108,9 +113,26 @@ public final class HttpCall {
         return Objects.requireNonNull(pathParameters.get(name), name);
     }
 
+    /**
+     * Makes the request hold memory for its parameters until the route handler returns. Call it before {@link #getParameters}.
+     * Returns false if there is none for its URL.
+     */
+    public boolean tryRetainText(QueryTextBudget budget) {
+        String name = getUser().name();
+        textReservation = byteCount -> Optional.ofNullable(budget.reserveBody(name, byteCount)).ifPresent(textTickets::add);
+        AdmissionQueue.Ticket ticket = budget.requestUrl(name, Strings.nullToEmpty(request.getHttpURI().getQuery()).length());
+        if (ticket == null) {
+            return true;
+        } else if (ticket.isAdmitted()) {
+            return textTickets.add(ticket);
+        }
+        ticket.close();
+        return false;
+    }
+
     public RequestParameters getParameters() {
         if (parameters == null) {
-            parameters = new RequestParameters(request, settings, user == null ? User.ANONYMOUS_NAME : user.name());
+            parameters = new RequestParameters(request, settings, user == null ? User.ANONYMOUS_NAME : user.name(), textReservation);
         }
         return parameters;
     }
@@ -308,6 +330,7 @@ public final class HttpCall {
 
     void releaseResources() {
         reservations.forEach(BufferBudget.Reservation::close);
+        textTickets.forEach(AdmissionQueue.Ticket::close);
         if (parameters != null) {
             parameters.releaseParts();
         }

@@ -1,5 +1,6 @@
 package org.skyshard.tap.http;
 
+import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
@@ -60,10 +61,13 @@ public final class RequestParameters {
     private final List<BufferBudget.Reservation> reservations = new ArrayList<>(0);
     private final BufferBudget textMemory;
     private final String user;
+    private final LongConsumer textReservation;
     private MultiPartFormData.@Nullable Parts parts;
     private long decodedPartBytes;
 
-    RequestParameters(Request request, RequestSettings settings, String user) {
+    /** {@code textReservation} receives the length of a form or a part before it is read into memory, and may block. */
+    RequestParameters(Request request, RequestSettings settings, String user, LongConsumer textReservation) {
+        this.textReservation = textReservation;
         this.user = user;
         textMemory = settings.textMemory();
         String contentType = String.valueOf(request.getHeaders().get(HttpHeader.CONTENT_TYPE));
@@ -132,6 +136,7 @@ public final class RequestParameters {
                     "with " + part.getName() + ", the parameters have " + decodedPartBytes + " bytes; the limit is "
                             + MAX_TEXT_BYTES);
         }
+        textReservation.accept(part.getLength());
         try (BufferBudget.Reservation _ = textMemory.reserveBytes(user, TEXT_COPY_COUNT * part.getLength())) {
             return UTF_8.newDecoder()
                     .decode(Content.Source.asByteBuffer(part.createContentSource()))
@@ -178,6 +183,7 @@ public final class RequestParameters {
             length = start.length < maxUnreservedLength ? start.length : MAX_TEXT_BYTES;
             body = Content.Source.from(new SequenceInputStream(new ByteArrayInputStream(start), stream));
         }
+        textReservation.accept(length);
         // A reservation that lasted through a queued scan would block other users' forms.
         try (BufferBudget.Reservation _ = textMemory.reserveBytes(user, TEXT_COPY_COUNT * length)) {
             addFields(FormFields.getFields(body, request, charset, MAX_FIELD_COUNT, MAX_TEXT_BYTES));

@@ -1,5 +1,6 @@
 package org.skyshard.tap.protocol;
 
+import org.skyshard.tap.http.QueryTextBudget;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +28,7 @@ import org.skyshard.tap.monitoring.QueryEvent;
 public final class SyncRoutes implements Routes {
     private final RefusalSender refusalSender =
             new RefusalSender(Runtime.getRuntime().availableProcessors());
+    private final QueryTextBudget textBudget = new QueryTextBudget(Runtime.getRuntime().maxMemory());
     private final QueryService queryService;
     private final DisconnectMonitor disconnectMonitor;
     private final ProtocolContext context;
@@ -57,7 +59,7 @@ public final class SyncRoutes implements Routes {
 
     private void recordQuery(HttpCall call) throws IOException {
         context.recorder().recordEvent(QueryEvent.Kind.SYNC, call, event -> {
-            if (!queryService.admitQuery(call.getUser().name())) {
+            if (!call.tryRetainText(textBudget) || !queryService.admitQuery(call.getUser().name())) {
                 refusalSender.sendRefusal(call, event);
                 return;
             }
