@@ -241,6 +241,18 @@ class SyncQueryTest extends ServerFixture {
     }
 
     @Test
+    void namesItsOwnDiskIfItCannotStoreAnUpload() throws Exception {
+        server.close();
+        startServer(null);
+        Files.delete(directory.resolve("uploads"));
+        Files.createFile(directory.resolve("uploads"));
+        Path file = Files.writeString(directory.resolve("ids.csv"), "id\n" + "9007199254740993\n".repeat(30_000));
+        assertThatThrownBy(() -> client.executeQuery(new TapQuery("upload", "csv").withUpload("ids", file)))
+                .hasMessageContaining("disk cannot store the upload")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.RESOURCE_EXHAUSTED);
+    }
+
+    @Test
     void readsUploadsAndEnforcesTheirLimits() throws Exception {
         Path file = Files.writeString(directory.resolve("targets.csv"), "id,name\n1,\"a,b\"\n9007199254740993,c\n");
         TapQuery query = new TapQuery("upload", "csv").withUpload("targets", file);

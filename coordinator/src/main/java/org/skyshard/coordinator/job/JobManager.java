@@ -83,9 +83,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class JobManager implements JobService, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(JobManager.class);
-    /** An owner's directory in the metadata store must stay listable. */
-    private static final int MAXIMUM_ACTIVE_JOB_COUNT = 10_000;
-
     private static final String UPDATE_ACTION = "change the parameters of";
     private static final Duration MINIMUM_SCRUB_INTERVAL = Duration.ofMillis(100);
 
@@ -239,12 +236,7 @@ public final class JobManager implements JobService, AutoCloseable {
     }
 
     private void enqueueJob(JobRecord.Builder record, Map<String, String> parameters) {
-        if (supervisor.getRunningCount() >= MAXIMUM_ACTIVE_JOB_COUNT) {
-            throw new SkyshardException(
-                    ErrorCode.RESOURCE_EXHAUSTED,
-                    "this coordinator already has the maximum of " + MAXIMUM_ACTIVE_JOB_COUNT
-                            + " queued and executing jobs");
-        }
+        ActiveJobLimit.checkSubmission(supervisor.getRunningCount(), () -> supervisor.countJobs(record.getUser()), TableChanges.dropsTable(parameters.getOrDefault("QUERY", "")));
         record.setPhase(JobRecord.Phase.QUEUED)
                 .setOwner(context.getLocalOwnerName())
                 .setEpoch(1);

@@ -78,6 +78,10 @@ final class JobRun implements Runnable {
         reservation.reserveIfExecuting(record);
     }
 
+    String getUser() {
+        return initialRecord.getUser();
+    }
+
     boolean isBeingCreated() {
         return !creation.isDone();
     }

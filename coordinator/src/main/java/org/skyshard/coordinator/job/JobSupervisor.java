@@ -64,6 +64,10 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
         return runningJobs.size();
     }
 
+    long countJobs(String user) {
+        return runningJobs.values().stream().filter(job -> job.run().getUser().equals(user)).count();
+    }
+
     /** Runs a job that has just become active here, without waiting for the watch. */
     void startJob(JobRecord record) {
         startRun(record, CompletableFuture.completedFuture(record));

@@ -21,6 +21,14 @@ public final class TableChanges {
     private static final Pattern CREATION = Pattern.compile(
             "\\s*+(?:(?:--[^\\r\\n]*+|/\\*.*?\\*/)\\s*+)*+CREATE\\b", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
+    /** Comments that start with a second star or a plus sign end by other rules, and are left to the lexer. */
+    private static final Pattern QUERY = Pattern.compile(
+            "\\s*+(?:(?:--[^\\r\\n]*+|/\\*(?![*+]).*?\\*/)\\s*+)*+(?:SELECT|WITH|VALUES|EXPLAIN|\\()",
+            Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
+    /** Lexing takes memory outside any budget. */
+    private static final int MAXIMUM_LEXED_LENGTH = 64 << 10;
+
     private TableChanges() {}
 
     /**
@@ -30,6 +38,8 @@ public final class TableChanges {
     public static Optional<TableChange> findChange(String sql) {
         if (CREATION.matcher(sql).lookingAt()) {
             return Optional.of(new TableChange(TableChange.Kind.CREATE, ""));
+        } else if (QUERY.matcher(sql).lookingAt()) {
+            return Optional.empty();
         }
         try {
             return POSSIBLE_CHANGE.matcher(sql).lookingAt()
@@ -51,10 +61,10 @@ public final class TableChanges {
                 .isPresent();
     }
 
-    /** Returns false for a statement whose syntax error planning reports. */
+    /** Returns false for a statement whose syntax error planning reports, and for a long one, which planning refuses as well. */
     public static boolean namesPersonalTable(String sql) {
         try {
-            return SCHEMA_NAME.matcher(sql).find() && TableStatement.namesPersonalTable(new QueryText(sql));
+            return sql.length() <= MAXIMUM_LEXED_LENGTH && SCHEMA_NAME.matcher(sql).find() && TableStatement.namesPersonalTable(new QueryText(sql));
         } catch (SkyshardException _) {
             return false;
         }

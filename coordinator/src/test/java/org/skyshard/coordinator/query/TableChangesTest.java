@@ -1,5 +1,7 @@
 package org.skyshard.coordinator.query;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -9,7 +11,7 @@ import org.skyshard.planner.api.TableChange;
 
 class TableChangesTest {
     @ParameterizedTest
-    @ValueSource(strings = {"", " \n\t", "-- create\n", "/* SELECT */", "/*+ hint */ "})
+    @ValueSource(strings = {"", " \n\t", "-- create\n", "/* SELECT */", "/*+ hint */ ", "/***/ SELECT */", "/* a */ /* SELECT */", "--\r"})
     void findsAStatementAfterSpacesAndComments(String prefix) {
         assertThat(TableChanges.findChange(prefix + "drop table mydb.t"))
                 .contains(new TableChange(TableChange.Kind.DROP, "t"));
@@ -22,6 +24,16 @@ class TableChangesTest {
         assertThat(TableChanges.findChange("-- note\n".repeat(100_000) + "create table mydb.t AS SELECT /*"))
                 .map(TableChange::kind)
                 .contains(TableChange.Kind.CREATE);
+    }
+
+    @Test
+    void doesNotLexAQueryWhoseCommentHasAKeyword() {
+        String sql = "-- drop duplicates\nSELECT 1 FROM mydb.t WHERE id IN (" + "1,".repeat(300_000) + "1)";
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        assertThat(TableChanges.findChange(sql)).isEmpty();
+        assertThat(TableChanges.namesPersonalTable(sql)).isFalse();
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(10 << 20);
     }
 
     @Test

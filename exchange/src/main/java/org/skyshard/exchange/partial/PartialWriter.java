@@ -229,12 +229,8 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
 
     private void appendToFile(Map<Integer, List<ByteString>> framesByPartition) {
         try {
-            if (file == null && scope.needsMemoryFiles()) {
-                path = Path.of(scope.createPartialName());
-                file = ByteString.newOutput();
-            } else if (file == null) {
-                path = scope.createPartialPath();
-                file = DiskFiles.newOutputStream(path, IoClass.TEMPORARY);
+            if (file == null) {
+                file = openFile();
             }
             // An idle writer holds no stream buffer.
             OutputStream output = new BufferedOutputStream(file, STREAM_BUFFER_BYTES);
@@ -245,6 +241,21 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         } catch (IOException e) {
             throw createWriteFailure(e);
         }
+    }
+
+    private OutputStream openFile() throws IOException {
+        try {
+            if (!scope.needsMemoryFiles()) {
+                path = scope.createPartialPath();
+                return DiskFiles.newOutputStream(path, IoClass.TEMPORARY);
+            }
+        } catch (IOException e) {
+            if (!scope.allowsMemoryFiles()) {
+                throw e;
+            }
+        }
+        path = Path.of(scope.createPartialName());
+        return ByteString.newOutput();
     }
 
     private void writeExtents(int partition, List<ByteString> frames, OutputStream output) throws IOException {

@@ -119,10 +119,13 @@ public final class QueryScope {
                 .orElse(paths.getLast());
     }
 
-    /** A worker passes its work to another replica when its disk is full, but a coordinator's stages run nowhere else. */
+    /** A worker passes its work to another replica when its disk is full or read-only, but a coordinator's stages run nowhere else. */
+    boolean allowsMemoryFiles() {
+        return owner.localNode.role() == NodeRole.COORDINATOR;
+    }
+
     boolean needsMemoryFiles() {
-        return owner.localNode.role() == NodeRole.COORDINATOR
-                && owner.fileStore.getAvailableBytes() < getMemoryFileLimit();
+        return allowsMemoryFiles() && owner.fileStore.getAvailableBytes() < getMemoryFileLimit();
     }
 
     private long getMemoryFileLimit() {
@@ -134,7 +137,7 @@ public final class QueryScope {
         if (fileBytes + addedBytes > getMemoryFileLimit() || !memory.tryReserve(addedBytes)) {
             throw new SkyshardException(
                     ErrorCode.RESOURCE_EXHAUSTED,
-                    "the disk of " + owner.nodeId + " is full, and the query's output does not fit in its memory");
+                    "the disk of " + owner.nodeId + " is full or not writable, and the query's output does not fit in its memory");
         }
     }
 

@@ -1,5 +1,7 @@
 package org.skyshard.exchange.partial;
 
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -80,6 +82,18 @@ class PartialDirectoriesTest {
                     .hasMessageContaining("does not fit in its memory");
         }
         assertThat(scopes.getReservedMemoryBytes()).isEqualTo(20 << 20);
+    }
+
+    @Test
+    void keepsACoordinatorsOutputInMemoryIfItCannotCreateAFile(@TempDir Path directory) throws IOException {
+        QueryScopes scopes = openScopes(List.of(directory), 1, NodeRole.COORDINATOR, 0);
+        Files.createFile(directory.resolve("partials"));
+        ByteString frame = ByteString.copyFromUtf8("a".repeat(2 << 20));
+        try (PartialWriter writer = new PartialWriter(scopes.addTask(JOB, false, () -> {}), 1, false)) {
+            writer.writeFrames(0, frame, 1, 0);
+            String name = writer.seal(Partial.newBuilder(), 0).getName();
+            assertThat(scopes.getFile(JOB.getId(), name).readPartition(0)).toIterable().containsExactly(frame);
+        }
     }
 
     private static QueryScopes openScopes(List<Path> disks, long incarnation) {

@@ -1,5 +1,7 @@
 package org.skyshard.tap.http;
 
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -101,12 +103,14 @@ public final class RequestParameters {
         }
     }
 
-    /** Fails with RESOURCE_EXHAUSTED if {@code failure}, of writing an upload to a temporary file, shows a full disk. */
+    /** Fails with RESOURCE_EXHAUSTED if {@code failure}, of writing an upload to a temporary file, shows a full or unwritable disk. */
     private static void checkDiskSpace(Exception failure) {
-        if (LocalFileStore.isDiskFull(Throwables.getRootCause(failure))) {
+        Throwable cause = Throwables.getRootCause(failure);
+        boolean isFull = LocalFileStore.isDiskFull(cause);
+        if (isFull || cause instanceof FileSystemException) {
             throw new SkyshardException(
                     ErrorCode.RESOURCE_EXHAUSTED,
-                    "this coordinator's disk has no space for the upload; repeat the request later or on another coordinator",
+                    "this coordinator's disk " + (isFull ? "has no space for" : "cannot store") + " the upload; repeat the request later or on another coordinator",
                     failure);
         }
     }
@@ -195,7 +199,7 @@ public final class RequestParameters {
         boolean inMemory = length >= 0 && length <= MAX_MEMORY_PART_BYTES;
         if (length > MAX_MEMORY_PART_BYTES
                 && length <= settings.bodyMemory().getTotalBytes()
-                && settings.temporaryDirectory().toFile().getUsableSpace() < 2 * length) {
+                && (settings.temporaryDirectory().toFile().getUsableSpace() < 2 * length || !Files.isWritable(settings.temporaryDirectory()))) {
             reservations.add(settings.bodyMemory().reserveBytes(user, length));
             inMemory = true;
         }
