@@ -9,8 +9,9 @@ with no share for each user, and a waiting request did not notice that its clien
 
 **Fix.** The reservation doubles until the table fits. `BufferBudget`, which also bounds downloads and forms, uses `AdmissionQueue` weighted by bytes, with a
 separate queue for requests of up to 4 MiB. An upload leaves the queue when its client disconnects.
+A client that stops sending a form is disconnected after 15 s if another request waits for its memory.
 
 **Cost.** A highly compressed upload is decoded up to three times over. One user's concurrent downloads get three quarters of `download_memory_bytes`.
 Each budget has an additional eighth for small requests. An upload that really needs more than the free memory still waits, and larger ones than 4 MiB wait behind it.
 
-**Test.** `BufferBudgetTest`, `RequestMemoryTest.readsACompressedUploadWhileAnotherQueryHoldsItsUpload`.
+**Test.** `BufferBudgetTest`, `RequestMemoryTest.readsACompressedUploadWhileAnotherQueryHoldsItsUpload` and `disconnectsAStalledSenderWhoseMemoryAnotherNeeds`.

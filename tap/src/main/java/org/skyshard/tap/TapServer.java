@@ -147,7 +147,8 @@ public final class TapServer implements AutoCloseable {
                         uploadDirectory,
                         new BufferBudget(Runtime.getRuntime().maxMemory() / 16),
                         new BufferBudget(Runtime.getRuntime().maxMemory() / 8, 2),
-                        maxUploadBytes),
+                        maxUploadBytes,
+                        configuration.getStallTimeout()),
                 new ErrorDocuments(),
                 context.recorder()::countResponse);
         List.of(

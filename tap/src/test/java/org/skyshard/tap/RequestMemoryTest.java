@@ -1,9 +1,5 @@
 package org.skyshard.tap;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.net.http.HttpResponse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +17,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -134,7 +134,8 @@ class RequestMemoryTest extends ServerFixture {
                 }
                 await().during(Duration.ofSeconds(3))
                         .atMost(Duration.ofMinutes(1))
-                        .untilAsserted(() -> assertThat(backend.blockedCount.get()).isBetween(fittingCount * 3 / 4 - 1, fittingCount * 3 / 4 + 1));
+                        .untilAsserted(() -> assertThat(backend.blockedCount.get())
+                                .isBetween(fittingCount * 3 / 4 - 1, fittingCount * 3 / 4 + 1));
                 assertThat(client.fetchRows("one")).hasSize(1);
             } finally {
                 backend.unblockLatch.countDown();
@@ -148,18 +149,44 @@ class RequestMemoryTest extends ServerFixture {
     @Test
     void refusesLongUrlsBeyondAQuarterOfTheHeap() throws Exception {
         startServer(null);
-        String request = "GET /tap/sync?QUERY=block&unknown=" + "x".repeat(250_000) + " HTTP/1.1\r\nHost: localhost\r\n\r\n";
+        String request =
+                "GET /tap/sync?QUERY=block&unknown=" + "x".repeat(250_000) + " HTTP/1.1\r\nHost: localhost\r\n\r\n";
         List<Socket> sockets = new ArrayList<>();
         try {
             while (backend.blockedCount.get() == sockets.size()) {
-                assertThat((long) sockets.size() * request.length()).isLessThan(Runtime.getRuntime().maxMemory() / 16);
+                assertThat((long) sockets.size() * request.length())
+                        .isLessThan(Runtime.getRuntime().maxMemory() / 16);
                 sockets.add(openSocket(request));
-                await().pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(1)).atMost(Duration.ofMinutes(1))
-                        .until(() -> backend.blockedCount.get() == sockets.size() || sockets.getLast().getInputStream().available() > 0);
+                await().pollDelay(Duration.ZERO)
+                        .pollInterval(Duration.ofMillis(1))
+                        .atMost(Duration.ofMinutes(1))
+                        .until(() -> backend.blockedCount.get() == sockets.size()
+                                || sockets.getLast().getInputStream().available() > 0);
             }
             assertThat(sockets).hasSizeGreaterThan(100);
-            assertThat(sockets.getLast().getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 503");
+            assertThat(sockets.getLast().getInputStream().readNBytes(12))
+                    .asString()
+                    .isEqualTo("HTTP/1.1 503");
             assertThat(client.fetchRows("one")).hasSize(1);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    /** The server asks a client for its body after the reservation. These clients never send one. */
+    @Test
+    void disconnectsAStalledSenderWhoseMemoryAnotherNeeds() throws Exception {
+        startServer("idle_timeout_seconds: 200");
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            while (sockets.size() <= Runtime.getRuntime().maxMemory() / 8 / 3 / RequestParameters.MAX_TEXT_BYTES) {
+                sockets.add(openSocket("POST /tap/async HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\n"
+                        + "Content-Type: application/x-www-form-urlencoded\r\nContent-Length: "
+                        + RequestParameters.MAX_TEXT_BYTES + "\r\n\r\n"));
+            }
+            await().atMost(Duration.ofMinutes(2)).until(() -> countAnswered(sockets) == sockets.size());
         } finally {
             for (Socket socket : sockets) {
                 socket.close();

@@ -23,7 +23,8 @@ final class ActiveJobLimit {
             throw new SkyshardException(
                     ErrorCode.RESOURCE_EXHAUSTED,
                     "this coordinator already has " + activeCount + " queued and executing jobs, of which "
-                            + userActiveCount.getAsLong() + " are yours; submit the job later or to another coordinator");
+                            + userActiveCount.getAsLong()
+                            + " are yours; submit the job later or to another coordinator");
         }
     }
 }

@@ -236,7 +236,10 @@ public final class JobManager implements JobService, AutoCloseable {
     }
 
     private void enqueueJob(JobRecord.Builder record, Map<String, String> parameters) {
-        ActiveJobLimit.checkSubmission(supervisor.getRunningCount(), () -> supervisor.countJobs(record.getUser()), TableChanges.dropsTable(parameters.getOrDefault("QUERY", "")));
+        ActiveJobLimit.checkSubmission(
+                supervisor.getRunningCount(),
+                () -> supervisor.countJobs(record.getUser()),
+                TableChanges.dropsTable(parameters.getOrDefault("QUERY", "")));
         record.setPhase(JobRecord.Phase.QUEUED)
                 .setOwner(context.getLocalOwnerName())
                 .setEpoch(1);

@@ -65,7 +65,9 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
     }
 
     long countJobs(String user) {
-        return runningJobs.values().stream().filter(job -> job.run().getUser().equals(user)).count();
+        return runningJobs.values().stream()
+                .filter(job -> job.run().getUser().equals(user))
+                .count();
     }
 
     /** Runs a job that has just become active here, without waiting for the watch. */

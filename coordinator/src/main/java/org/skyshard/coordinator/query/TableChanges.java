@@ -64,7 +64,9 @@ public final class TableChanges {
     /** Returns false for a statement whose syntax error planning reports, and for a long one, which planning refuses as well. */
     public static boolean namesPersonalTable(String sql) {
         try {
-            return sql.length() <= MAXIMUM_LEXED_LENGTH && SCHEMA_NAME.matcher(sql).find() && TableStatement.namesPersonalTable(new QueryText(sql));
+            return sql.length() <= MAXIMUM_LEXED_LENGTH
+                    && SCHEMA_NAME.matcher(sql).find()
+                    && TableStatement.namesPersonalTable(new QueryText(sql));
         } catch (SkyshardException _) {
             return false;
         }

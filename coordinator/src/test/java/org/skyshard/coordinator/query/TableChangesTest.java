@@ -1,9 +1,9 @@
 package org.skyshard.coordinator.query;
 
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -11,7 +11,17 @@ import org.skyshard.planner.api.TableChange;
 
 class TableChangesTest {
     @ParameterizedTest
-    @ValueSource(strings = {"", " \n\t", "-- create\n", "/* SELECT */", "/*+ hint */ ", "/***/ SELECT */", "/* a */ /* SELECT */", "--\r"})
+    @ValueSource(
+            strings = {
+                "",
+                " \n\t",
+                "-- create\n",
+                "/* SELECT */",
+                "/*+ hint */ ",
+                "/***/ SELECT */",
+                "/* a */ /* SELECT */",
+                "--\r"
+            })
     void findsAStatementAfterSpacesAndComments(String prefix) {
         assertThat(TableChanges.findChange(prefix + "drop table mydb.t"))
                 .contains(new TableChange(TableChange.Kind.DROP, "t"));

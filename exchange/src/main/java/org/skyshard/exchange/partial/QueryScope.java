@@ -137,7 +137,8 @@ public final class QueryScope {
         if (fileBytes + addedBytes > getMemoryFileLimit() || !memory.tryReserve(addedBytes)) {
             throw new SkyshardException(
                     ErrorCode.RESOURCE_EXHAUSTED,
-                    "the disk of " + owner.nodeId + " is full or not writable, and the query's output does not fit in its memory");
+                    "the disk of " + owner.nodeId
+                            + " is full or not writable, and the query's output does not fit in its memory");
         }
     }
 

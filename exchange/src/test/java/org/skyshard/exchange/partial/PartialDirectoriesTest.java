@@ -1,12 +1,12 @@
 package org.skyshard.exchange.partial;
 
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -92,7 +92,9 @@ class PartialDirectoriesTest {
         try (PartialWriter writer = new PartialWriter(scopes.addTask(JOB, false, () -> {}), 1, false)) {
             writer.writeFrames(0, frame, 1, 0);
             String name = writer.seal(Partial.newBuilder(), 0).getName();
-            assertThat(scopes.getFile(JOB.getId(), name).readPartition(0)).toIterable().containsExactly(frame);
+            assertThat(scopes.getFile(JOB.getId(), name).readPartition(0))
+                    .toIterable()
+                    .containsExactly(frame);
         }
     }
 

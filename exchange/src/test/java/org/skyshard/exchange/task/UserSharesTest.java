@@ -1,8 +1,5 @@
 package org.skyshard.exchange.task;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.skyshard.exchange.protocol.FrameBlock;
-import org.skyshard.exchange.protocol.StoredRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -15,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -31,9 +29,11 @@ import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.TableData;
+import org.skyshard.exchange.protocol.FrameBlock;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
 import org.skyshard.exchange.protocol.QueryKey;
+import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
@@ -124,13 +124,21 @@ class UserSharesTest {
 
     @Test
     void queuesReadsOfStoredTables() {
-        request.putStoredRows(0, StoredRows.newBuilder().addBlocks(StoredRows.Block.newBuilder().setFrames(FrameBlock.newBuilder().setByteCount(8 << 20))).build());
+        request.putStoredRows(
+                0,
+                StoredRows.newBuilder()
+                        .addBlocks(StoredRows.Block.newBuilder()
+                                .setFrames(FrameBlock.newBuilder().setByteCount(8 << 20)))
+                        .build());
         InputBuffers buffers = new InputBuffers(64 << 20, 64);
         AtomicInteger readerCount = new AtomicInteger();
-        occupyPermits(20, 0, task -> buffers.runWithBuffers(task, true, () -> {
-            readerCount.incrementAndGet();
-            Uninterruptibles.awaitUninterruptibly(endOfTasks);
-        }));
+        occupyPermits(
+                20,
+                0,
+                task -> buffers.runWithBuffers(task, true, () -> {
+                    readerCount.incrementAndGet();
+                    Uninterruptibles.awaitUninterruptibly(endOfTasks);
+                }));
         assertThat(readerCount).hasValue(1);
 
         request.setInteractive(true);

@@ -90,9 +90,14 @@ public final class BufferBudget {
             return false;
         }
 
+        /** Returns false if the size needed no reservation. */
+        boolean holdsMemory() {
+            return !tickets.isEmpty();
+        }
+
         /** Returns true if another transfer waits for the memory that this one holds. */
         public boolean isContended() {
-            return !tickets.isEmpty() && queue.getWaitingCount() > 0;
+            return holdsMemory() && queue.getWaitingCount() > 0;
         }
 
         /** Reserves more if nobody is queued and half of the budget remains free, which keeps room for later transfers. */

@@ -1,8 +1,5 @@
 package org.skyshard.tap.http;
 
-import org.skyshard.exchange.AdmissionQueue;
-import java.util.function.LongConsumer;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -17,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
@@ -30,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.UserRole;
+import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.tap.security.User;
 
 /** One request and its response, for one thread. Writes block. The status is 200 unless it is set. */
@@ -119,8 +119,10 @@ public final class HttpCall {
      */
     public boolean tryRetainText(QueryTextBudget budget) {
         String name = getUser().name();
-        textReservation = byteCount -> Optional.ofNullable(budget.reserveBody(name, byteCount)).ifPresent(textTickets::add);
-        AdmissionQueue.Ticket ticket = budget.requestUrl(name, Strings.nullToEmpty(request.getHttpURI().getQuery()).length());
+        textReservation = byteCount ->
+                Optional.ofNullable(budget.reserveBody(name, byteCount)).ifPresent(textTickets::add);
+        AdmissionQueue.Ticket ticket = budget.requestUrl(
+                name, Strings.nullToEmpty(request.getHttpURI().getQuery()).length());
         if (ticket == null) {
             return true;
         } else if (ticket.isAdmitted()) {
@@ -132,7 +134,8 @@ public final class HttpCall {
 
     public RequestParameters getParameters() {
         if (parameters == null) {
-            parameters = new RequestParameters(request, settings, user == null ? User.ANONYMOUS_NAME : user.name(), textReservation);
+            parameters = new RequestParameters(
+                    request, settings, user == null ? User.ANONYMOUS_NAME : user.name(), textReservation);
         }
         return parameters;
     }

@@ -40,7 +40,9 @@ public final class QueryTextBudget {
         if (byteCount < SLOT_BYTES) {
             return null;
         }
-        AdmissionQueue.Ticket ticket = (byteCount <= MAX_SHORT_BYTES ? shortBodies : byteCount <= MAX_MEDIUM_BYTES ? mediumBodies : longBodies)
+        AdmissionQueue.Ticket ticket = (byteCount <= MAX_SHORT_BYTES
+                        ? shortBodies
+                        : byteCount <= MAX_MEDIUM_BYTES ? mediumBodies : longBodies)
                 .enqueueWeighted(user, Math.toIntExact(byteCount / SLOT_BYTES));
         try {
             ticket.awaitAdmission();

@@ -1,8 +1,5 @@
 package org.skyshard.tap.http;
 
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
-import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
@@ -16,6 +13,9 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpHeader;
@@ -35,6 +36,7 @@ import org.eclipse.jetty.server.FormFields;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.Fields;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -90,7 +92,7 @@ public final class RequestParameters {
             if (isMultipart) {
                 readParts(request, contentType, settings);
             } else {
-                readForm(request);
+                readForm(request, settings.stallTimeout());
             }
         } catch (IOException | RuntimeException e) {
             releaseParts();
@@ -110,7 +112,8 @@ public final class RequestParameters {
         if (isFull || cause instanceof FileSystemException) {
             throw new SkyshardException(
                     ErrorCode.RESOURCE_EXHAUSTED,
-                    "this coordinator's disk " + (isFull ? "has no space for" : "cannot store") + " the upload; repeat the request later or on another coordinator",
+                    "this coordinator's disk " + (isFull ? "has no space for" : "cannot store")
+                            + " the upload; repeat the request later or on another coordinator",
                     failure);
         }
     }
@@ -172,7 +175,7 @@ public final class RequestParameters {
         reservations.forEach(BufferBudget.Reservation::close);
     }
 
-    private void readForm(Request request) throws IOException {
+    private void readForm(Request request, Duration stallTimeout) throws IOException {
         Charset charset = FormFields.getFormEncodedCharset(request);
         if (charset == null) {
             return;
@@ -189,18 +192,22 @@ public final class RequestParameters {
         }
         textReservation.accept(length);
         // A reservation that lasted through a queued scan would block other users' forms.
-        try (BufferBudget.Reservation _ = textMemory.reserveBytes(user, TEXT_COPY_COUNT * length)) {
+        try (BufferBudget.Reservation reservation = textMemory.reserveBytes(user, TEXT_COPY_COUNT * length);
+                Subscription _ = StalledBodies.watchBody(request, reservation, stallTimeout)) {
             addFields(FormFields.getFields(body, request, charset, MAX_FIELD_COUNT, MAX_TEXT_BYTES));
         }
     }
 
     private void readParts(Request request, String contentType, RequestSettings settings) throws IOException {
         long length = request.getLength();
+        Subscription stallWatch = () -> {};
         boolean inMemory = length >= 0 && length <= MAX_MEMORY_PART_BYTES;
         if (length > MAX_MEMORY_PART_BYTES
                 && length <= settings.bodyMemory().getTotalBytes()
-                && (settings.temporaryDirectory().toFile().getUsableSpace() < 2 * length || !Files.isWritable(settings.temporaryDirectory()))) {
+                && (settings.temporaryDirectory().toFile().getUsableSpace() < 2 * length
+                        || !Files.isWritable(settings.temporaryDirectory()))) {
             reservations.add(settings.bodyMemory().reserveBytes(user, length));
+            stallWatch = StalledBodies.watchBody(request, reservations.getLast(), settings.stallTimeout());
             inMemory = true;
         }
         MultiPartConfig config = new MultiPartConfig.Builder()
@@ -213,7 +220,9 @@ public final class RequestParameters {
                 .build();
         // astroquery's boundary contains equals signs, which Jetty accepts only in quotes.
         String quotedType = contentType.replaceFirst("(?i)boundary=([^\";\\s]+)", "boundary=\"$1\"");
-        parts = MultiPartFormData.getParts(request, request, quotedType, config);
+        try (Subscription _ = stallWatch) {
+            parts = MultiPartFormData.getParts(request, request, quotedType, config);
+        }
         Set<MultiPart.Part> tableParts = findTableParts(parts);
         for (MultiPart.Part part : parts) {
             // Beside the result's FORMAT, astroquery sends the format of an uploaded table as "format".

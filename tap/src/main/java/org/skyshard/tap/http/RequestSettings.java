@@ -2,6 +2,7 @@ package org.skyshard.tap.http;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,4 +18,5 @@ public record RequestSettings(
         Path temporaryDirectory,
         BufferBudget bodyMemory,
         BufferBudget textMemory,
-        long maxUploadBytes) {}
+        long maxUploadBytes,
+        Duration stallTimeout) {}

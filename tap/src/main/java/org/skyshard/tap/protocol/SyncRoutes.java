@@ -1,6 +1,5 @@
 package org.skyshard.tap.protocol;
 
-import org.skyshard.tap.http.QueryTextBudget;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +19,7 @@ import org.skyshard.coordinator.query.TableChanges;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.DisconnectMonitor;
 import org.skyshard.tap.http.HttpCall;
+import org.skyshard.tap.http.QueryTextBudget;
 import org.skyshard.tap.http.Router;
 import org.skyshard.tap.http.Routes;
 import org.skyshard.tap.monitoring.QueryEvent;
@@ -28,7 +28,8 @@ import org.skyshard.tap.monitoring.QueryEvent;
 public final class SyncRoutes implements Routes {
     private final RefusalSender refusalSender =
             new RefusalSender(Runtime.getRuntime().availableProcessors());
-    private final QueryTextBudget textBudget = new QueryTextBudget(Runtime.getRuntime().maxMemory());
+    private final QueryTextBudget textBudget =
+            new QueryTextBudget(Runtime.getRuntime().maxMemory());
     private final QueryService queryService;
     private final DisconnectMonitor disconnectMonitor;
     private final ProtocolContext context;
@@ -59,7 +60,8 @@ public final class SyncRoutes implements Routes {
 
     private void recordQuery(HttpCall call) throws IOException {
         context.recorder().recordEvent(QueryEvent.Kind.SYNC, call, event -> {
-            if (!call.tryRetainText(textBudget) || !queryService.admitQuery(call.getUser().name())) {
+            if (!call.tryRetainText(textBudget)
+                    || !queryService.admitQuery(call.getUser().name())) {
                 refusalSender.sendRefusal(call, event);
                 return;
             }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cluster.security.CredentialsGenerator;
 import org.skyshard.common.client.Credentials;
@@ -88,6 +89,20 @@ class SecuredServiceTest {
                         "tapurl=" + url + "/auth/tap",
                         "interface=cap",
                         mode,
+                        "adql=SELECT id FROM TAP_UPLOAD.up1",
+                        "nupload=1",
+                        "upload1=" + file,
+                        "ufmt1=csv"))
+                .endsWith("id\n7\n");
+    }
+
+    @Test
+    @ExpectedToFail(value = "FAIL13", withExceptions = AssertionError.class)
+    void acceptsAnUploadFromStiltsWithoutThePrefix() throws Exception {
+        Path file = Files.writeString(directory.resolve("unprefixed.csv"), "id\n7\n");
+        assertThat(runTapQuery(
+                        "tapurl=" + url + "/tap",
+                        "sync=true",
                         "adql=SELECT id FROM TAP_UPLOAD.up1",
                         "nupload=1",
                         "upload1=" + file,
