@@ -1,5 +1,7 @@
 package org.skyshard.testing;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -41,13 +43,24 @@ class KnownIssuesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K6", withExceptions = AssertionError.class)
+    void endsALoadWhoseManifestHangsOnTheCoordinator() throws Exception {
+        Path manifest = directory.resolve("release.yaml");
+        var _ = new ProcessBuilder("mkfifo", manifest.toString()).start().waitFor();
+        startCluster(1, Map.of("disk.timeout", "2s"));
+        assertThat(CompletableFuture.supplyAsync(() ->
+                        ProcessCluster.runCommand("release", "load", manifest.toString(), "--url", client.getBaseUrl())))
+                .succeedsWithin(Duration.ofSeconds(20));
+    }
+
+    @Test
     @ExpectedToFail(value = "K13", withExceptions = AssertionError.class)
-    void loadsAParquetFileWithVeryLargePages() throws Exception {
+    void loadsAParquetFileWithVeryLargeDeltaEncodedPages() throws Exception {
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = connection.createStatement()) {
             statement.execute("""
                     COPY (SELECT i AS id, (i %% 360)::DOUBLE AS ra, (i %% 89)::DOUBLE AS dec FROM range(20000000) AS t(i))
-                    TO '%s' (ROW_GROUP_SIZE 20000000, DICTIONARY_SIZE_LIMIT 0)""".formatted(directory.resolve("t.parquet")));
+                    TO '%s' (ROW_GROUP_SIZE 20000000, DICTIONARY_SIZE_LIMIT 0, PARQUET_VERSION v2)""".formatted(directory.resolve("t.parquet")));
         }
         Path manifest = Files.writeString(directory.resolve("release.yaml"), """
                 release: dr1

@@ -7,7 +7,6 @@ import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.FileSchema;
 import java.io.IOException;
@@ -35,6 +34,7 @@ import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.ScheduledInputFile;
 import org.skyshard.ingest.reader.input.TableFile;
+import org.skyshard.ingest.reader.page.RepagedInputFile;
 
 /** Parquet from any writer, through the Hardwood library. A split is a run of row groups. */
 public final class ParquetFormat implements TableFormat {
@@ -102,7 +102,8 @@ public final class ParquetFormat implements TableFormat {
 
     private static void readRowGroups(
             TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) throws IOException {
-        try (ParquetFileReader reader = open(file)) {
+        try (InputFile input = openInput(file);
+                ParquetFileReader reader = ParquetFileReader.open(input, DECODER_POOL)) {
             List<ParquetColumn> fileColumns = ParquetColumn.describeAll(reader.getFileSchema());
             AstropyMasks masks = findMasks(reader, fileColumns);
             List<ColumnSchema> storedColumns = masks.addMasks(columns);
@@ -115,14 +116,17 @@ public final class ParquetFormat implements TableFormat {
             boolean isProjected = canProject(reader.getFileSchema(), paths);
             List<RowGroup> rowGroups = reader.getFileMetaData().rowGroups();
             removePageIndexes(rowGroups);
+            int[] readIndexes = isProjected
+                    ? indexes
+                    : IntStream.range(0, fileColumns.size()).toArray();
+            int batchRowCount = computeBatchRowCount(rowGroups, readIndexes);
+            rowGroups.removeIf(rowGroup -> !isInSplit(rowGroup, split));
+            if (input instanceof RepagedInputFile repaged) {
+                splitLargePages(repaged, reader, readIndexes);
+            }
             try (ColumnReaders readers = reader.buildColumnReaders(
                             isProjected ? ColumnProjection.columns(paths) : ColumnProjection.all())
-                    .filter(RowGroupPredicate.byteRange(split.startByte(), split.endByte()))
-                    .batchSize(computeBatchRowCount(
-                            rowGroups,
-                            isProjected
-                                    ? indexes
-                                    : IntStream.range(0, fileColumns.size()).toArray()))
+                    .batchSize(batchRowCount)
                     .build()) {
                 for (long firstRow = split.firstRow(); readers.nextBatch(); firstRow += readers.getRecordCount()) {
                     List<ColumnVector> vectors = new ArrayList<>();
@@ -136,6 +140,28 @@ public final class ParquetFormat implements TableFormat {
                     }
                     maskingConsumer.accept(new Batch(readers.getRecordCount(), vectors));
                 }
+            }
+        }
+    }
+
+    /** Tests the row group's midpoint, which the library's own filter would get wrong once a column chunk is replaced. */
+    private static boolean isInSplit(RowGroup rowGroup, FileSplit split) {
+        long byteCount = rowGroup.columns().stream()
+                .mapToLong(chunk -> chunk.metaData().totalCompressedSize())
+                .sum();
+        long midpoint = rowGroup.columns().getFirst().chunkStartOffset() + byteCount / 2;
+        return midpoint >= split.startByte() && midpoint < split.endByte();
+    }
+
+    private static void splitLargePages(RepagedInputFile input, ParquetFileReader reader, int[] indexes)
+            throws IOException {
+        for (RowGroup rowGroup : reader.getFileMetaData().rowGroups()) {
+            List<ColumnChunk> chunks = rowGroup.columns();
+            for (int index : indexes) {
+                chunks.set(
+                        index,
+                        input.splitLargePages(
+                                chunks.get(index), reader.getFileSchema().getColumn(index), indexes.length));
             }
         }
     }
@@ -179,14 +205,19 @@ public final class ParquetFormat implements TableFormat {
     }
 
     private static ParquetFileReader open(TableFile file) throws IOException {
+        return ParquetFileReader.open(openInput(file), DECODER_POOL);
+    }
+
+    private static InputFile openInput(TableFile file) throws IOException {
         if (file.isCompressed()) {
             throw file.createError("Parquet needs random access; decompress the file with gunzip");
         }
-        return ParquetFileReader.open(
-                file.contents() == null
-                        ? new ScheduledInputFile(file.path())
-                        : InputFile.of(ByteBuffer.wrap(file.contents().toByteArray())),
-                DECODER_POOL);
+        if (file.contents() != null) {
+            return InputFile.of(ByteBuffer.wrap(file.contents().toByteArray()));
+        }
+        return file.spillContext() == null
+                ? new ScheduledInputFile(file.path())
+                : new RepagedInputFile(file, file.spillContext());
     }
 
     /** A row group belongs to the byte range that holds its midpoint, which lies between its start and the next one. */

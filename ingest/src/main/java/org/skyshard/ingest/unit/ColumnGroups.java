@@ -35,7 +35,7 @@ final class ColumnGroups {
                 1,
                 columns.size());
         if (groupSize == columns.size()) {
-            InputSplits.readSplit(split, columns, consumer);
+            InputSplits.readSplit(split, columns, context, consumer);
             return;
         }
         List<SpillFile> spills = new ArrayList<>();
@@ -45,7 +45,7 @@ final class ColumnGroups {
                 SpillFile spill = new SpillFile(context);
                 spills.add(spill);
                 Rebatcher rebatcher = new Rebatcher(group, BATCH_ROW_COUNT, spill::append);
-                InputSplits.readSplit(split, group, rebatcher::append);
+                InputSplits.readSplit(split, group, context, rebatcher::append);
                 rebatcher.flush();
                 spill.finishWriting();
             }

@@ -12,10 +12,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.ingest.proto.FileColumns;
 import org.skyshard.ingest.proto.FileInspection;
 import org.skyshard.ingest.proto.InputSplit;
@@ -92,6 +94,15 @@ public final class InputSplits {
 
     /** See {@link TableFiles#read}. */
     public static void readSplit(InputSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) {
+        readSplit(split, columns, null, consumer);
+    }
+
+    /** See {@link TableFile#spillContext}. */
+    static void readSplit(
+            InputSplit split,
+            List<ColumnSchema> columns,
+            @Nullable ExecutionContext spillContext,
+            Consumer<Batch> consumer) {
         List<ColumnSchema> storedColumns = new ArrayList<>(columns);
         int idIndex = split.getGeneratedIdColumn().isEmpty()
                 ? -1
@@ -101,7 +112,7 @@ public final class InputSplits {
         }
         readUnchanged(split, () -> {
             HivePartitions.readSplit(
-                    getFile(split),
+                    getFile(split).withSpillContext(spillContext),
                     toFileSplit(split),
                     storedColumns,
                     split.getPartitionColumnsList(),

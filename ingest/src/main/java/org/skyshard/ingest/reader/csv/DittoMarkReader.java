@@ -38,6 +38,7 @@ final class DittoMarkReader extends Reader {
     public int read(char[] buffer, int offset, int length) throws IOException {
         int count = text.read(buffer, offset, length);
         for (int index = offset; index < offset + count; index++) {
+            index = skipPlainText(buffer, index, offset + count);
             char character = buffer[index];
             if (character != '"') {
                 isAfterClosingQuote = false;
@@ -58,6 +59,21 @@ final class DittoMarkReader extends Reader {
             previous = character;
         }
         return count;
+    }
+
+    /** Returns the index of the last visible character before the next quote, since earlier ones do not affect the state. */
+    private static int skipPlainText(char[] buffer, int start, int end) {
+        if (buffer[start] <= ' ') {
+            return start;
+        }
+        int index = start;
+        while (index < end && buffer[index] != '"') {
+            index++;
+        }
+        do {
+            index--;
+        } while (index > start && buffer[index] <= ' ');
+        return Math.max(start, index);
     }
 
     /** Matches the characters {@code [start, end)} of the buffer, followed by those that have not been read yet. */

@@ -20,6 +20,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
+import org.skyshard.executor.api.ExecutionContext;
 
 /**
  * An input file.
@@ -27,20 +28,30 @@ import org.skyshard.common.io.IoClass;
  * @param name how error messages refer to the file
  * @param contents bytes that replace the file at {@code path}, or null
  * @param fileName the name that the user gave the file, whose extension decides between ambiguous text formats
+ * @param spillContext the memory limit and temporary files of the reader, or null if it must work in the heap
  */
-public record TableFile(Path path, String name, @Nullable ByteString contents, String fileName) {
+public record TableFile(
+        Path path,
+        String name,
+        @Nullable ByteString contents,
+        String fileName,
+        @Nullable ExecutionContext spillContext) {
     private static final int BUFFER_BYTES = 1 << 16;
 
     public TableFile(Path path, String name) {
-        this(path, name, null, name);
+        this(path, name, null, name, null);
     }
 
     public static TableFile wrapBytes(byte[] contents, String name) {
-        return new TableFile(Path.of(name), name, UnsafeByteOperations.unsafeWrap(contents), name);
+        return new TableFile(Path.of(name), name, UnsafeByteOperations.unsafeWrap(contents), name, null);
     }
 
     public TableFile withFileName(@Nullable String originalName) {
-        return new TableFile(path, name, contents, Objects.requireNonNullElse(originalName, fileName));
+        return new TableFile(path, name, contents, Objects.requireNonNullElse(originalName, fileName), spillContext);
+    }
+
+    public TableFile withSpillContext(@Nullable ExecutionContext context) {
+        return new TableFile(path, name, contents, fileName, context);
     }
 
     /** {@code pattern} is a regular expression without the dot. The file may also be gzipped. */

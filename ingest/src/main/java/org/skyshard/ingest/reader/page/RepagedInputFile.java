@@ -1,0 +1,185 @@
+package org.skyshard.ingest.reader.page;
+
+import com.google.common.io.CountingOutputStream;
+import dev.hardwood.InputFile;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.schema.ColumnSchema;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Util;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.IoClass;
+import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.ingest.reader.input.ScheduledInputFile;
+import org.skyshard.ingest.reader.input.TableFile;
+
+/**
+ * A Parquet file in which column chunks can be replaced by temporary copies with small pages. The library decodes whole pages in the
+ * heap, and DuckDB's have up to 100 MB. Each copy has its own range of offsets, far beyond the end of the file.
+ */
+public final class RepagedInputFile implements InputFile {
+    /** Just above a million 8-byte values, so that the usual large row groups are read directly. */
+    private static final long MINIMUM_PAGE_LIMIT = 9 << 20;
+
+    /** A page is in the heap compressed, decompressed and decoded, beside its successor. */
+    private static final int PAGE_COPY_COUNT = 4;
+
+    private static final int OFFSET_BITS = 50;
+
+    private final TableFile file;
+    private final ExecutionContext context;
+    private final List<Path> copyPaths = new CopyOnWriteArrayList<>();
+
+    /** The original, followed by the copies. */
+    private final List<InputFile> parts = new CopyOnWriteArrayList<>();
+
+    public RepagedInputFile(TableFile file, ExecutionContext context) throws IOException {
+        this.file = file;
+        this.context = context;
+        parts.add(new ScheduledInputFile(file.path()));
+    }
+
+    /** Returns a copy of {@code chunk} if it has a page that is too large for reading {@code columnCount} columns, otherwise itself. */
+    public ColumnChunk splitLargePages(ColumnChunk chunk, ColumnSchema column, int columnCount) throws IOException {
+        ColumnMetaData metadata = chunk.metaData();
+        long pageLimit =
+                Math.max(MINIMUM_PAGE_LIMIT, 2 * (context.getMemory().getLimitBytes() / PAGE_COPY_COUNT / columnCount));
+        if (estimateHeapBytes(metadata.totalUncompressedSize(), metadata.numValues()) <= pageLimit
+                || !MappedPages.isSupported(metadata.codec())
+                || findLargestPage(chunk) <= pageLimit) {
+            return chunk;
+        }
+        Path path = context.createSpillFile();
+        copyPaths.add(path);
+        long byteCount = writeCopy(chunk, column, path);
+        // The library's limit on a column chunk.
+        if (byteCount > Integer.MAX_VALUE) {
+            return chunk;
+        }
+        long offset = (long) parts.size() << OFFSET_BITS;
+        parts.add(new ScheduledInputFile(path));
+        return new ColumnChunk(
+                new ColumnMetaData(
+                        metadata.type(),
+                        metadata.encodings(),
+                        metadata.pathInSchema(),
+                        CompressionCodec.UNCOMPRESSED,
+                        metadata.numValues(),
+                        byteCount,
+                        byteCount,
+                        metadata.keyValueMetadata(),
+                        offset,
+                        null,
+                        null,
+                        null,
+                        null,
+                        null),
+                null,
+                null,
+                null,
+                null);
+    }
+
+    /** Returns the heap bytes of the largest data page, or 0 if one of the pages cannot be rewritten. */
+    private long findLargestPage(ColumnChunk chunk) throws IOException {
+        long largestBytes = 0;
+        try (InputStream input = openChunk(chunk)) {
+            for (long valueCount = 0; valueCount < chunk.metaData().numValues(); ) {
+                PageHeader header = Util.readPageHeader(input);
+                if (PageSplitter.isSupported(header)) {
+                    int pageValueCount = header.getData_page_header().getNum_values();
+                    valueCount += pageValueCount;
+                    largestBytes = Math.max(
+                            largestBytes, estimateHeapBytes(header.getUncompressed_page_size(), pageValueCount));
+                } else if (header.getType() != PageType.DICTIONARY_PAGE) {
+                    return 0;
+                }
+                input.skipNBytes(header.getCompressed_page_size());
+            }
+        }
+        return largestBytes;
+    }
+
+    /** Returns the size of the copy. */
+    private long writeCopy(ColumnChunk chunk, ColumnSchema column, Path path) throws IOException {
+        Path pageFile = context.createSpillFile();
+        try (InputStream input = openChunk(chunk);
+                CountingOutputStream output = new CountingOutputStream(
+                        new BufferedOutputStream(DiskFiles.newOutputStream(path, IoClass.LOAD), 1 << 16))) {
+            for (long valueCount = 0; valueCount < chunk.metaData().numValues(); ) {
+                context.checkCancelled();
+                PageHeader header = Util.readPageHeader(input);
+                int pageBytes = header.getUncompressed_page_size();
+                context.reserveDisk(2L * pageBytes + header.getCompressed_page_size());
+                try (Arena arena = Arena.ofConfined()) {
+                    ByteBuffer page = MappedPages.decompressPage(
+                            input, header, chunk.metaData().codec(), pageFile, arena);
+                    if (header.getType() == PageType.DICTIONARY_PAGE) {
+                        Util.writePageHeader(
+                                new PageHeader(PageType.DICTIONARY_PAGE, pageBytes, pageBytes)
+                                        .setDictionary_page_header(header.getDictionary_page_header()),
+                                output);
+                        Channels.newChannel(output).write(page);
+                    } else {
+                        new PageSplitter(column, header.getData_page_header(), page).writePages(output);
+                        valueCount += header.getData_page_header().getNum_values();
+                    }
+                }
+            }
+            return output.getCount();
+        } catch (IOException e) {
+            if (LocalFileStore.isDiskFull(e)) {
+                throw LocalFileStore.convertFailure(path.toString(), e);
+            }
+            throw e;
+        } finally {
+            Files.deleteIfExists(pageFile);
+        }
+    }
+
+    private InputStream openChunk(ColumnChunk chunk) throws IOException {
+        return file.openRange(chunk.chunkStartOffset(), Long.MAX_VALUE);
+    }
+
+    private static long estimateHeapBytes(long uncompressedBytes, long valueCount) {
+        return Math.max(uncompressedBytes, Long.BYTES * valueCount);
+    }
+
+    @Override
+    public void open() {}
+
+    @Override
+    public ByteBuffer readRange(long offset, int byteCount) throws IOException {
+        return parts.get((int) (offset >>> OFFSET_BITS)).readRange(offset & (1L << OFFSET_BITS) - 1, byteCount);
+    }
+
+    @Override
+    public long length() throws IOException {
+        return parts.getFirst().length();
+    }
+
+    @Override
+    public String name() {
+        return parts.getFirst().name();
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Path path : copyPaths) {
+            Files.deleteIfExists(path);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package org.skyshard.ingest.unit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.executor.api.MemoryBudget;
+import org.skyshard.ingest.reader.TableFiles;
+import org.skyshard.ingest.reader.input.FileLayout;
+import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.TableFile;
+
+class LargeParquetPagesTest {
+    private static final int ROW_COUNT = 1_500_000;
+
+    /** The first row group has large pages, and the second small ones. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            snappy | i, NULLIF(hash(i) % 1000, 7)::INTEGER, 'constant', NULL::DOUBLE
+            zstd | CASE WHEN i % 11 > 0 THEN hash(i) % 3 = 0 END, NULLIF(i, 5)::VARCHAR, CONCAT('v', i % 9)
+            gzip | (i / 3)::FLOAT, (i / 7)::DECIMAL(30, 2)
+            lz4_raw | CASE WHEN i % 5 > 0 THEN range(i, i + i % 4) END, {'a': NULLIF(i % 3, 0)}
+            uncompressed | i / 3
+            """)
+    void readsTheSameRowsFromCopiesWithSmallPages(String codec, String columns, @TempDir Path directory)
+            throws IOException, SQLException {
+        Path path = directory.resolve("t.parquet");
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET threads = 1");
+            statement.execute("COPY (SELECT %s FROM range(%d) t(i)) TO '%s' (ROW_GROUP_SIZE 1300000, COMPRESSION %s)"
+                    .formatted(columns, ROW_COUNT, path, codec));
+        }
+        TableFile file = new TableFile(path, "t");
+        FileLayout layout = TableFiles.inspect(file);
+        FileSplit split = FileSplit.createWholeFile(ROW_COUNT);
+        AtomicLong expectedHash = new AtomicLong();
+        AtomicLong actualHash = new AtomicLong();
+        TableFiles.read(file, split, layout.columns(), batch -> addRows(batch, expectedHash));
+        try (UnitResources resources = new UnitResources(new MemoryBudget(1, null), new LocalFileStore(directory, 0))) {
+            TableFiles.read(file.withSpillContext(resources), split, layout.columns(), batch -> {
+                assertThat(resources.getDirectory().toFile().list()).hasSameSizeAs(layout.columns());
+                addRows(batch, actualHash);
+            });
+            assertThat(resources.getDirectory()).isEmptyDirectory();
+        }
+        assertThat(actualHash).hasValue(expectedHash.get());
+    }
+
+    private static void addRows(Batch batch, AtomicLong hash) {
+        for (List<Object> row : Batches.toRows(batch)) {
+            hash.set(hash.get() * 1_000_003 + row.hashCode());
+        }
+    }
+}
