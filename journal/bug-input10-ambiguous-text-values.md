@@ -10,7 +10,7 @@
 
 Years among dates, which INPUT3's fix refused, are text again. The same test found that an MRT explanation could add a column and that `(Msun)` was no unit; both are fixed.
 
-**Cost.** One more pass over the characters of delimited text. A very short file with decimal commas can be refused. An own TSV value that starts with a tab and `au` is read as TeX.
+**Cost.** Reading a CSV file of 3 million rows took about a fifth more processor time (4.5 to 5.3 s against 4.0 to 4.4 s, on a busy machine). A very short file with decimal commas can be refused. An own TSV value that starts with a tab and `au` is read as TeX.
 A column of only pairs that do not look like references, such as `"17,3"`, is still read as numbers.
 
 **Tests.** `CsvFormatTest`, `ResultFormatTest.quotesAListThatResemblesANumberInTsv`. The known-issue test that expected text for the third file now expects the error, since its bytes are ambiguous.

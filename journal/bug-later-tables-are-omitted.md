@@ -7,7 +7,7 @@
 **Fix.** A later table with the first one's column names is appended if name, types and units agree, and is an error otherwise, because it may as well be
 a model or another epoch. Tables with other columns, such as `GTI`, cannot be rows of the table and are skipped, as astropy and STILTS do.
 
-**Cost.** Every FITS header is read, so a file that is truncated after its first table is an error.
+**Cost.** Every FITS header is read, so a file that is truncated after its first table is an error. During a rolling upgrade, such a load can fail on a worker of the earlier version.
 
 **Tests.** `FitsFormatTest.appendsTheExtensionsWithTheNameAndColumnsOfTheFirst`, `VoTableFormatTest.appendsTheTablesWithTheNameAndFieldsOfTheFirst`.
 `readsALaterTableOnlyIfTheFirstDeclaresItsFields` expected the omission of such a table, and now expects the error.

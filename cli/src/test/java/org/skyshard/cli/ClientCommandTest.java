@@ -96,11 +96,14 @@ class ClientCommandTest {
         assertThat(requestBodies).as(output).singleElement().asString().contains("SELECT α");
     }
 
-    @Test
-    void fillsAnExistingOutputDirectory() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "/api/tap"})
+    void fillsAnExistingOutputDirectory(String pathPrefix) throws IOException {
         startServer(exchange -> {
             String path = exchange.getRequestURI().getPath();
-            if (path.endsWith("/parts")) {
+            if (!path.startsWith(pathPrefix + "/tap/async/")) {
+                sendResponse(exchange, 404, "unknown path");
+            } else if (path.endsWith("/parts")) {
                 sendResponse(exchange, 200, """
                         {"release": "dr1", "row_count": 1, "parts": [{"name": "part.csv", "url": "", "row_count": 1}]}""");
             } else if (path.endsWith(JOB_ID)) {
@@ -110,6 +113,7 @@ class ClientCommandTest {
                 sendResult(exchange);
             }
         });
+        url += pathPrefix.isEmpty() ? "" : pathPrefix + "/tap";
         Path output = Files.createDirectory(directory.resolve("output"));
         Object fileKey = Files.readAttributes(output, BasicFileAttributes.class).fileKey();
         assertThat(runCommand("job", "result", JOB_ID, "-d", output.toString())).isZero();

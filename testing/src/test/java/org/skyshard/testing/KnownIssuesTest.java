@@ -1,7 +1,5 @@
 package org.skyshard.testing;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -11,7 +9,9 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,9 +48,10 @@ class KnownIssuesTest {
         Path manifest = directory.resolve("release.yaml");
         var _ = new ProcessBuilder("mkfifo", manifest.toString()).start().waitFor();
         startCluster(1, Map.of("disk.timeout", "2s"));
-        assertThat(CompletableFuture.supplyAsync(() ->
-                        ProcessCluster.runCommand("release", "load", manifest.toString(), "--url", client.getBaseUrl())))
-                .succeedsWithin(Duration.ofSeconds(20));
+        FutureTask<ProcessCluster.CommandResult> load = new FutureTask<>(
+                () -> ProcessCluster.runCommand("release", "load", manifest.toString(), "--url", client.getBaseUrl()));
+        Thread.startVirtualThread(load);
+        assertThat(load).succeedsWithin(Duration.ofSeconds(20));
     }
 
     @Test

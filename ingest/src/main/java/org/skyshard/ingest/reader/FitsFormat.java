@@ -22,6 +22,9 @@ import org.skyshard.ingest.reader.input.TableFile;
 final class FitsFormat implements TableFormat {
     private static final long SPLIT_BYTES = 32 << 20;
 
+    /** This reader finds a split by its rows. The offset makes a worker of an earlier version fail instead of misreading it. */
+    private static final long LATER_TABLE_OFFSET = 1L << 60;
+
     private final FitsTable firstTable;
 
     private FitsFormat(FitsTable firstTable) {
@@ -42,7 +45,9 @@ final class FitsFormat implements TableFormat {
                     file.isCompressed() ? table.rowCount() : Math.ceilDiv(SPLIT_BYTES, table.rowBytes() + 1L);
             for (long row = 0; row < table.rowCount(); row += splitRowCount) {
                 long rowCount = Math.min(splitRowCount, table.rowCount() - row);
-                long startByte = table.dataOffset() + row * table.rowBytes();
+                long startByte = (table.extensionIndex() == firstTable.extensionIndex() ? 0 : LATER_TABLE_OFFSET)
+                        + table.dataOffset()
+                        + row * table.rowBytes();
                 splits.add(new FileSplit(
                         firstRow + row,
                         rowCount,

@@ -173,6 +173,9 @@ class FitsFormatTest {
                 TableFiles.inspect(file).columns(),
                 batch -> rows.addAll(Batches.toRows(batch)));
         assertThat(rows).hasToString("[[b], [c]]");
+        assertThat(TableFiles.inspect(file).splits().getLast().startByte())
+                .as("beyond the file, for workers of earlier versions")
+                .isGreaterThan(file.contents().size());
     }
 
     /** Astropy computed the checksums. */
