@@ -1,4 +1,4 @@
-# Open: FAIL1, FAIL19, K8, K17, K18 and K21
+# Open: K8, K17, K18 and K21
 
 | ID | found by | cause | state |
 | --- | --- | --- | --- |

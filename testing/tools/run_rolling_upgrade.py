@@ -35,7 +35,7 @@ QUERIES = (
     "SELECT MEDIAN(psf_flux), PERCENTILE_DISC(0.9) WITHIN GROUP (ORDER BY mjd), COUNT(DISTINCT detection_id) FROM detection",
     "SELECT band, MEDIAN(psf_flux), COUNT(DISTINCT detector), MAX(band), BOOL_OR(flags > 0) FROM detection GROUP BY ROLLUP (band)",
     "SELECT MOD(detection_id, 50021) AS k, band, COUNT(*), SUM(psf_flux), MIN(mjd) FROM detection GROUP BY k, band",
-    "SELECT COUNT(*), SUM(n * n) FROM (SELECT x, mjd, CAST(visit_id AS VARCHAR) AS v, COUNT(*) AS n FROM detection GROUP BY x, mjd, v) AS t",
+    "SELECT COUNT(*), SUM(n * n) FROM (SELECT mjd, CAST(detector / 50 AS VARCHAR) AS v, COUNT(*) AS n FROM detection GROUP BY mjd, v) AS t",
     "SELECT COUNT(*), SUM(a.psf_flux) FROM detection AS a JOIN detection AS b ON a.x = b.y",
     "SELECT detection_id, psf_flux FROM detection WHERE detector < 30 ORDER BY psf_flux, detection_id",
     "SELECT SUM(r * MOD(detection_id, 97)) FROM (SELECT detection_id, RANK() OVER (PARTITION BY visit_id ORDER BY x) AS r FROM detection) AS t",
@@ -258,7 +258,8 @@ def main() -> None:
     print(f"the cluster is in {directory}", flush=True)
     try:
         layout = f"--metadata=3 --workers={WORKER_COUNT} --coordinators={COORDINATOR_COUNT} --port={arguments.port}"
-        sizes = "--worker-cores=2 --worker-memory=800m --coordinator-memory=1g"
+        # Small exchanges give the small tables the distributed joins, sorts, windows and percentiles of large ones.
+        sizes = "--worker-cores=2 --worker-memory=800m --coordinator-memory=1g --set=planner.exchange_bytes=256k"
         run_command(old_launcher, "cluster", "start", f"--dir={directory}", *layout.split(), *sizes.split())
         run_command(old_launcher, "release", "generate", "dr1", f"--objects={arguments.objects}", "--chunk-size=1m", "--publish")
         is_first_release = not supports_tables(client)

@@ -135,6 +135,19 @@ class ClusterLifecycleTest {
     }
 
     @Test
+    void deletesOnlyItsOwnUploads() throws IOException {
+        try (ProcessCluster restarted = ProcessCluster.startCluster(directory, 1, 1, 1, Map.of())) {
+            restarted.stopNodes("coordinator-0");
+            Path uploads = restarted.getNode("coordinator-0").getDataDirectory().resolve("http/uploads");
+            Path userFile = Files.createFile(uploads.resolve("targets.csv"));
+            Path leftover = Files.createTempFile(uploads, "MultiPart", "");
+            restarted.restartNodes();
+            assertThat(userFile).exists();
+            assertThat(leftover).doesNotExist();
+        }
+    }
+
+    @Test
     void rejectsUnknownSettingBeforeStoringLayout() throws IOException {
         var result = ProcessCluster.runCommand(
                 "cluster",
