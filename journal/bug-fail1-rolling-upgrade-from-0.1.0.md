@@ -15,6 +15,7 @@
 | galactic coordinates | two arguments fewer | `Version2Plans` adds them. |
 | `ATAN2`, `POWER`, `DISTANCE` | The last bit differs, so `GROUP BY` or `DISTINCT` would split equal keys. | `Version2Kernels` has the former rounding; `POWER` and `DISTANCE` matched 0.1.0 on 3 million arguments each. |
 | names of partial results | no series | A request for one is answered as for any lost partial. |
+| `publish` and `drop` | Neither version saw the other's announcement, so a coordinator could default to the previous release just after `publish` had returned. | A new coordinator also sets and obeys `switch_id`. |
 | loads | The protocols are unrelated, and each side rejects the other's first request. | A load uses only workers of its coordinator's version. |
 
 A new coordinator exits while a 0.1.0 worker is registered. Since 202bcee no plan, hash, state or frame has changed its meaning; a worker refuses to
@@ -26,4 +27,5 @@ procedure stops those workers with SIGKILL.
 **Cost.** The three functions are scalar, and shuffles are unpacked, until the coordinators are upgraded. A 0.1.0 worker that starts after the upgrade
 serves no query, like one that is down, and `cluster health` names it.
 
-**Test.** `Version2TaskTest`, and `testing/tools/run_rolling_upgrade.py` on real processes of both versions.
+**Test.** `Version2TaskTest`, `ReleaseCatalogTest.seesAPublishByACoordinatorOfTheFirstReleaseAtOnce`, and `testing/tools/run_rolling_upgrade.py` on real
+processes of both versions. That run gave wrong answers when the former rounding was left out, or a hash or range boundary was changed.

@@ -77,7 +77,8 @@ public record CatalogSnapshot(CatalogRecord catalog, int version) {
                         .setState(pending.getState())
                         .build())
                 .setCurrentName(pending.getCurrentName())
-                .clearPendingSwitch();
+                .clearPendingSwitch()
+                .clearSwitchId();
     }
 
     CatalogRecord.Builder removeRelease(String name) {
