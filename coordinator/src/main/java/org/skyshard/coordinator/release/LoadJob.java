@@ -78,7 +78,13 @@ final class LoadJob {
     private final String fingerprint;
     private final LoadProgress progress;
     private boolean wasListed;
-    private boolean isResumed;
+
+    /** Set for a resumed load until an attempt has had a worker. */
+    private boolean awaitsFirstWorker;
+
+    /** The workers that were usable since the last classification, so that a departure between two attempts is classified too. */
+    private final Set<NodeInfo> knownWorkers = new HashSet<>();
+
     /** Set once a file may be damaged. Until then a retry does not reread the files that earlier attempts wrote. */
     private boolean verifyChecksums;
 
@@ -105,6 +111,7 @@ final class LoadJob {
         source.hashInputs(hasher);
         fingerprint = hasher.hash().toString().substring(0, 16);
         progress = new LoadProgress(name);
+        knownWorkers.addAll(catalog.getPlacementWorkers());
     }
 
     LoadStatus getStatus() {
@@ -157,7 +164,7 @@ final class LoadJob {
 
     /** Runs the load of a coordinator that is gone. The cluster may be starting, so it waits for workers without a timeout. */
     void resumeLoad(LoadRecord record) {
-        isResumed = true;
+        awaitsFirstWorker = true;
         runLoad(record);
     }
 
@@ -186,7 +193,7 @@ final class LoadJob {
 
     private void runAttempts(String directory, LoadSettings settings) throws InterruptedException {
         long bestUnitCount = 0;
-        long graceDeadlineNanos = System.nanoTime() + (isResumed ? MAINTENANCE_GRACE.toNanos() : 0);
+        long graceDeadlineNanos = System.nanoTime() + (awaitsFirstWorker ? MAINTENANCE_GRACE.toNanos() : 0);
         Set<NodeInfo> attemptedWorkers = new HashSet<>();
         for (int failureCount = 1; ; failureCount++) {
             PhaseRunner runner = new PhaseRunner(
@@ -264,10 +271,12 @@ final class LoadJob {
     /** Returns why workers of a failed attempt are no longer usable. Waits first, since a call can fail before the membership changes. */
     private Interruption classifyInterruption(List<NodeInfo> workers) throws InterruptedException {
         Thread.sleep(RETRY_DELAY_STEP);
-        Set<NodeInfo> lostWorkers = Sets.difference(Set.copyOf(workers), Set.copyOf(listCandidates()));
+        awaitsFirstWorker &= workers.isEmpty();
+        knownWorkers.addAll(workers);
+        Set<NodeInfo> lostWorkers = Set.copyOf(Sets.difference(knownWorkers, Set.copyOf(listCandidates())));
+        knownWorkers.removeAll(lostWorkers);
         try {
-            if (!membership.isConnected()
-                    || (isResumed && membership.getWorkers().isEmpty())) {
+            if (!membership.isConnected() || awaitsFirstWorker) {
                 return Interruption.MAINTENANCE;
             }
             if (lostWorkers.isEmpty()) {

@@ -105,10 +105,15 @@ final class LoadCluster implements AutoCloseable {
         worker.runtime.close();
     }
 
-    /** Stops and starts a worker as an operator does. */
-    void restartWorker(String id) {
+    /** Stops a worker as an operator does. */
+    void shutDownWorker(String id) {
         workers.get(id).runtime.deregisterNode();
         stopWorker(id);
+    }
+
+    /** Stops and starts a worker as an operator does. */
+    void restartWorker(String id) {
+        shutDownWorker(id);
         startWorker(id);
     }
 

@@ -11,8 +11,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.release.LoadRecord;
@@ -36,8 +37,9 @@ class LoadJobTest {
                         StoredLoad.newBuilder().setManifestPath(manifestPath).build(), catalog));
     }
 
-    @Test
-    void resumedLoadWaitsForItsWorkers(@TempDir Path directory) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForWorkersThatStoppedOutsideItsAttempts(boolean isResumed, @TempDir Path directory) throws IOException {
         try (LoadCluster cluster = new LoadCluster(directory)) {
             ClusterRuntime runtime = cluster.getCoordinator();
             AtomicInteger listingCount = new AtomicInteger();
@@ -52,15 +54,16 @@ class LoadJobTest {
             String manifestPath = new SampleCatalog(Files.createDirectory(directory.resolve("input")))
                     .createRequest("dr1")
                     .manifest();
-            LoadRecord record = createJob(runtime, catalog, manifestPath).reserveName();
-            LoadCluster.WORKER_IDS.forEach(cluster::stopWorker);
+            LoadJob firstJob = createJob(runtime, catalog, manifestPath);
+            LoadRecord record = firstJob.reserveName();
+            LoadCluster.WORKER_IDS.forEach(isResumed ? cluster::stopWorker : cluster::shutDownWorker);
             await().atMost(TIMEOUT)
                     .until(() -> runtime.getMembership().getWorkers().isEmpty());
-            LoadJob job = createJob(runtime, catalog, manifestPath);
+            LoadJob job = isResumed ? createJob(runtime, catalog, manifestPath) : firstJob;
             job.adoptReservation(record);
 
-            CompletableFuture<Void> load =
-                    CompletableFuture.runAsync(() -> job.resumeLoad(record), Thread::startVirtualThread);
+            CompletableFuture<Void> load = CompletableFuture.runAsync(
+                    isResumed ? () -> job.resumeLoad(record) : () -> job.runLoad(record), Thread::startVirtualThread);
             await().atMost(TIMEOUT).until(() -> load.isDone() || listingCount.get() >= LISTING_COUNT);
             LoadCluster.WORKER_IDS.forEach(cluster::startWorker);
 
