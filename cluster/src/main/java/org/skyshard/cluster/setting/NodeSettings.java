@@ -50,7 +50,7 @@ public final class NodeSettings {
             ofSizes(0),
             BOTH,
             "128m",
-            "Free space on each disk that only checkpoints, uploads and results under 64 KiB may use.");
+            "Free space on each disk that only checkpoints and results under 64 KiB may use.");
     public static final Setting<Duration> DISK_TIMEOUT = defineSetting(
             "disk.timeout",
             ofDurations("1ms"),

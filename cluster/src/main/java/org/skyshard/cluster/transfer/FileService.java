@@ -253,7 +253,10 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
             }
             try {
                 if (file == null) {
-                    checkSpace(block.getName(), block.getRequiredBytes(), store.getAvailableBytes());
+                    checkSpace(
+                            block.getName(),
+                            block.getRequiredBytes(),
+                            block.getUsesRepairReserve() ? store.getRepairBytes() : store.getAvailableBytes());
                     file = store.createFile(block.getName());
                 }
                 FileBlocks.verifyBlock(block).writeTo(file);

@@ -75,13 +75,15 @@ public final class GrpcRemoteFiles implements RemoteFiles {
 
     /** Fails with RESOURCE_EXHAUSTED unless the node's disk has {@code requiredBytes} free outside its reserves. */
     FileInfo putFile(NodeInfo node, String name, byte[] data, long requiredBytes) {
-        return putFile(node, FileInfo.describeBytes(name, data), List.of(data), requiredBytes);
+        return putFile(node, FileInfo.describeBytes(name, data), List.of(data), requiredBytes, false);
     }
 
-    FileInfo putFile(NodeInfo node, FileInfo file, Iterable<byte[]> pieces, long requiredBytes) {
+    FileInfo putFile(
+            NodeInfo node, FileInfo file, Iterable<byte[]> pieces, long requiredBytes, boolean usesRepairReserve) {
         FileBlock header = FileBlock.newBuilder()
                 .setName(file.name())
                 .setRequiredBytes(requiredBytes)
+                .setUsesRepairReserve(usesRepairReserve)
                 .build();
         FileInfo stored = FileInfo.fromMessage(NodeCalls.callWhileAvailable(
                 () -> checkAvailable(node),

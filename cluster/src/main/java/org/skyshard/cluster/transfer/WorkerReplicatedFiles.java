@@ -84,13 +84,19 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
 
     @Override
     public FileReference writeFile(String name, byte[] data, int replicaCount) {
-        return writeFile(name, List.of(data), replicaCount);
+        FileInfo file = FileInfo.describeBytes(name, data);
+        return addReplicas(
+                file, List.of(), replicaCount, target -> remoteFiles.putFile(target, file, List.of(data), 0, true));
     }
 
     @Override
     public FileReference writeFile(String name, Iterable<byte[]> pieces, int replicaCount) {
         FileInfo file = FileInfo.describeBytes(name, pieces);
-        return addReplicas(file, List.of(), replicaCount, target -> remoteFiles.putFile(target, file, pieces, 0));
+        return addReplicas(
+                file,
+                List.of(),
+                replicaCount,
+                target -> remoteFiles.putFile(target, file, pieces, file.sizeBytes(), true));
     }
 
     @Override

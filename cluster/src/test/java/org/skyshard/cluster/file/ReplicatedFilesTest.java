@@ -222,6 +222,21 @@ class ReplicatedFilesTest {
                 .isEqualTo(new RepairOutcome(reference, ReplicaState.DEGRADED, Set.of()));
     }
 
+    @Test
+    void leavesReservedBytesToOtherFilesThanRequests() {
+        IntStream.range(0, 4).forEach(index -> cluster.stopNode("worker-" + index));
+        drainWorkers("worker-1", "worker-2", "worker-3");
+        cluster.startNode("worker-0", Map.of("disk.repair_reserve_percent", "100"));
+        assertThat(files.writeFile("upload-1", List.of(new byte[1]), 1).holderIds())
+                .hasSize(1);
+        cluster.stopNode("worker-0");
+        cluster.startNode("worker-0", Map.of("disk.reserved_bytes", Long.toString(1L << 60)));
+
+        assertThatThrownBy(() -> files.writeFile("upload-2", List.of(new byte[1]), 1))
+                .hasMessageContaining("the disk is full");
+        assertThat(files.writeFile("checkpoint", new byte[1], 1).holderIds()).hasSize(1);
+    }
+
     private void drainWorkers(String... workerIds) {
         Arrays.stream(workerIds).forEach(id -> new CatalogStore(coordinator.getMetadataStore()).setDraining(id, true));
         await().until(() ->
