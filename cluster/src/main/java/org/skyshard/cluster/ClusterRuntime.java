@@ -26,6 +26,7 @@ import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.registry.KnownWorkers;
 import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.registry.OnDemandMembership;
 import org.skyshard.cluster.registry.PlannedShutdowns;
@@ -124,6 +125,11 @@ public class ClusterRuntime implements AutoCloseable {
             disks.joinCluster(
                     retryUntilAvailable(() -> NodeRegistration.readClusterId(metadata)),
                     retryUntilAvailable(() -> new CatalogStore(metadata).hasLocalRelease(files)));
+            disks.findFormerWorkerId()
+                    .ifPresent(id -> retryUntilAvailable(() -> {
+                        KnownWorkers.forgetAbsentWorker(metadata, id);
+                        return id;
+                    }));
             if (configuration.role() == NodeRole.COORDINATOR) {
                 VersionCheck.checkWorkers(
                         retryUntilAvailable(() -> NodeRegistration.listWorkersWithoutIdentity(metadata)), channels);

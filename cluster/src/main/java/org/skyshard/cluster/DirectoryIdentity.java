@@ -62,8 +62,13 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
 
     /** Returns the ID of the worker whose replicas {@code directory} holds. */
     public static Optional<String> findWorkerId(Path directory) {
+        return findLastWorkerId(directory).filter(_ -> containsFile(directory.resolve("files")));
+    }
+
+    /** Returns the ID of the worker that last used {@code directory}, whether or not it stored a replica. */
+    static Optional<String> findLastWorkerId(Path directory) {
         return readIdentity(directory)
-                .filter(identity -> identity.role() == NodeRole.WORKER && containsFile(directory.resolve("files")))
+                .filter(identity -> identity.role() == NodeRole.WORKER)
                 .map(DirectoryIdentity::nodeId);
     }
 

@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.DataDirectory;
@@ -29,6 +30,7 @@ final class NodeDisks implements Subscription {
     private final List<DataDirectory> directories = new ArrayList<>();
     private final Deque<Subscription> resources = new ArrayDeque<>();
     private final Map<Path, DirectoryIdentity> identities = new LinkedHashMap<>();
+    private Optional<String> formerWorkerId = Optional.empty();
     private int configuredCount = 1;
 
     /** An extra directory that cannot be used is left out, so that a worker with a failed disk starts. */
@@ -65,6 +67,11 @@ final class NodeDisks implements Subscription {
      */
     void joinCluster(long clusterId, boolean knowsLocalRelease) {
         identities.replaceAll((path, identity) -> identity.joinCluster(path, clusterId, knowsLocalRelease));
+    }
+
+    /** Returns the other worker ID under which {@code --dir} was last used; it had no replica. */
+    Optional<String> findFormerWorkerId() {
+        return formerWorkerId;
     }
 
     List<DataDirectory> getDirectories() {
@@ -123,6 +130,9 @@ final class NodeDisks implements Subscription {
         DataDirectory directory = new DataDirectory(path);
         if (!DirectoryIdentity.hasIdentityFile(path)) {
             directory.deleteUnprefixedTemporaryFiles();
+        }
+        if (identities.isEmpty()) {
+            formerWorkerId = DirectoryIdentity.findLastWorkerId(path).filter(id -> !id.equals(nodeId));
         }
         DirectoryIdentity claimed = DirectoryIdentity.claimDirectory(path, role, nodeId);
         directories.add(directory.prepareDirectories());

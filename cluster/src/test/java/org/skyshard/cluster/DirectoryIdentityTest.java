@@ -217,4 +217,17 @@ class DirectoryIdentityTest {
         assertThatThrownBy(() -> cluster.startNode("worker-0"))
                 .hasMessageContaining("holds the replicas of worker worker-1");
     }
+
+    @Test
+    void forgetsFormerIdOfEmptyDirectoryAndItsFailureDomain() throws IOException {
+        ClusterRuntime coordinator = cluster.startNode("coordinator-0");
+        cluster.startNode("worker-0");
+        cluster.stopNode("worker-0");
+        Files.move(directory.resolve("worker-0"), directory.resolve("worker-1"));
+
+        cluster.startNode("worker-1");
+
+        assertThat(coordinator.getReleaseCatalog().createReplicaPolicy().listMissingWorkers())
+                .isEmpty();
+    }
 }

@@ -60,6 +60,14 @@ public final class KnownWorkers {
         return domainsById;
     }
 
+    /** Removes a worker unless it is registered, so that writes no longer wait for its failure domain. */
+    public static void forgetAbsentWorker(MetadataStore store, String workerId) {
+        if (!NodeRegistration.listNodeIds(store).contains(workerId)) {
+            commitIfApplicable(
+                    store, new MetadataOperation.Delete(WORKERS_PATH + "/" + workerId, MetadataOperation.ANY_VERSION));
+        }
+    }
+
     /** Returns the IDs of the known workers that are not among {@code liveWorkers}. */
     public static Set<String> listAbsentIds(MetadataStore store, List<NodeInfo> liveWorkers) {
         Set<String> ids = new HashSet<>(store.listChildren(WORKERS_PATH));
