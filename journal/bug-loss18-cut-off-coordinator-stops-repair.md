@@ -6,6 +6,6 @@
 - **Cause.** Membership alone decided which coordinator publishes placements, and how the jobs are divided.
 - **Fix.** `MaintenanceRoles`: a coordinator that gets answers from at most half of the workers in two successive polls sets an
   ephemeral flag, and the others take both tasks. One that has completed no round of planning for 30 s gives up the publication.
-- **Cost.** Two directory listings a second for each coordinator. Health fails, and a drain is not confirmed, while a coordinator
+- **Cost.** Two directory listings a second for each coordinator. Health fails while a coordinator
   is cut off.
 - **Test.** `ReplicaRepairTest.repairsWhileFirstCoordinatorIsCutOffFromWorkers`.

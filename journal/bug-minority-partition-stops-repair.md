@@ -5,5 +5,5 @@
 - **Cause.** A coordinator gave up its repairs only when at most half of the workers answered.
 - **Fix.** Each coordinator publishes how many registered workers have not answered it for 15 s. Only those with the lowest number maintain files.
 - **Limit.** If every coordinator is cut off from some workers, replicas that need the maintainer's unreachable ones wait.
-- **Cost.** One more directory listing a second. Health fails, and a drain is not confirmed, during such a partition.
+- **Cost.** One more directory listing a second. Health fails during such a partition.
 - **Test.** `MaintenanceRolesTest`.

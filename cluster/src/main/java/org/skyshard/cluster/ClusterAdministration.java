@@ -21,6 +21,7 @@ import org.skyshard.cluster.proto.JobReplication;
 import org.skyshard.cluster.proto.ReplicaServiceGrpc;
 import org.skyshard.cluster.proto.ReplicationReport;
 import org.skyshard.cluster.proto.ReplicationServiceGrpc;
+import org.skyshard.cluster.proto.WorkerReplication;
 import org.skyshard.cluster.registry.KnownWorkers;
 import org.skyshard.cluster.registry.OnDemandMembership;
 import org.skyshard.cluster.release.CatalogStore;
@@ -47,20 +48,37 @@ public final class ClusterAdministration implements AutoCloseable {
         membership = new OnDemandMembership(metadata);
     }
 
-    /** Returns the report of the first coordinator that answers. */
+    /** Returns the report of the first coordinator that reaches every worker, or else of the one that reaches the most. */
     public ReplicationReport fetchReplicationReport() {
         metadata.awaitWriteBarrier();
         SkyshardException lastFailure = new SkyshardException(ErrorCode.UNAVAILABLE, "no coordinator is registered");
+        ReplicationReport bestReport = null;
         for (NodeInfo coordinator : membership.getCoordinators()) {
             try {
-                return ReplicationServiceGrpc.newBlockingStub(channels.getChannel(coordinator, Lane.BULK))
+                ReplicationReport report = ReplicationServiceGrpc.newBlockingStub(
+                                channels.getChannel(coordinator, Lane.BULK))
                         .withDeadlineAfter(Duration.ofSeconds(20))
                         .getReplicationReport(EmptyMessage.getDefaultInstance());
+                if (countUnresponsiveWorkers(report) == 0) {
+                    return report;
+                }
+                if (bestReport == null || countUnresponsiveWorkers(report) < countUnresponsiveWorkers(bestReport)) {
+                    bestReport = report;
+                }
             } catch (StatusRuntimeException failure) {
                 lastFailure = RpcErrors.toSkyshardException(failure);
             }
         }
-        throw lastFailure;
+        if (bestReport == null) {
+            throw lastFailure;
+        }
+        return bestReport;
+    }
+
+    private static long countUnresponsiveWorkers(ReplicationReport report) {
+        return report.getWorkersList().stream()
+                .filter(WorkerReplication::getUnresponsive)
+                .count();
     }
 
     /** Starts or stops moving all replicas off a worker. */
@@ -87,11 +105,18 @@ public final class ClusterAdministration implements AutoCloseable {
                 return DrainProgress.getDefaultInstance();
             }
         });
+        List<DrainProgress> maintained =
+                shares.stream().filter(share -> !share.getHasNoShare()).toList();
+        // Coordinators that count all of them agree on the shares. Otherwise they may exclude different ones.
+        boolean isComplete = maintained.stream().allMatch(share -> share.getCoordinatorCount() == maintained.size())
+                && (maintained.size() == shares.size()
+                        || maintained.stream()
+                                        .mapToInt(DrainProgress::getShareIndex)
+                                        .distinct()
+                                        .count()
+                                == maintained.size());
         return DrainProgress.newBuilder()
-                .setCoordinatorCount(
-                        shares.stream().allMatch(share -> share.getCoordinatorCount() == shares.size())
-                                ? shares.size()
-                                : 0)
+                .setCoordinatorCount(isComplete ? maintained.size() : 0)
                 .setJobCount(
                         shares.stream().mapToInt(DrainProgress::getJobCount).sum())
                 .setLostJobCount(

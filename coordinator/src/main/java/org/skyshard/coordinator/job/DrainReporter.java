@@ -2,17 +2,20 @@ package org.skyshard.coordinator.job;
 
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.DrainProgress;
 import org.skyshard.cluster.proto.DrainRequest;
 import org.skyshard.cluster.proto.DrainServiceGrpc;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.JobReplication;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.coordinator.job.store.JobFiles;
 
 /**
  * Tells an operator which jobs lack replicas, and how many still have files on a draining worker. It never answers from an
@@ -20,7 +23,7 @@ import org.skyshard.cluster.rpc.RpcErrors;
  */
 final class DrainReporter extends DrainServiceGrpc.DrainServiceImplBase {
     private static final Duration SWEEP_TIMEOUT = Duration.ofSeconds(10);
-    private static final JobSweeper.SweepSummary INCOMPLETE = new JobSweeper.SweepSummary(0, Set.of());
+    private static final JobSweeper.SweepSummary INCOMPLETE = new JobSweeper.SweepSummary(0, 0, Set.of());
 
     private final JobSweeper sweeper;
     private final JobContext context;
@@ -39,15 +42,40 @@ final class DrainReporter extends DrainServiceGrpc.DrainServiceImplBase {
             // Counted before the sweep, which then reads the records of the writes that have ended.
             boolean knowsDrain = context.catalog().getDrainingWorkerIds().contains(workerId);
             int writeCount = context.files().getPendingWrites().countWrites(workerId);
+            if (context.catalog().listMaintainers().stream()
+                    .noneMatch(node -> node.id().equals(context.localNode().id()))) {
+                return DrainProgress.newBuilder()
+                        .setHasNoShare(knowsDrain)
+                        .setJobCount(writeCount)
+                        .build();
+            }
             JobSweeper.SweepSummary summary = awaitSweep(false, System.nanoTime() + SWEEP_TIMEOUT.toNanos());
             boolean isLive = context.membership().findNode(workerId).isPresent();
             return DrainProgress.newBuilder()
                     .setCoordinatorCount(
                             knowsDrain && summary.drainingIds().contains(workerId) ? summary.coordinatorCount() : 0)
-                    .setJobCount(writeCount + sweeper.getIndex().countDependentJobs(workerId))
+                    .setShareIndex(summary.coordinatorIndex())
+                    .setJobCount(writeCount + countDependentJobs(workerId))
                     .setLostJobCount(isLive ? 0 : sweeper.getIndex().countLostJobs(workerId))
                     .build();
         });
+    }
+
+    /** A job whose list of files is unreadable counts unless the worker confirms that it has none of them. */
+    private int countDependentJobs(String workerId) {
+        // Read in this order, a job whose list becomes readable meanwhile is counted.
+        List<String> possibleIds = sweeper.getIndex().listPossiblyDependentJobs(workerId);
+        int knownCount = sweeper.getIndex().countDependentJobs(workerId);
+        NodeInfo worker = context.membership().findNode(workerId).orElse(null);
+        return knownCount
+                + (int) possibleIds.stream()
+                        .filter(id -> worker == null
+                                || context.files()
+                                                .getReplicatedFiles()
+                                                .listFiles(worker, JobFiles.getDirectory(id))
+                                                .getNamesCount()
+                                        > 0)
+                        .count();
     }
 
     /** Waits for further sweeps while they reduce the number of unsafe jobs. */

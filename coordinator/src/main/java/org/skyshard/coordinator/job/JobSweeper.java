@@ -64,7 +64,7 @@ final class JobSweeper {
     }
 
     /** {@code coordinatorCount} is 0 unless the sweep had read its whole share. It knew of the drains of {@code drainingIds}. */
-    record SweepSummary(int coordinatorCount, Set<String> drainingIds) {}
+    record SweepSummary(int coordinatorCount, int coordinatorIndex, Set<String> drainingIds) {}
 
     private final JobContext context;
     private final JobRemover remover;
@@ -159,7 +159,7 @@ final class JobSweeper {
             try {
                 sweep.complete(runSweep());
             } finally {
-                sweep.complete(new SweepSummary(0, Set.of()));
+                sweep.complete(new SweepSummary(0, 0, Set.of()));
             }
             int deferredCount = index.getDeferredJobCount();
             boolean isLoading = findShare().isPresent() && !unloadedDirectories.isEmpty();
@@ -180,7 +180,7 @@ final class JobSweeper {
     private SweepSummary runSweep() {
         Share share = findShare().orElse(null);
         if (share == null) {
-            return new SweepSummary(0, Set.of());
+            return new SweepSummary(0, 0, Set.of());
         }
         Set<String> drainingIds = context.catalog().getDrainingWorkerIds();
         index.beginSweep(context.catalog().getPlacementWorkers());
@@ -196,7 +196,9 @@ final class JobSweeper {
             maintainJobs(index.selectSample().stream().takeWhile(_ -> System.nanoTime() - deadlineNanos < 0));
         }
         return new SweepSummary(
-                unloadedDirectories.isEmpty() && !changesMissed.get() ? share.coordinatorCount() : 0, drainingIds);
+                unloadedDirectories.isEmpty() && !changesMissed.get() ? share.coordinatorCount() : 0,
+                share.coordinatorIndex(),
+                drainingIds);
     }
 
     private void maintainJobs(Stream<String> ids) {

@@ -220,11 +220,15 @@ final class MaintenanceIndex {
                 .addAllIneligibleHolderIds(ineligibleIds);
     }
 
-    /** Returns the number of jobs that may need a file that {@code holderId} has. */
+    /** Returns the number of jobs that are known to need a file that {@code holderId} has. */
     int countDependentJobs(String holderId) {
-        return listJobs(entry ->
-                        entry.retainedHolderIds.contains(holderId) || (entry.hasUnknownFiles && !entry.hasLostFiles))
-                .size();
+        return listJobs(entry -> entry.retainedHolderIds.contains(holderId)).size();
+    }
+
+    /** Returns the other jobs that may need one, because their list of files is unreadable. */
+    List<String> listPossiblyDependentJobs(String holderId) {
+        return listJobs(
+                entry -> entry.hasUnknownFiles && !entry.hasLostFiles && !entry.retainedHolderIds.contains(holderId));
     }
 
     /** Returns the number of jobs with a lost file of which {@code holderId} was a holder. */

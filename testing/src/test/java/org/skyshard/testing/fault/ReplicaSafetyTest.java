@@ -13,6 +13,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,15 +23,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cluster.ClusterAdministration;
+import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
+import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.proto.JobReplication;
+import org.skyshard.cluster.rpc.GrpcChannels;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
+import org.skyshard.coordinator.CoordinatorNode;
 import org.skyshard.coordinator.job.store.JobReplicaAudit;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.ResultPins;
@@ -489,5 +497,64 @@ class ReplicaSafetyTest {
         }
 
         assertThat(runClusterCommand("drain", "worker-0").errorOutput()).contains("may have the only replica", "dr1");
+    }
+
+    @Test
+    void drainsWorkerThatHasNoFileOfTableWithUnreadableListOfParts() throws IOException {
+        startCluster(3, 2);
+        String jobId = completeJob("CREATE TABLE mydb.wide AS SELECT 1 AS x"
+                + IntStream.range(0, 50).mapToObj(", 1 AS column_%d"::formatted).collect(Collectors.joining()));
+        List<String> listHolderIds = cluster.listNodeIds(NodeRole.WORKER).stream()
+                .filter(id -> Files.exists(getJobDirectory(id, jobId).resolve("payload")))
+                .toList();
+        String drainedId = cluster.listNodeIds(NodeRole.WORKER).stream()
+                .filter(id -> !listHolderIds.contains(id))
+                .findFirst()
+                .orElseThrow();
+        cluster.stopNodes("coordinator-0", listHolderIds.getFirst());
+        for (String workerId : cluster.listNodeIds(NodeRole.WORKER)) {
+            LocalFileStore.deleteTree(getJobDirectory(workerId, jobId));
+        }
+        Path part = Files.createDirectories(getJobDirectory(drainedId, jobId).resolve("result-1"))
+                .resolve("part");
+        Files.write(part, new byte[1]);
+        cluster.restartNodes("coordinator-0");
+        try (ClusterAdministration administration = new ClusterAdministration(cluster.getMetadataAddresses(), null)) {
+            administration.setDraining(drainedId, true);
+            Supplier<Integer> jobCount = () -> await().atMost(TIMEOUT)
+                    .until(
+                            () -> administration.fetchDrainProgress(drainedId),
+                            progress -> progress.getCoordinatorCount() > 0)
+                    .getJobCount();
+            assertThat(jobCount.get()).isEqualTo(1);
+
+            Files.delete(part);
+
+            assertThat(jobCount.get()).isZero();
+        }
+    }
+
+    @Test
+    void drainsWhileFirstCoordinatorIsCutOffFromWorkers(@TempDir Path coordinatorDirectory) throws IOException {
+        startCluster(3, 2);
+        publishRelease(100, 2);
+        String jobId = completeJob(SMALL_QUERY);
+        try (ClusterRuntime runtime = new ClusterRuntime(NodeConfiguration.createLocal(
+                        "a-coordinator",
+                        NodeRole.COORDINATOR,
+                        coordinatorDirectory,
+                        cluster.getMetadataAddresses(),
+                        new Settings(Map.of())));
+                CoordinatorNode coordinator = new CoordinatorNode(runtime)) {
+            coordinator.start();
+            runtime.registerNode();
+            ((GrpcChannels) runtime.getChannels()).close();
+            await().atMost(TIMEOUT)
+                    .until(() -> !runtime.getReleaseCatalog().listMaintainers().contains(runtime.getLocalNode()));
+
+            drainWorker(listHolders(jobId).getFirst());
+
+            assertThat(listHolders(jobId)).hasSize(3);
+        }
     }
 }
