@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
@@ -17,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.skyshard.common.DataType;
 import org.skyshard.tap.format.DownloadPacer;
@@ -85,6 +87,17 @@ class DownloadPacerTest extends ServerFixture {
             assertThat(interrupted).isFalse();
             assertThat(queued).succeedsWithin(TIMEOUT);
         }
+    }
+
+    @Test
+    void countsOnlyABlockedWriteAsAStallWithoutALimit() throws IOException {
+        AtomicReference<ResultStreamer.Output> output = new AtomicReference<>();
+        output.set(DownloadPacer.createPacer(0).paceOutput(LARGE_RESULT, (_, _) -> {
+            assertThat(output.get().isClientStalled(Duration.ZERO)).isTrue();
+            assertThat(output.get().isClientStalled(Duration.ofDays(1))).isFalse();
+        }));
+        output.get().writeBytes(ByteBuffer.allocate(1), false);
+        assertThat(output.get().isClientStalled(Duration.ZERO)).isFalse();
     }
 
     private static void stall() throws InterruptedIOException {

@@ -91,6 +91,10 @@ public final class QueryRegistry {
             cost = execution.getCost();
         }
 
+        boolean isJob() {
+            return isJob;
+        }
+
         /** Returns zero if there is none. */
         Duration getTimeLimit() {
             return isJob ? jobTimeLimit : syncTimeLimit;

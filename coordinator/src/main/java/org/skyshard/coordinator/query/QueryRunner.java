@@ -42,6 +42,9 @@ public final class QueryRunner {
     private static final Duration SCAN_GRACE_PER_WORKER = Duration.ofMillis(120);
     private static final int CONCURRENT_INDEX_REQUEST_COUNT = 16;
 
+    private static final int MINIMUM_INTERACTIVE_JOB_COUNT = 24;
+    private static final int INTERACTIVE_JOBS_PER_WORKER = 2;
+
     private final NodeConfiguration configuration;
     private final Counters counters;
     private final Membership membership;
@@ -51,6 +54,10 @@ public final class QueryRunner {
     private final AttachedTables attachedTables;
     private final PartialLeases leases;
     private final AdmissionQueue admission;
+
+    /** No connection limits interactive jobs, of which a burst would overload the workers' interactive lanes. */
+    private final AdmissionQueue interactiveJobs;
+
     private final SchedulerSettings settings;
     private final QueryRegistry registry;
     private final ChunkSelector chunkSelector;
@@ -85,6 +92,11 @@ public final class QueryRunner {
         this.attachedTables = attachedTables;
         this.leases = leases;
         this.admission = admission;
+        this.interactiveJobs = new AdmissionQueue(
+                () -> Math.max(
+                        MINIMUM_INTERACTIVE_JOB_COUNT,
+                        INTERACTIVE_JOBS_PER_WORKER * membership.getWorkers().size()),
+                Integer.MAX_VALUE);
         this.registry = new QueryRegistry(configuration.settings());
         this.inlineBudget = new InlineBudget(configuration.memoryBytes() / 8);
         counters.registerGauge("inline_partial_bytes", inlineBudget::getReservedBytes);
@@ -209,7 +221,11 @@ public final class QueryRunner {
                 return executeScan();
             }
             interactiveCount.increment();
-            try {
+            try (AdmissionQueue.Ticket ticket = registration.isJob() ? interactiveJobs.enqueue(query.user()) : null) {
+                if (ticket != null) {
+                    registration.setQueued(true);
+                    ticket.awaitAdmission();
+                }
                 return driveExecution(true);
             } catch (DemotionException e) {
                 counters.getCounter("demoted_queries").increment();

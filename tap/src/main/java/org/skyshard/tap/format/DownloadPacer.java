@@ -13,25 +13,26 @@ import org.skyshard.coordinator.api.QueryResult;
  * next switch, in which the replies to lookups are then delayed or dropped. Thread-safe.
  */
 public final class DownloadPacer {
-    /** Blocks until a number of bytes may be sent. Null without a limit. */
-    private final @Nullable IntConsumer waitForBytes;
+    /** Blocks until a number of bytes may be sent. */
+    private final IntConsumer waitForBytes;
 
-    public DownloadPacer(@Nullable IntConsumer waitForBytes) {
+    public DownloadPacer(IntConsumer waitForBytes) {
         this.waitForBytes = waitForBytes;
     }
 
     /** {@code bytesPerSecond} is 0 for no limit. */
     public static DownloadPacer createPacer(long bytesPerSecond) {
-        return new DownloadPacer(bytesPerSecond == 0 ? null : RateLimiter.create((double) bytesPerSecond)::acquire);
+        return new DownloadPacer(bytesPerSecond == 0 ? _ -> {} : RateLimiter.create((double) bytesPerSecond)::acquire);
     }
 
-    /** Returns {@code output} itself for a result that is small enough not to queue behind downloads. */
+    /**
+     * The returned output counts its client as stalled only if a single write blocks. It does not limit a result that is small
+     * enough not to queue behind downloads.
+     */
     public ResultStreamer.Output paceOutput(QueryResult result, ResultStreamer.Output output) {
-        return waitForBytes == null
-                        || EncodingPlan.isInteractive(
-                                result.getRowCount(), result.getColumns().size())
-                ? output
-                : new PacedOutput(output, waitForBytes);
+        boolean isSmall = EncodingPlan.isInteractive(
+                result.getRowCount(), result.getColumns().size());
+        return new PacedOutput(output, isSmall ? _ -> {} : waitForBytes);
     }
 
     private static final class PacedOutput implements ResultStreamer.Output {
