@@ -8,6 +8,6 @@
 
 **Fix.** A text whose first word after plain comments starts a query is not lexed. Neither is a long text for the challenge of an anonymous caller.
 
-**Cost.** An anonymous job above 64 KiB on `mydb` ends in ERROR instead of getting 401. A text that starts with a hint or `/**` and has the keyword is still lexed.
+**Cost.** An anonymous job above 64 KiB on `mydb` ends in ERROR instead of getting 401. A text that starts with a hint and has the keyword is still lexed.
 
 **Test.** `TableChangesTest.doesNotLexAQueryWhoseCommentHasAKeyword`.

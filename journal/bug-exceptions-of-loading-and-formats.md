@@ -16,7 +16,7 @@ A model-run review checked whether each allows a wrong result or a silent loss u
 | X31 | Later FITS and VOTable tables are omitted. | **Bug, [fixed](bug-later-tables-are-omitted.md)** | Two extensions of two rows gave two rows. |
 | X31 | Names that start with `.` or `_` are skipped. | Deliberate | They are the metadata and unfinished output of Spark, HATS and editors. A path or pattern that names them loads them. |
 | X31 | Comments and titles are skipped. | Deliberate | A comment that may be a row is an error ([INPUT9](bug-input9-rows-lost-silently.md)). Units in a comment were lost: [fixed](bug-commented-units-are-ignored.md). |
-| X31 | A list of words without a header loses its first row (K3). | Bug, fixed only for names of planets and bright stars | `Nova`, `Quasar`, `Pulsar` and `Kind`, `Quasar`, `Pulsar` differ only in what a word means. The word remains as the column's name. |
+| X31 | A list of words without a header loses its first row (K3). | Open; no fix is possible | `Nova`, `Quasar`, `Pulsar` and `Kind`, `Quasar`, `Pulsar` differ only in what a word means. The word remains as the column's name. |
 | X32 | A serial date stays a number. | Deliberate | 45322 is also an MJD. The value is kept, and declaring TIMESTAMP is an error. |
 | X32 | Integers with over 10% text are VARCHAR. | Deliberate | These are designations such as `61A`. Every value is kept as written. |
 | X34 | A value-added catalog needs every worker; unknown parents and parent rows take memory. | Limit, with an error | None stages a release with missing rows. Large Parquet pages are K13, in [INPUT6](bug-input6-known-reader-bugs.md). |

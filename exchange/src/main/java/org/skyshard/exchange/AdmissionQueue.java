@@ -25,6 +25,7 @@ public final class AdmissionQueue {
 
     private final IntSupplier slotCount;
     private final int maximumUserSlotCount;
+    private boolean keepsHeadroom;
     private final Map<String, UserRequests> users = new HashMap<>();
     private final LongSupplier nanoClock;
 
@@ -141,6 +142,16 @@ public final class AdmissionQueue {
         this.maximumUserSlotCount = maximumUserSlotCount;
     }
 
+    /**
+     * Returns a queue in which a user's further requests leave a quarter of what all others leave, so that even several
+     * users who hold their slots for hours leave room for a newcomer.
+     */
+    public static AdmissionQueue createWithHeadroom(int slotCount) {
+        AdmissionQueue queue = new AdmissionQueue(() -> slotCount, Integer.MAX_VALUE);
+        queue.keepsHeadroom = true;
+        return queue;
+    }
+
     public Ticket enqueue(String user) {
         return enqueue(user, _ -> {});
     }
@@ -183,6 +194,7 @@ public final class AdmissionQueue {
             for (UserRequests requests : users.values()) {
                 if (!requests.waiting.isEmpty()
                         && requests.usedSlotCount + Math.min(userSlots, requests.waiting.element().weight) <= userSlots
+                        && leavesHeadroom(requests, slots)
                         && (next == null || isBefore(requests, next))) {
                     next = requests;
                 }
@@ -200,6 +212,13 @@ public final class AdmissionQueue {
             ticket.admission.countDown();
             ticket.admissionListener.accept(ticket);
         }
+    }
+
+    private boolean leavesHeadroom(UserRequests requests, int slots) {
+        long weight = requests.waiting.element().weight;
+        return !keepsHeadroom
+                || requests.usedSlotCount == 0
+                || requests.usedSlotCount + weight <= 3 * (slots - usedSlotCount - weight);
     }
 
     private static boolean isBefore(UserRequests first, UserRequests second) {

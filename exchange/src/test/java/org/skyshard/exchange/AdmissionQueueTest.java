@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.skyshard.exchange.AdmissionQueue.Ticket;
 
@@ -91,5 +92,18 @@ class AdmissionQueueTest {
 
         assertThat(resumed.isAdmitted()).isTrue();
         assertThat(light.get(2).isAdmitted()).isFalse();
+    }
+
+    @Test
+    void keepsHeadroomForANewcomerBesideSeveralUsers() {
+        AdmissionQueue shared = AdmissionQueue.createWithHeadroom(400);
+        List<Long> admittedCounts = Stream.of("alice", "carol", "dave")
+                .map(user -> Stream.generate(() -> shared.enqueue(user))
+                        .limit(1000)
+                        .filter(AdmissionQueue.Ticket::isAdmitted)
+                        .count())
+                .toList();
+        assertThat(admittedCounts).containsExactly(300L, 75L, 18L);
+        assertThat(shared.enqueueWeighted("bob", 7).isAdmitted()).isTrue();
     }
 }

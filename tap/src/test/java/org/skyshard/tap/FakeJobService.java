@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -50,6 +51,8 @@ final class FakeJobService implements JobService {
 
     final Map<String, byte[]> attachments = new ConcurrentHashMap<>();
     final AtomicInteger parameterReadCount = new AtomicInteger();
+    final AtomicInteger submissionCount = new AtomicInteger();
+    volatile CompletableFuture<Void> storeAvailable = CompletableFuture.completedFuture(null);
     volatile boolean abbreviates;
     volatile Duration lastWaitTimeout;
     private final QueryService queryService;
@@ -107,7 +110,14 @@ final class FakeJobService implements JobService {
     }
 
     @Override
-    public synchronized JobStatus createJob(
+    public JobStatus createJob(
+            String user, UserRole role, Map<String, String> parameters, List<AttachedTable> uploads, boolean start) {
+        submissionCount.incrementAndGet();
+        storeAvailable.join();
+        return storeJob(user, role, parameters, uploads, start);
+    }
+
+    private synchronized JobStatus storeJob(
             String user, UserRole role, Map<String, String> parameters, List<AttachedTable> uploads, boolean start) {
         Job job = new Job();
         job.user = user;

@@ -147,6 +147,32 @@ class RequestMemoryTest extends ServerFixture {
     }
 
     @Test
+    void readsNoMoreSubmissionsThanFitWhileTheStoreIsSlow() throws Exception {
+        startServer(null);
+        FakeJobService jobs = (FakeJobService) backend.getJobService();
+        jobs.storeAvailable = new CompletableFuture<>();
+        String form = "QUERY=one&unknown=" + "x".repeat(8 << 20);
+        int fittingCount = Math.toIntExact(Runtime.getRuntime().maxMemory() / 16 / form.length());
+        List<Future<HttpResponse<String>>> responses = new ArrayList<>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                while (responses.size() < fittingCount + 5) {
+                    responses.add(executor.submit(() -> sendPost("/tap/async", form)));
+                }
+                await().during(Duration.ofSeconds(3))
+                        .atMost(Duration.ofMinutes(1))
+                        .untilAsserted(
+                                () -> assertThat(jobs.submissionCount.get()).isBetween(1, fittingCount));
+            } finally {
+                jobs.storeAvailable.complete(null);
+            }
+            for (Future<HttpResponse<String>> response : responses) {
+                assertThat(response.get().statusCode()).isEqualTo(303);
+            }
+        }
+    }
+
+    @Test
     void refusesLongUrlsBeyondAQuarterOfTheHeap() throws Exception {
         startServer(null);
         String request =

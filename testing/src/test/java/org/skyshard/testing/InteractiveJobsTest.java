@@ -24,7 +24,8 @@ class InteractiveJobsTest {
             ProcessCluster.runCommand(
                             "release", "generate", "dr1", "--url=" + cluster.getUrl(0), "--objects=1000", "--publish")
                     .getSuccessfulOutput();
-            TapQuery query = new TapQuery("SELECT COUNT(*) FROM object WHERE DISTANCE(ra, dec, 266, -29) < 0.01", "csv");
+            TapQuery query =
+                    new TapQuery("SELECT COUNT(*) FROM object WHERE DISTANCE(ra, dec, 266, -29) < 0.01", "csv");
             client.waitForJob(client.submitJob(query)).checkCompleted();
             cluster.stopNodes("worker-0");
             List<String> jobIds =

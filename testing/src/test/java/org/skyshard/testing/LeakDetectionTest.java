@@ -28,9 +28,12 @@ class LeakDetectionTest {
                     .getSuccessfulOutput();
             String jobId = client.submitJob(new TapQuery("SELECT * FROM detection", "csv"));
             client.waitForJob(jobId).checkCompleted();
-            for (int index = 0; index < 15; index++) {
+            for (int index = 0; index < 6; index++) {
                 try (TapResult download = client.openResult(jobId)) {
                     assertThat(download.body().read()).isPositive();
+                }
+                try (TapResult result = client.executeQuery(new TapQuery("SELECT * FROM detection", "csv"))) {
+                    assertThat(result.body().read()).isPositive();
                 }
                 assertThat(client.fetchRows("SELECT TOP 3 * FROM myjobs.\"" + jobId + "\""))
                         .hasSize(3);

@@ -135,11 +135,16 @@ public final class MemberClient implements AutoCloseable {
 
     /** Returns the state of the process that member {@code observerIndex} takes for member {@code index}, like {@link #fetchState}. */
     MemberState probeMember(int observerIndex, int index, Duration timeout) {
+        return tryProbeMember(observerIndex, index, timeout).orElse(MemberState.getDefaultInstance());
+    }
+
+    /** As {@link #probeMember}, but returns nothing if the observer itself does not answer. */
+    Optional<MemberState> tryProbeMember(int observerIndex, int index, Duration timeout) {
         try {
-            return createStub(members.get(observerIndex), timeout)
-                    .probeMember(ProbeRequest.newBuilder().setMemberIndex(index).build());
+            return Optional.of(createStub(members.get(observerIndex), timeout)
+                    .probeMember(ProbeRequest.newBuilder().setMemberIndex(index).build()));
         } catch (StatusRuntimeException _) {
-            return MemberState.getDefaultInstance();
+            return Optional.empty();
         }
     }
 

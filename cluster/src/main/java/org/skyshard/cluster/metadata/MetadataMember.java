@@ -238,7 +238,7 @@ public final class MetadataMember implements AutoCloseable {
             Optional<MemberState> leader = StartupPolicy.findLeader(states);
             List<String> reasons = leader.map(List::of).orElse(states).stream()
                     .flatMap(observer -> StartupChecks.checkMembership(
-                            configuration.index(), getState(), states, observer::equals, this::isReachedBy)
+                            configuration.index(), getState(), states, observer::equals, this::mayBeReachedBy)
                             .or(() -> checkRecognition(states, observer::equals, false))
                             .stream())
                     .toList();
@@ -276,6 +276,13 @@ public final class MetadataMember implements AutoCloseable {
         return client.probeMember(observerIndex, configuration.index(), POLL_TIMEOUT)
                         .getIncarnation()
                 == incarnation;
+    }
+
+    /** An observer that has just stopped says nothing about this process. */
+    private boolean mayBeReachedBy(int observerIndex) {
+        return client.tryProbeMember(observerIndex, configuration.index(), POLL_TIMEOUT)
+                .map(seen -> seen.getIncarnation() == incarnation)
+                .orElse(true);
     }
 
     private void startIfAllowed() throws IOException {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.skyshard.cluster.file.LocalFileStore;
@@ -254,6 +256,39 @@ class MemberIdentityTest extends MemberFixture {
             });
             startMembers(2);
             awaitWaitReason(2, "metadata-0 reaches another process at");
+        }
+    }
+
+    /** The simulated leader spells the addresses differently, and stops between its state and its probe. */
+    @Test
+    void staysInTheQuorumIfTheLeaderDoesNotAnswerAProbe() throws IOException {
+        createStore("own");
+        stopMember(0);
+        awaitQuorum();
+        MemberState leader = MemberState.newBuilder()
+                .setPhase(MemberPhase.MEMBER_PHASE_LEADING)
+                .setEpoch(1_000_000)
+                .addAllMemberAddresses(
+                        List.of(addresses.replace("127.0.0.1", "localhost").split(",")))
+                .build();
+        AtomicInteger probeCount = new AtomicInteger();
+        MemberAddress address = configureMember(0).getOwnAddress();
+        try (RpcServer server = new RpcServer(
+                address.getNodeId(), address.host(), address.getControlAddress().getPort(), null)) {
+            server.addService(new MemberServiceGrpc.MemberServiceImplBase() {
+                @Override
+                public void getMemberState(EmptyMessage request, StreamObserver<MemberState> observer) {
+                    RpcErrors.sendResponse(observer, () -> leader);
+                }
+
+                @Override
+                public void probeMember(ProbeRequest request, StreamObserver<MemberState> observer) {
+                    probeCount.incrementAndGet();
+                    observer.onError(Status.UNAVAILABLE.asException());
+                }
+            });
+            await().atMost(TIMEOUT).until(() -> probeCount.get() >= 4);
+            awaitQuorum();
         }
     }
 

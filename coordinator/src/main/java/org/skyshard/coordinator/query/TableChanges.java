@@ -21,9 +21,9 @@ public final class TableChanges {
     private static final Pattern CREATION = Pattern.compile(
             "\\s*+(?:(?:--[^\\r\\n]*+|/\\*.*?\\*/)\\s*+)*+CREATE\\b", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
-    /** Comments that start with a second star or a plus sign end by other rules, and are left to the lexer. */
+    /** As in the lexer, the character after a second star cannot end a comment. Hints are left to the lexer. */
     private static final Pattern QUERY = Pattern.compile(
-            "\\s*+(?:(?:--[^\\r\\n]*+|/\\*(?![*+]).*?\\*/)\\s*+)*+(?:SELECT|WITH|VALUES|EXPLAIN|\\()",
+            "\\s*+(?:(?:--[^\\r\\n]*+|/\\*(?:\\*[^/]|(?!\\+|\\*[^/])).*?\\*/)\\s*+)*+(?:SELECT|WITH|VALUES|EXPLAIN|\\()",
             Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
     /** Lexing takes memory outside any budget. */

@@ -20,7 +20,10 @@ class TableChangesTest {
                 "/*+ hint */ ",
                 "/***/ SELECT */",
                 "/* a */ /* SELECT */",
-                "--\r"
+                "--\r",
+                "/**/",
+                "/** a */",
+                "/*/ SELECT */"
             })
     void findsAStatementAfterSpacesAndComments(String prefix) {
         assertThat(TableChanges.findChange(prefix + "drop table mydb.t"))

@@ -1,9 +1,11 @@
 package org.skyshard.exchange.task;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Sets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -54,6 +56,15 @@ public final class RunningTask implements FragmentContext {
 
     /** A scan permit covers one batch of this many columns for each thread. */
     private static final int SCAN_COLUMNS_PER_MEBIBYTE = (1 << 20) / Float.BYTES / Batch.TARGET_ROW_COUNT;
+
+    /** These operators work on the batches of the shared scan, and reserve what they retain. The others keep batches of their own. */
+    private static final Set<PlanNode.KindCase> SHARED_BATCH_KINDS = Sets.immutableEnumSet(
+            PlanNode.KindCase.SCAN,
+            PlanNode.KindCase.FILTER,
+            PlanNode.KindCase.PROJECT,
+            PlanNode.KindCase.AGGREGATE,
+            PlanNode.KindCase.SORT,
+            PlanNode.KindCase.LIMIT);
 
     /** The window of a block's stream, and the queue of its sender. */
     private static final long MAXIMUM_STREAM_BYTES = 10 << 20;
@@ -133,13 +144,16 @@ public final class RunningTask implements FragmentContext {
         sendEvent(TaskEvent.newBuilder());
     }
 
-    /** Waits until the node has memory for one more scan task. A wide one waits in a queue of its own, and delays no other. */
+    /** Waits until the node has memory for one more scan task. A wide join waits in a queue of its own, and delays no other. */
     void acquireScanPermit() {
         int columnCount = Stages.streamNodes(stage.getRoot())
                 .mapToInt(PlanNode::getOutputTypesCount)
                 .max()
                 .orElseThrow();
-        if (columnCount > SCAN_COLUMNS_PER_MEBIBYTE) {
+        if (columnCount > SCAN_COLUMNS_PER_MEBIBYTE
+                && !Stages.streamNodes(stage.getRoot())
+                        .map(PlanNode::getKindCase)
+                        .allMatch(SHARED_BATCH_KINDS::contains)) {
             wideBatchPermit = acquirePermits(
                     executor.wideScanMemory, executor.coreCount * columnCount / SCAN_COLUMNS_PER_MEBIBYTE);
         }

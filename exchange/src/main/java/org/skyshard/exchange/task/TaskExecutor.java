@@ -97,8 +97,7 @@ public final class TaskExecutor implements AutoCloseable {
         this.scanPermits = new AdmissionQueue(() -> scanPermitCount, Integer.MAX_VALUE);
         this.wideBatchMemory =
                 new AdmissionQueue(() -> (int) (configuration.memoryBytes() / 4 >> 20), Integer.MAX_VALUE);
-        this.wideScanMemory =
-                new AdmissionQueue(() -> (int) (configuration.memoryBytes() / 4 >> 20), Integer.MAX_VALUE);
+        this.wideScanMemory = AdmissionQueue.createWithHeadroom((int) (configuration.memoryBytes() / 4 >> 20));
         this.inputBuffers = new InputBuffers(configuration.memoryBytes() / 4, coreCount);
         this.chunkRunner = chunkRunner;
         this.fetcher = new PartialFetcher(configuration, counters, membership, channels, replicatedFiles, scopes);

@@ -35,8 +35,10 @@ import org.skyshard.exchange.protocol.PartialList;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.plan.Join;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 
 /** One user's tasks ask for more permits than a node has, and keep them. */
@@ -103,14 +105,17 @@ class UserSharesTest {
     }
 
     @Test
-    void queuesWideScansBeyondAQuarterOfTheHeapButNoNarrowScan() {
+    void queuesWideJoinsBeyondAQuarterOfTheHeapButNoPlainScan() {
         stage = Stage.newBuilder()
                 .setRoot(PlanNode.newBuilder()
+                        .setJoin(Join.getDefaultInstance())
                         .addAllOutputTypes(Collections.nCopies(1000, PlanTypes.toValueType(DataType.REAL))))
                 .build();
         occupyPermits(100, 0, RunningTask::acquireScanPermit);
         assertThat(executor.scanPermits.getRunningCount()).isBetween(1, 10);
-        stage = Stage.getDefaultInstance();
+        stage = stage.toBuilder()
+                .setRoot(stage.getRoot().toBuilder().setScan(Scan.getDefaultInstance()))
+                .build();
         assertThat(CompletableFuture.runAsync(createTask("alice", 0)::acquireScanPermit, Thread::startVirtualThread))
                 .succeedsWithin(TIMEOUT);
     }

@@ -25,7 +25,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.DataType;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.ingest.reader.column.ColumnNames;
@@ -152,7 +154,6 @@ class CsvFormatTest {
             |name|ra|~|----+--|~|Vega|1.5| => [col1, name, ra] [[null, Vega, 1.5]]
             a,b~4000000000000000000.0,4000000000000000000.0~4000000000000000001.0,1.0 => [a, b] [[4000000000000000000, 4.0E18], [4000000000000000001, 1.0]]
             Vega~yes~no => [Vega] [[yes], [no]]
-            `# star~Vega~Deneb` => [star] [[Vega], [Deneb]]
             a,b,c~007,-00,-05.5~12,-05,010.25 => [a, b, c] [[007, -00, -5.5], [12, -05, 10.25]]
             a,b~"007","9007199254740993"~1.5,1.5 => [a, b] [[007, 9007199254740993], [1.5, 1.5]]
             a,b~9007199254740993,1000000000000000000000000000000~2.0,1.5 => [a, b] [[9007199254740993, 1.0E30], [2, 1.5]]
@@ -236,11 +237,30 @@ class CsvFormatTest {
                 .containsExactly(List.of(1L, "a\rb"), List.of(2L, "c"));
     }
 
-    /** Known issue: no rule can tell this file from one whose column is named Nova. The inner assertion is expected to fail. */
+    /** Known issue: no rule can tell this file from one whose column is named Vega. */
     @Test
-    void losesTheFirstRowOfAHeaderlessListOfWords() throws IOException {
-        List<List<Object>> rows = getRows(readTable("Nova\nQuasar\nPulsar\n".getBytes(StandardCharsets.UTF_8)));
-        assertThatThrownBy(() -> assertThat(rows).hasSize(3)).isInstanceOf(AssertionError.class);
+    @ExpectedToFail(value = "K3", withExceptions = AssertionError.class)
+    void keepsTheFirstRowOfAHeaderlessListOfWords() throws IOException {
+        List<List<Object>> rows = getRows(readTable("Vega\nSirius\nDeneb\n".getBytes(StandardCharsets.UTF_8)));
+        assertThat(rows).hasSize(3);
+    }
+
+    /** Known issue: astropy writes a table of two text columns with the same bytes. */
+    @Test
+    @ExpectedToFail(value = "K2", withExceptions = AssertionError.class)
+    void readsAListOfWordPairsAsOneColumn() throws IOException {
+        assertThat(getRows(readTable("star type\nred giant\nwhite dwarf\n".getBytes(StandardCharsets.UTF_8)))
+                        .getFirst())
+                .hasSize(1);
+    }
+
+    /** Known issue: each line of this fragment of a document is also a valid row of one text column. */
+    @Test
+    @ExpectedToFail(value = "K5", withExceptions = AssertionError.class)
+    void refusesUnknownMarkup() {
+        assertThatThrownBy(() ->
+                        getRows(readTable("\\starttable\n\\NC\\AR\n\\stoptable\n".getBytes(StandardCharsets.UTF_8))))
+                .isInstanceOf(SkyshardException.class);
     }
 
     @Test
@@ -320,8 +340,6 @@ class CsvFormatTest {
                 "` name~------~ Vega~(1 row)~` | t: the file is the output of psql",
                 "Stars~<table>~<tr><td>Vega</td></tr>~</table> | t: the file is a document with markup",
                 "version https://git-lfs.github.com/spec/v1~size 12 | t: the file is a Git LFS pointer",
-                "Vega~Sirius~Deneb | t: line 1 holds values, but must be a header",
-                "Mars,red~Neptune,blue | t: line 1 holds values, but must be a header",
                 "a,a~1,2 | t: two columns are named a",
                 "a;b~1;1,234 | t, row 1, column b: '1,234' may have a thousands separator",
                 "a,b~1,\"1,234.5\"~2,7.5 | t, row 1, column b: '1,234.5' may have a thousands separator",

@@ -24,7 +24,7 @@ public final class QueryTextBudget {
     private final AdmissionQueue urls;
 
     public QueryTextBudget(long heapBytes) {
-        shortBodies = createQueue(heapBytes / 32);
+        shortBodies = createQueue(heapBytes / 16);
         mediumBodies = createQueue(heapBytes / 10);
         longBodies = createQueue(heapBytes / 8);
         urls = createQueue(heapBytes / 4);
@@ -32,7 +32,7 @@ public final class QueryTextBudget {
 
     private static AdmissionQueue createQueue(long limitBytes) {
         int slotCount = Math.clamp(limitBytes / SLOT_BYTES, 1, Integer.MAX_VALUE / 2);
-        return new AdmissionQueue(() -> slotCount, Integer.MAX_VALUE);
+        return AdmissionQueue.createWithHeadroom(slotCount);
     }
 
     /** Blocks until the text fits. Returns null for one that needs no reservation. */

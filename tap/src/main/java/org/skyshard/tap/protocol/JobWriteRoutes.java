@@ -17,6 +17,7 @@ import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.coordinator.query.TableChanges;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.HttpCall;
+import org.skyshard.tap.http.QueryTextBudget;
 import org.skyshard.tap.http.RequestParameters;
 import org.skyshard.tap.http.Router;
 import org.skyshard.tap.http.Routes;
@@ -27,6 +28,10 @@ public final class JobWriteRoutes implements Routes {
     private interface JobChange {
         void changeJob(HttpCall call, JobStatus job) throws IOException;
     }
+
+    /** A submission copies its text several times before it is durable, so it gets half the share of a synchronous query. */
+    private final QueryTextBudget textBudget =
+            new QueryTextBudget(Runtime.getRuntime().maxMemory() / 2);
 
     private final JobService jobService;
     private final JobAccess jobs;
@@ -47,6 +52,7 @@ public final class JobWriteRoutes implements Routes {
                 call -> context.recorder().recordEvent(QueryEvent.Kind.JOB, call, event -> createJob(call, event)));
         router.addRoute("DELETE", "/tap/async/{id}", Access.USER, this::deleteJob);
         router.addRoute("POST", "/tap/async/{id}", Access.USER, call -> {
+            retainText(call);
             String action = call.getParameters().getValue("ACTION");
             if (action == null) {
                 applyChange(call, this::updateJob);
@@ -67,7 +73,18 @@ public final class JobWriteRoutes implements Routes {
     }
 
     private void addChangeRoute(Router router, String name, JobChange change) {
-        router.addRoute("POST", "/tap/async/{id}/" + name, Access.USER, call -> applyChange(call, change));
+        router.addRoute("POST", "/tap/async/{id}/" + name, Access.USER, call -> {
+            retainText(call);
+            applyChange(call, change);
+        });
+    }
+
+    private void retainText(HttpCall call) {
+        if (!call.tryRetainText(textBudget)) {
+            throw new SkyshardException(
+                    ErrorCode.RESOURCE_EXHAUSTED,
+                    "this coordinator has no memory for another long URL; repeat the request later, or send the parameters in its body");
+        }
     }
 
     private void applyChange(HttpCall call, JobChange change) throws IOException {
@@ -82,6 +99,7 @@ public final class JobWriteRoutes implements Routes {
     }
 
     private void createJob(HttpCall call, QueryEvent event) throws IOException {
+        retainText(call);
         RequestParameters request = call.getParameters();
         Map<String, String> parameters = QueryParameters.selectParameters(request);
         event.setParameters(parameters);

@@ -211,10 +211,7 @@ public final class ConvoyScheduler implements AutoCloseable {
     }
 
     private Work createOpenWork(Visit visit) {
-        VisitRun run = new VisitRun(
-                visit,
-                sharedScans.computeIfAbsent(
-                        visit.getKey(), _ -> new SharedScan[settings.limits().threadCount()]));
+        VisitRun run = new VisitRun(visit, sharedScans.computeIfAbsent(visit.getKey(), this::findOrCreateScans));
         runs.put(visit, run);
         for (ScanRequest rider : visit.getExpeditedLeaders()) {
             dispatcher.runAfterRelease(((TaskPart) rider).task.running::reportExpedited);
@@ -224,6 +221,17 @@ public final class ConvoyScheduler implements AutoCloseable {
             long[] segmentBytes = run.openScan();
             return () -> schedule.finishOpen(visit, segmentBytes);
         });
+    }
+
+    /** A scan retains a batch of every column that it has decoded, so the convoys of single tasks use the same ones in turn. */
+    private @Nullable SharedScan[] findOrCreateScans(ConvoyKey key) {
+        ConvoyKey mergedKey = key.mergeUnsharedTiers();
+        for (Map.Entry<ConvoyKey, @Nullable SharedScan[]> entry : sharedScans.entrySet()) {
+            if (entry.getKey().mergeUnsharedTiers().equals(mergedKey)) {
+                return entry.getValue();
+            }
+        }
+        return new SharedScan[settings.limits().threadCount()];
     }
 
     private Work createPlanWork(Segment segment, VisitRun run) {

@@ -24,6 +24,11 @@ public record ConvoyKey(
         this(manifestHash, sliceTable, readsChildren, wide, expensive, "", tier, false);
     }
 
+    /** Returns one key for all requests that share nothing and differ in no other way. */
+    public ConvoyKey mergeUnsharedTiers() {
+        return withTier(Math.max(tier, -1));
+    }
+
     int getThreadSetIndex() {
         return expensive ? 1 : 0;
     }

@@ -115,9 +115,7 @@ public final class CsvHeaderDetector {
         CsvRow names = comment.names();
         String problem = null;
         CsvRow row = rows.isEmpty() ? null : rows.get(findNamesIndex());
-        if (row != null
-                && !sample.isObjectNameRow(row)
-                && sample.countValues(row) < Math.max(1, sample.countLabels(row))) {
+        if (row != null && sample.countValues(row) < Math.max(1, sample.countLabels(row))) {
             long rowNameCount = HeaderRows.countCommonNames(row);
             if (sample.countLabels(row) > 0
                     || rows.getFirst().fields().size() != names.fields().size()) {
@@ -254,9 +252,7 @@ public final class CsvHeaderDetector {
     }
 
     private boolean isData(CsvRow row) {
-        return (sample.countValues(row) > sample.countLabels(row)
-                        || sample.isDesignationRow(row)
-                        || sample.isObjectNameRow(row))
+        return (sample.countValues(row) > sample.countLabels(row) || sample.isDesignationRow(row))
                 && !HeaderRows.isCommonName(row.getField(0))
                 && !HeaderRows.isPandasRange(row);
     }

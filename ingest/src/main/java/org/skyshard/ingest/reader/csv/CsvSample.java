@@ -86,19 +86,6 @@ final class CsvSample {
                 });
     }
 
-    /** Returns whether, in a table of only text, a field and another of its column are names such as Vega. */
-    boolean isObjectNameRow(CsvRow row) {
-        return typedColumns.isEmpty()
-                && IntStream.range(0, fieldCount)
-                        .anyMatch(column -> !row.quoted().get(column)
-                                && ObjectNames.isObjectName(row.getField(column))
-                                && rows.stream()
-                                                .map(other -> other.getField(column))
-                                                .filter(ObjectNames::isObjectName)
-                                                .count()
-                                        > 1);
-    }
-
     private static String maskNumbers(String field) {
         return field.replaceAll("[-+]?\\d+", "#");
     }
