@@ -29,3 +29,5 @@ serves no query, like one that is down, and `cluster health` names it.
 
 **Test.** `Version2TaskTest`, `ReleaseCatalogTest.seesAPublishByACoordinatorOfTheFirstReleaseAtOnce`, and `testing/tools/run_rolling_upgrade.py` on real
 processes of both versions. That run gave wrong answers when the former rounding was left out, or a hash or range boundary was changed.
+
+An independent model-run test of this fix found that a coordinator took a starting worker at a fixed port for one of 0.1.0, and exited. The check now requires a method that 0.1.0 has (`VersionCheckTest`).

@@ -6,7 +6,7 @@
 | --- | --- | --- | --- |
 | A restart deleted a user's files in `tmp/` and `http/uploads/` of a used directory. | It emptied both. | A node deletes only `tmp/skyshard-*` and Jetty's `MultiPart*`. The first start after an upgrade also deletes the entries of `tmp/` that an earlier version named by a number. | `DirectoryIdentityTest.keepsOtherFilesInTheTemporaryDirectoryOfAUsedNode`, `ClusterLifecycleTest.deletesOnlyItsOwnUploads` |
 | A member's directory that had been copied to a staging cluster, and came back by mistake, replaced the store. | A copy has the same store ID, and a higher epoch. | A directory records its quorum's addresses. No election starts while some directories come from other addresses and others do not. A member from other addresses that copies a leader keeps its log in `replaced/`. | `MemberIdentityTest.refusesCopyThatHasRunInAnotherCluster` |
-| The log of an earlier forced start could overrule a later one that had omitted it. | Their epochs were random. | A forced epoch counts seconds. | `StartupPolicyTest.ordersForcedEpochsByTime` |
+| The log of an earlier forced start could overrule a later one that had omitted it. | Their epochs were random. | A forced epoch counts seconds. An independent model-run test showed that a second forced start within 1,000 s ran up to 28 hours ahead of the clock; it now takes the clock too. | `StartupPolicyTest.ordersForcedEpochsByTime`, `keepsRepeatedForcedEpochsBehindTheClock` |
 | `cluster health` succeeded without checking the results of a 202bcee coordinator. | That version has no report on them. | While such a coordinator remains, the command compares the size of every replica of every job itself. | `ReplicaSafetyTest.auditFindsMissingReplicasWithoutACoordinator` |
 
 **Cost.** If all members stop while only some have been restarted with new addresses, they wait until `skyshard-members` is deleted.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReplicaServiceGrpc;
 import org.skyshard.cluster.proto.ReplicaStatusRequest;
 import org.skyshard.cluster.rpc.Lane;
@@ -39,11 +40,22 @@ final class VersionCheck {
         }
     }
 
+    /**
+     * Version 0.1.0 has the service without GetReplicaStatus. A worker that is starting, at the address of an entry that has not
+     * expired yet, has no method of the service, and then gains all at once.
+     */
     private static boolean isOutdated(NodeInfo worker, RpcChannels channels) {
+        var stub = ReplicaServiceGrpc.newBlockingStub(channels.getChannel(worker, Lane.BULK))
+                .withDeadlineAfter(PROBE_TIMEOUT);
+        Runnable statusCall = () -> stub.getReplicaStatus(ReplicaStatusRequest.getDefaultInstance());
+        return isUnimplemented(statusCall)
+                && !isUnimplemented(() -> stub.verifyReplicas(ReleaseRecord.getDefaultInstance()))
+                && isUnimplemented(statusCall);
+    }
+
+    private static boolean isUnimplemented(Runnable call) {
         try {
-            var _ = ReplicaServiceGrpc.newBlockingStub(channels.getChannel(worker, Lane.BULK))
-                    .withDeadlineAfter(PROBE_TIMEOUT)
-                    .getReplicaStatus(ReplicaStatusRequest.getDefaultInstance());
+            call.run();
             return false;
         } catch (StatusRuntimeException failure) {
             return failure.getStatus().getCode() == Status.Code.UNIMPLEMENTED;

@@ -172,6 +172,29 @@ class RequestMemoryTest extends ServerFixture {
         }
     }
 
+    /** The server sends "100 Continue" when it begins to read a body, which is after the reservation. */
+    @Test
+    void queuesMultipartBodiesThatItKeepsInMemory() throws Exception {
+        startServer(null);
+        int bodyBytes = 256 << 10;
+        int fittingCount = Math.toIntExact(Runtime.getRuntime().maxMemory() / 10 / 2 / bodyBytes);
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            while (sockets.size() < fittingCount + 5) {
+                sockets.add(openSocket("POST /tap/sync HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\n"
+                        + "Content-Type: multipart/form-data; boundary=b\r\nContent-Length: " + bodyBytes
+                        + "\r\n\r\n"));
+            }
+            await().during(Duration.ofSeconds(2))
+                    .atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThat(countAnswered(sockets)).isBetween(1, fittingCount));
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
     @Test
     void refusesLongUrlsBeyondAQuarterOfTheHeap() throws Exception {
         startServer(null);

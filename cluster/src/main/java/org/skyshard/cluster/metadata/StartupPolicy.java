@@ -42,6 +42,9 @@ final class StartupPolicy {
     /** An epoch has 31 bits, of which a wrong clock must not use up the last. */
     private static final long MAX_CLOCK_EPOCH = 1L << 30;
 
+    /** Elections alone reach no such epoch. */
+    private static final long MIN_CLOCK_EPOCH = 1L << 24;
+
     private StartupPolicy() {}
 
     /**
@@ -51,7 +54,10 @@ final class StartupPolicy {
     static long computeForcedEpoch(long newestEpoch, long forceId, Instant now) {
         long minimumEpoch = newestEpoch + MIN_FORCED_EPOCH_INCREMENT;
         long clockEpoch = Duration.between(FORCED_EPOCH_ORIGIN, now).toSeconds();
-        return clockEpoch >= minimumEpoch && clockEpoch <= MAX_CLOCK_EPOCH
+        // An epoch that came from a clock has since grown by less than one for each second, also on the omitted
+        // members.
+        long minimumClockEpoch = newestEpoch >= MIN_CLOCK_EPOCH ? newestEpoch + 1 : minimumEpoch;
+        return clockEpoch >= minimumClockEpoch && clockEpoch <= MAX_CLOCK_EPOCH
                 ? clockEpoch
                 : minimumEpoch + Math.floorMod(forceId, 100_000);
     }

@@ -66,6 +66,15 @@ class StartupPolicyTest {
     }
 
     @Test
+    void keepsRepeatedForcedEpochsBehindTheClock() {
+        Instant first = Instant.parse("2027-01-01T00:00:00Z");
+        long firstEpoch = StartupPolicy.computeForcedEpoch(5, 0, first);
+        long secondEpoch = StartupPolicy.computeForcedEpoch(firstEpoch + 1, 99_999, first.plusSeconds(20));
+        assertThat(secondEpoch)
+                .isStrictlyBetween(firstEpoch + 1, StartupPolicy.computeForcedEpoch(5, 0, first.plusSeconds(40)));
+    }
+
+    @Test
     void votesWithoutAMemberOnlyIfALogReachesTheRecordedShutdown() {
         MemberState unreachable = MemberState.getDefaultInstance();
         MemberState survivor = createState(MemberPhase.MEMBER_PHASE_ELECTING, 2, 5);

@@ -20,6 +20,7 @@ import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
+import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchCodec;
 import org.skyshard.exchange.UnitSets;
@@ -55,7 +56,15 @@ class Version2TaskTest {
                 NodeConfiguration.createLocal("worker-0", NodeRole.WORKER, directory, "", new Settings(Map.of()));
         NodeInfo node = new NodeInfo("worker-0", NodeRole.WORKER, 1, "127.0.0.1", 0, "", 2, 0, "");
         executor = new TaskExecutor(
-                configuration, node, new Counters(), null, null, new LocalFileStore(directory, 0), null, null, null);
+                configuration,
+                node,
+                new Counters(),
+                null,
+                null,
+                new LocalFileStore(directory, 0),
+                null,
+                new NoTables(),
+                null);
     }
 
     @AfterEach
@@ -135,5 +144,17 @@ class Version2TaskTest {
                     .setLiteral(Literal.newBuilder().setDoubleValue(argument));
         }
         return Expression.newBuilder().setType(ValueType.DOUBLE).setCall(call).build();
+    }
+
+    private static final class NoTables implements TableProvider {
+        @Override
+        public TableData getTable(TaskRequest request, String table) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public int getIdColumn(TaskRequest request, String table) {
+            throw new UnsupportedOperationException();
+        }
     }
 }

@@ -68,6 +68,7 @@ public final class RequestParameters {
     private final LongConsumer textReservation;
     private MultiPartFormData.@Nullable Parts parts;
     private long decodedPartBytes;
+    private boolean hasBodyReservation;
 
     /** {@code textReservation} receives the length of a form or a part before it is read into memory, and may block. */
     RequestParameters(Request request, RequestSettings settings, String user, LongConsumer textReservation) {
@@ -143,7 +144,9 @@ public final class RequestParameters {
                     "with " + part.getName() + ", the parameters have " + decodedPartBytes + " bytes; the limit is "
                             + MAX_TEXT_BYTES);
         }
-        textReservation.accept(part.getLength());
+        if (!hasBodyReservation) {
+            textReservation.accept(part.getLength());
+        }
         try (BufferBudget.Reservation _ = textMemory.reserveBytes(user, TEXT_COPY_COUNT * part.getLength())) {
             return UTF_8.newDecoder()
                     .decode(Content.Source.asByteBuffer(part.createContentSource()))
@@ -202,6 +205,11 @@ public final class RequestParameters {
         long length = request.getLength();
         Subscription stallWatch = () -> {};
         boolean inMemory = length >= 0 && length <= MAX_MEMORY_PART_BYTES;
+        if (inMemory) {
+            // The body, and the parameters that are decoded from it.
+            textReservation.accept(2 * length);
+            hasBodyReservation = true;
+        }
         if (length > MAX_MEMORY_PART_BYTES
                 && length <= settings.bodyMemory().getTotalBytes()
                 && (settings.temporaryDirectory().toFile().getUsableSpace() < 2 * length
