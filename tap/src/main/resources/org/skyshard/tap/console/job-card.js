@@ -34,7 +34,7 @@ async function previewResult(job) {
   const ownsPanel = claimResultPanel("Loading…");
   try {
     const result = await readResult(await sendRequest(`tap/async/${job.id}/results/${name}?RESPONSEFORMAT=votable/b2`));
-    if (ownsPanel()) showResult({ ...result, overflow: false }, origin);
+    if (ownsPanel()) showResult(result, origin, "truncated by the job's MAXREC");
   } catch (error) {
     if (!ownsPanel()) return;
     clearResult(`The result of job ${job.id} could not be read.`);

@@ -56,7 +56,7 @@ async function toggleQuery() {
     const response = await sendRequest("tap/sync", { method: "POST", body, signal });
     const duration = formatDuration(performance.now() - startMillis);
     const result = await readResult(response);
-    if (ownsPanel()) showResult(result, duration);
+    if (ownsPanel()) showResult(result, duration, "truncated: submit a job for all rows");
   } catch (error) {
     const changesTable = TABLE_CHANGE.test(query.replace(COMMENT, " "));
     if (changesTable && !isRefusal(error)) {

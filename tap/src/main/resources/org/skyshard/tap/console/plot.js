@@ -5,6 +5,7 @@
 import { formatCount, getElement } from "./dom.js";
 
 const BIN_COUNT = 60;
+const GRID_STEP_QUANTILE = 0.1;
 const MARGIN = { label: 34, right: 24, top: 12, bottom: 48 };
 const FONT = "12px system-ui, sans-serif";
 const COLORS = { data: "#5ec8f8", grid: "#273350", text: "#93a1bf" };
@@ -106,22 +107,39 @@ function drawAxes(xAxis, yAxis, left, right, bottom) {
 }
 
 /**
- * A bin spans a whole number of the smallest gaps between values. Otherwise some bins would hold one more integer than others.
+ * Returns the step of the grid on which most values lie, and one value of it. The step is a low quantile of the gaps between distinct
+ * values. A gap's weight is the row count of its rarer end, so that a few off-grid values do not determine the step.
+ * @type {(values: number[]) => {step: number, origin: number} | undefined}
+ */
+function findGrid(values) {
+  /** @type {Map<number, number>} */
+  const rowCounts = new Map();
+  values.forEach(value => rowCounts.set(value, (rowCounts.get(value) ?? 0) + 1));
+  const entries = [...rowCounts].sort(([first], [second]) => first - second);
+  const gaps = entries.slice(1)
+    .map(([value, rowCount], index) => ({ step: value - entries[index][0], origin: value, weight: Math.min(rowCount, entries[index][1]) }))
+    .sort((first, second) => first.step - second.step);
+  let remainingWeight = GRID_STEP_QUANTILE * gaps.reduce((sum, gap) => sum + gap.weight, 0);
+  return gaps.find(gap => (remainingWeight -= gap.weight) < 0);
+}
+
+/**
+ * A bin spans a whole number of grid steps, and its edges lie between grid values. Otherwise some bins would hold one more integer than others.
  * @type {(values: number[]) => {start: number, width: number, counts: number[]}}
  */
 function countBins(values) {
   const finiteValues = values.filter(Number.isFinite);
-  const distinctValues = [...new Set(finiteValues)].sort((first, second) => first - second);
-  const low = distinctValues[0] ?? 0;
-  const range = (distinctValues.at(-1) ?? 0) - low;
-  const gaps = distinctValues.slice(1).map((value, index) => value - distinctValues[index]);
-  const gap = range ? Math.max(Math.min(...gaps), range * 1e-9) : Math.max(1, Math.abs(low) * 1e-9);
-  const width = gap * Math.ceil((Math.round(range / gap) + 1) / BIN_COUNT);
+  const low = finiteValues.length ? Math.min(...finiteValues) : 0;
+  const range = Math.max(low, ...finiteValues) - low;
+  const grid = findGrid(finiteValues) ?? { step: Math.max(1, Math.abs(low) * 1e-9), origin: low };
+  const step = Math.max(grid.step, range * 1e-9);
+  const margin = (Math.round((grid.origin - low) / step) + 0.5) * step - (grid.origin - low);
+  const width = step * Math.ceil((Math.floor((range + margin) / step) + 1) / BIN_COUNT);
   /** @type {(offset: number) => number} */
-  const findBin = offset => Math.floor((offset + gap / 2) / width);
+  const findBin = offset => Math.max(0, Math.floor((offset + margin) / width));
   const counts = new Array(findBin(range) + 1).fill(0);
   finiteValues.forEach(value => counts[findBin(value - low)]++);
-  return { start: low - gap / 2, width, counts };
+  return { start: low - margin, width, counts };
 }
 
 /** @returns {void} */

@@ -45,12 +45,17 @@ export function showError(error) {
   errorBox.hidden = false;
 }
 
-/** @param {Result} result @param {string} origin how the result was obtained @returns {void} */
-export function showResult(result, origin) {
+/**
+ * @param {Result} result
+ * @param {string} origin how the result was obtained
+ * @param {string} overflowWarning shown if MAXREC removed rows
+ * @returns {void}
+ */
+export function showResult(result, origin, overflowWarning) {
   const { fields, rowCount, readCells, release, overflow } = result;
   const shown = rowCount > MAX_TABLE_ROWS ? ` · the table shows ${MAX_TABLE_ROWS}` : "";
-  clearResult(`${formatCount(rowCount, "row")} · release ${release} · ${origin}${shown}`);
-  if (overflow) status.append(createSpan("warning", " · truncated: submit a job for all rows"));
+  clearResult(`${formatCount(rowCount, "row")}${release ? ` · release ${release}` : ""} · ${origin}${shown}`);
+  if (overflow) status.append(createSpan("warning", ` · ${overflowWarning}`));
   const classNames = fields.map(field => (field.numeric ? "number" : ""));
   const header = fields.map((field, index) =>
     createElement("th", { className: classNames[index] }, field.name, createSpan("muted", field.unit)));

@@ -330,10 +330,47 @@ class ConsoleTest {
         assertThat(barTops).hasSize(40).containsOnly(barTops.getFirst());
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 40, 40.3", "0.1, 40, 40.3", "1, 80, -0.3"})
+    void drawsAFlatHistogramDespiteOneOffGridValue(String step, int rowNumber, String value) {
+        List<String> barTops = recordDrawing(
+                "SELECT CASE WHEN n = " + rowNumber + " THEN " + value + " ELSE MOD(n, 80) END * " + step
+                        + " AS x FROM (SELECT ROW_NUMBER() OVER (ORDER BY ra) AS n FROM dr1.object) AS t",
+                "fillRect",
+                "x");
+        assertThat(barTops).hasSize(40).containsOnly(barTops.getFirst());
+    }
+
+    @Test
+    void namesNoReleaseForAResultWithoutOne() {
+        runQuery("SELECT 1");
+        browser.waitForText("#result-status", "1 row");
+        assertThat(browser.findElement("#result-status").getText()).doesNotContain("release");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, true", "30000, true", "40000, false"})
+    void warnsInThePreviewOfAJobThatMaxrecTruncated(int maxRowCount, boolean isTruncated) {
+        String jobId =
+                operator.submitJob(new TapQuery("SELECT ra FROM dr1.object UNION ALL SELECT dec FROM dr1.object", "csv")
+                        .withParameter("MAXREC", Integer.toString(maxRowCount)));
+        try {
+            operator.waitForJob(jobId).checkCompleted();
+            signIn(operatorToken);
+            browser.waitForText(".job .details", jobId);
+            browser.clickElement(".job .view");
+            browser.waitForText("#result-status", "job " + jobId);
+            assertThat(browser.findElement("#result-status").getText().contains("truncated by the job's MAXREC"))
+                    .isEqualTo(isTruncated);
+        } finally {
+            operator.deleteJob(jobId);
+        }
+    }
+
     /** Plots a query, and returns an expression's value for each call of a canvas method, whose arguments are {@code value, x}. */
     private List<String> recordDrawing(String sql, String method, String expression) {
         runQuery(sql);
-        browser.waitForText("#result-status", "release");
+        browser.waitForText("#result-status", "rows");
         browser.clickElement("#result-tabs [value=plot]");
         return ((List<?>) browser.runScript("""
                 const calls = [];
