@@ -43,7 +43,7 @@ final class PartDownloader {
     private static final int ATTEMPTS_PER_COORDINATOR = 3;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
-    /** A download can queue for the coordinator's memory before its first byte. */
+    /** Ends an attempt unless the part is still queued, without a first byte, on a coordinator that answers. */
     private static final Duration SILENCE_TIMEOUT = Duration.ofMinutes(2);
 
     private final String jobId;

@@ -136,11 +136,11 @@ public final class TapClient implements AutoCloseable {
         return sendJobRequest("GET", jobId, "/results/parts?RESPONSEFORMAT=" + URLEncoder.encode(format, UTF_8), null);
     }
 
-    /** @param timeout the longest silence of the server */
+    /** @param timeout the longest silence within the body; before the headers, the interval of checks that the server still answers */
     public TapResult openResultPart(String jobId, String partName, String format, Duration timeout) {
         String path = getJobPath(jobId) + "/results/parts/" + URLEncoder.encode(partName, UTF_8) + "?RESPONSEFORMAT="
                 + URLEncoder.encode(format, UTF_8);
-        return createResult(sendRequest("GET", path, null, timeout));
+        return createResult(sendGet(path, timeout));
     }
 
     public void abortJob(String jobId) {
@@ -190,11 +190,15 @@ public final class TapClient implements AutoCloseable {
                 .readText();
     }
 
-    /** A download can queue for the coordinator's memory, so it is repeated after a timeout if the coordinator still answers. */
     private Response sendGet(String path) {
+        return sendGet(path, downloadTimeout);
+    }
+
+    /** A download can queue for the coordinator's memory, so it is repeated after a timeout if the coordinator still answers. */
+    private Response sendGet(String path, Duration timeout) {
         while (true) {
             try {
-                return sendRequest("GET", path, null, downloadTimeout);
+                return sendRequest("GET", path, null, timeout);
             } catch (SkyshardException e) {
                 if (!(e.getCause() instanceof SocketTimeoutException)
                         || e.getCause() instanceof ConnectTimeoutException) {

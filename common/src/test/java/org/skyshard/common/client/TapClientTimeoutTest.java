@@ -29,6 +29,8 @@ class TapClientTimeoutTest {
     void failsIfTheCoordinatorIsSilent() throws IOException {
         startServer(_ -> false, Duration.ofMillis(100));
         assertThatThrownBy(() -> client.openResult("1")).hasMessageContaining("timed out");
+        assertThatThrownBy(() -> client.openResultPart("1", "part", "csv", Duration.ofMillis(100)))
+                .hasMessageContaining("timed out");
         assertThatThrownBy(() -> client.listJobs(1)).hasMessageContaining("timed out");
         assertThatThrownBy(() -> client.sendJson("GET", "/admin/releases", "")).hasMessageContaining("timed out");
     }
@@ -38,6 +40,15 @@ class TapClientTimeoutTest {
         AtomicInteger downloadCount = new AtomicInteger();
         startServer(path -> path.equals("/health") || downloadCount.incrementAndGet() > 1, Duration.ofSeconds(5));
         try (TapResult result = client.openResult("1")) {
+            assertThat(result.rowCount()).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void repeatsAQueuedPartDownloadWhileTheCoordinatorAnswers() throws IOException {
+        AtomicInteger downloadCount = new AtomicInteger();
+        startServer(path -> path.equals("/health") || downloadCount.incrementAndGet() > 4, Duration.ofMinutes(1));
+        try (TapResult result = client.openResultPart("1", "part", "csv", Duration.ofMillis(200))) {
             assertThat(result.rowCount()).isEqualTo(7);
         }
     }
