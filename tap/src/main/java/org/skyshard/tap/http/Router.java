@@ -124,7 +124,8 @@ public final class Router extends Handler.Abstract {
             return;
         }
         BrowserGuard.checkRequest(call, authenticator.hasCredentials());
-        call.setUser(authenticator.authenticateUser(call.getHeader("Authorization"), call.requiresCredentials()));
+        call.setUser(authenticator.authenticateUser(
+                call.getClientAddress(), call.getHeader("Authorization"), call.requiresCredentials()));
         if (access == Access.OPERATOR && !call.getUser().operator()) {
             throw new SkyshardException(
                     call.getUser().isAnonymous() ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN,

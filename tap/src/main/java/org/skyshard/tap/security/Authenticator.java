@@ -72,7 +72,7 @@ public final class Authenticator implements AutoCloseable {
         return List.of("Basic realm=\"Skyshard\", charset=\"UTF-8\"", "Bearer realm=\"Skyshard\"");
     }
 
-    public User authenticateUser(@Nullable String header, boolean requiresCredentials) {
+    public User authenticateUser(String clientAddress, @Nullable String header, boolean requiresCredentials) {
         if (!hasCredentials() || (header == null && allowAnonymous && !requiresCredentials)) {
             return new User(User.ANONYMOUS_NAME, !hasCredentials());
         }
@@ -82,7 +82,7 @@ public final class Authenticator implements AutoCloseable {
         String cacheKey = Passwords.hashToken(header);
         Identity identity = verifiedIdentities.getIfPresent(cacheKey);
         if (identity == null || identity.expirationTime().isBefore(Instant.now())) {
-            identity = verifyHeader(header);
+            identity = verifyHeader(clientAddress, header);
             verifiedIdentities.put(cacheKey, identity);
         }
         return identity.user();
@@ -96,7 +96,7 @@ public final class Authenticator implements AutoCloseable {
         }
     }
 
-    private Identity verifyHeader(String header) {
+    private Identity verifyHeader(String clientAddress, String header) {
         String[] words = header.strip().split(" +", 2);
         if (words.length == 2 && words[0].equalsIgnoreCase("Bearer")) {
             User user = usersByTokenHash.get(Passwords.hashToken(words[1]));
@@ -107,12 +107,12 @@ public final class Authenticator implements AutoCloseable {
             }
             throw createError("invalid bearer token");
         } else if (words.length == 2 && words[0].equalsIgnoreCase("Basic")) {
-            return verifyBasic(words[1]);
+            return verifyBasic(clientAddress, words[1]);
         }
         throw createError("unsupported Authorization header: use Bearer or Basic");
     }
 
-    private Identity verifyBasic(String encoded) {
+    private Identity verifyBasic(String clientAddress, String encoded) {
         String[] fields;
         try {
             fields = new String(Base64.getDecoder().decode(encoded), UTF_8).split(":", 2);
@@ -127,7 +127,7 @@ public final class Authenticator implements AutoCloseable {
         } else if (jwtVerifier != null && fields[0].equals("oidc")) {
             return jwtVerifier.verifyToken(password);
         }
-        boolean isCorrect = passwordChecker.checkPassword(fields[0], password);
+        boolean isCorrect = passwordChecker.checkPassword(clientAddress, fields[0], password);
         Account account = accountsByName.get(fields[0]);
         if (!isCorrect || account == null) {
             throw createError("wrong user name or password");

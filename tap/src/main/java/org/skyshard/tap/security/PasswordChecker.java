@@ -2,6 +2,7 @@ package org.skyshard.tap.security;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -12,15 +13,23 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.AdmissionQueue;
 
-/** Runs the costly check once for each pair of name and password, right or wrong, and lets the names take turns. Thread-safe. */
+/**
+ * Runs the costly check once for each pair of name and password, right or wrong. Client addresses take turns, and so do the names
+ * of one address, whether they exist or not. Thread-safe.
+ */
 final class PasswordChecker implements AutoCloseable {
-    private static final int THREAD_COUNT = 2;
+    private static final int THREAD_COUNT = 3;
+    private static final int THREAD_COUNT_PER_ADDRESS = 2;
     private static final int MAX_QUEUED_CHECKS_PER_NAME = 1024;
 
     private final BiPredicate<String, String> verifier;
 
-    /** One name gets one thread, so that another name finds the second one free. */
-    private final AdmissionQueue queue = new AdmissionQueue(() -> THREAD_COUNT, 1);
+    /** One address leaves a thread free for another address. */
+    private final AdmissionQueue addressQueue = new AdmissionQueue(() -> THREAD_COUNT, THREAD_COUNT_PER_ADDRESS);
+
+    /** One name gets one of its address's threads, so that another name finds the second one free. A queue's tickets keep it reachable. */
+    private final LoadingCache<String, AdmissionQueue> nameQueuesByAddress =
+            Caffeine.newBuilder().weakValues().build(_ -> new AdmissionQueue(() -> THREAD_COUNT_PER_ADDRESS, 1));
 
     /** bcrypt would occupy a virtual thread's carrier, so wrong passwords could delay everyone's lookups. */
     private final ExecutorService executor = Executors.newFixedThreadPool(
@@ -37,29 +46,33 @@ final class PasswordChecker implements AutoCloseable {
         this.verifier = verifier;
     }
 
-    boolean checkPassword(String name, String password) {
+    boolean checkPassword(String clientAddress, String name, String password) {
         try {
-            return startCheck(name, password).get();
+            return startCheck(clientAddress, name, password).get();
         } catch (InterruptedException | ExecutionException e) {
             throw SkyshardException.classify(e);
         }
     }
 
-    CompletableFuture<Boolean> startCheck(String name, String password) {
+    CompletableFuture<Boolean> startCheck(String clientAddress, String name, String password) {
         return outcomesByHash.get(Passwords.hashToken(name + ":" + password), (_, _) -> {
-            if (queue.getWaitingCount(name) >= MAX_QUEUED_CHECKS_PER_NAME) {
+            AdmissionQueue nameQueue = nameQueuesByAddress.get(clientAddress);
+            if (nameQueue.getWaitingCount(name) >= MAX_QUEUED_CHECKS_PER_NAME) {
                 throw new SkyshardException(ErrorCode.UNAVAILABLE, "too many password checks are queued; retry later");
             }
             CompletableFuture<Boolean> outcome = new CompletableFuture<>();
-            var _ = queue.enqueue(
+            var _ = nameQueue.enqueue(
                     name,
-                    ticket -> executor.execute(() -> {
-                        try (ticket) {
-                            outcome.complete(verifier.test(name, password));
-                        } catch (RuntimeException e) {
-                            outcome.completeExceptionally(e);
-                        }
-                    }));
+                    nameTicket -> addressQueue.enqueue(
+                            clientAddress,
+                            addressTicket -> executor.execute(() -> {
+                                try (nameTicket;
+                                        addressTicket) {
+                                    outcome.complete(verifier.test(name, password));
+                                } catch (RuntimeException e) {
+                                    outcome.completeExceptionally(e);
+                                }
+                            })));
             return outcome;
         });
     }

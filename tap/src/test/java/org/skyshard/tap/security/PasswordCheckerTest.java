@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PasswordCheckerTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final String PROXY_ADDRESS = "192.0.2.1";
 
     @Test
     void checksAnotherNameWhileWrongPasswordsQueueAndRepeatsNoCheck() {
@@ -24,29 +27,48 @@ class PasswordCheckerTest {
         })) {
             List<CompletableFuture<Boolean>> wrongChecks = new ArrayList<>();
             for (int index = 0; index < 2000; index++) {
-                wrongChecks.add(checker.startCheck("pipeline", "wrong" + index % 10));
+                wrongChecks.add(checker.startCheck(PROXY_ADDRESS, "pipeline", "wrong" + index % 10));
             }
-            assertThat(checker.startCheck("bob", "right"))
+            assertThat(checker.startCheck(PROXY_ADDRESS, "bob", "right"))
                     .succeedsWithin(TIMEOUT)
                     .isEqualTo(true);
             wrongOutcome.complete(false);
             assertThat(wrongChecks)
                     .allSatisfy(
                             check -> assertThat(check).succeedsWithin(TIMEOUT).isEqualTo(false));
-            assertThat(checker.checkPassword("pipeline", "wrong0")).isFalse();
+            assertThat(checker.checkPassword(PROXY_ADDRESS, "pipeline", "wrong0"))
+                    .isFalse();
             assertThat(checkCount).hasValue(11);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checksAPasswordFromAnotherAddressWhileWrongOnesQueue(boolean usesManyNames) {
+        CompletableFuture<Boolean> wrongOutcome = new CompletableFuture<>();
+        try (PasswordChecker checker =
+                new PasswordChecker((_, password) -> password.equals("right") || wrongOutcome.join())) {
+            for (int index = 0; index <= 1024; index++) {
+                var _ = checker.startCheck("192.0.2.2", usesManyNames ? "user" + index : "bob", "wrong" + index);
+            }
+            assertThat(checker.startCheck("192.0.2.3", "bob", "right"))
+                    .succeedsWithin(TIMEOUT)
+                    .isEqualTo(true);
+        } finally {
+            wrongOutcome.complete(false);
         }
     }
 
     @Test
     @ExpectedToFail(value = "SEC7", withExceptions = AssertionError.class)
-    void checksTheRightPasswordOfANameWhoseWrongOnesQueue() {
+    void checksTheRightPasswordOfANameWhoseWrongOnesQueueFromTheSameAddress() {
         CompletableFuture<Boolean> wrongOutcome = new CompletableFuture<>();
         try (PasswordChecker checker = new PasswordChecker((_, _) -> wrongOutcome.join())) {
             for (int index = 0; index <= 1024; index++) {
-                var _ = checker.startCheck("bob", "wrong" + index);
+                var _ = checker.startCheck(PROXY_ADDRESS, "bob", "wrong" + index);
             }
-            assertThatCode(() -> checker.startCheck("bob", "right")).doesNotThrowAnyException();
+            assertThatCode(() -> checker.startCheck(PROXY_ADDRESS, "bob", "right"))
+                    .doesNotThrowAnyException();
         } finally {
             wrongOutcome.complete(false);
         }
