@@ -1,6 +1,7 @@
 package org.skyshard.coordinator.job;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -8,17 +9,29 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobLease;
 import org.skyshard.coordinator.job.store.JobLister;
+import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.JobViews;
+import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.Partial;
 
 /** The limits on the bytes of each user's results, in one replica. Thread-safe. */
 final class ByteQuotas {
+    private static final Comparator<JobRecord> CREATION_ORDER =
+            Comparator.comparingLong(JobRecord::getCreationTime).thenComparing(JobRecord::getId);
     private static final Duration USAGE_REFRESH_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    /** The time within which newer jobs must notice an excess and fail, before an older job fails in their place. */
+    private static final Duration EXCESS_TIMEOUT = USAGE_REFRESH_INTERVAL.multipliedBy(3);
+
+    /** The bytes of a user's other jobs: of all, and of those that are newer and still active. */
+    private record OtherUsage(long totalBytes, long newerActiveBytes) {}
 
     private final JobLister lister;
     private volatile Function<String, OptionalLong> limitsByUser = _ -> OptionalLong.empty();
@@ -33,7 +46,8 @@ final class ByteQuotas {
 
     /**
      * Counts the output of one attempt, and throws LIMIT_EXCEEDED once the user's jobs exceed the quota together. Running
-     * jobs exchange their sizes through their records. For one thread.
+     * jobs exchange their sizes through their records. The newest ones fail first, so that simultaneous jobs do not all
+     * fail. For one thread.
      */
     final class JobUsage {
         private final JobLease lease;
@@ -43,7 +57,8 @@ final class ByteQuotas {
         private final RoaringBitmap countedUnits = new RoaringBitmap();
         private long byteCount;
         private long rowCount;
-        private volatile long otherJobsBytes;
+        private volatile OtherUsage otherUsage = new OtherUsage(0, 0);
+        private OptionalLong excessStartNanos = OptionalLong.empty();
         private Future<?> refresh = CompletableFuture.completedFuture(0);
         private long refreshDeadlineNanos = System.nanoTime();
 
@@ -71,42 +86,58 @@ final class ByteQuotas {
                 tableQuota.accept(byteCount);
                 return;
             }
-            checkUsage(byteCount, otherJobsBytes);
+            var _ = checkUsage(byteCount, otherUsage);
             if (refresh.isDone() && System.nanoTime() - refreshDeadlineNanos >= 0) {
                 refreshDeadlineNanos = System.nanoTime() + USAGE_REFRESH_INTERVAL.toNanos();
                 long currentBytes = byteCount;
                 refresh = CompletableFuture.runAsync(
-                        () -> otherJobsBytes = exchangeUsage(currentBytes), Thread::startVirtualThread);
+                        () -> otherUsage = exchangeUsage(currentBytes), Thread::startVirtualThread);
             }
         }
 
-        /** Checks the complete result against the current size of the user's other jobs. */
+        /** Checks the complete result against the current size of the user's other jobs. May wait for newer ones to fail. */
         void checkResult(long resultBytes) {
             if (tableQuota != null) {
                 tableQuota.accept(resultBytes);
             } else if (limitsByUser.apply(user).isPresent()) {
-                checkUsage(resultBytes, exchangeUsage(resultBytes));
+                while (!checkUsage(resultBytes, exchangeUsage(resultBytes))) {
+                    Concurrency.sleepFor(POLL_INTERVAL);
+                }
             }
         }
 
         /** Publishes this job's bytes and then returns those of the others, so that of two concurrent jobs one sees both. */
-        private long exchangeUsage(long jobBytes) {
-            lease.updateRecord(record -> record.setByteCount(Math.max(record.getByteCount(), jobBytes)));
-            return lister.listJobs(user, Integer.MAX_VALUE).stream()
-                    .filter(record -> !record.getId().equals(lease.key().getId()))
-                    .mapToLong(JobViews::getStoredBytes)
-                    .sum();
+        private OtherUsage exchangeUsage(long jobBytes) {
+            JobRecord ownRecord =
+                    lease.updateRecord(record -> record.setByteCount(Math.max(record.getByteCount(), jobBytes)));
+            long totalBytes = 0;
+            long newerActiveBytes = 0;
+            for (JobRecord record : lister.listJobs(user, Integer.MAX_VALUE)) {
+                int order = CREATION_ORDER.compare(record, ownRecord);
+                totalBytes += !record.getId().equals(ownRecord.getId()) ? JobViews.getStoredBytes(record) : 0;
+                newerActiveBytes += order > 0 && JobStore.isActive(record) ? JobViews.getStoredBytes(record) : 0;
+            }
+            return new OtherUsage(totalBytes, newerActiveBytes);
         }
 
-        private void checkUsage(long jobBytes, long otherBytes) {
+        /** Returns true if all jobs fit the quota, and false if this one fits once newer ones have failed. Otherwise throws. */
+        private boolean checkUsage(long jobBytes, OtherUsage others) {
             long limit = limitsByUser.apply(user).orElse(Long.MAX_VALUE);
-            if (jobBytes + otherBytes > limit) {
+            long otherBytes = others.totalBytes();
+            if (jobBytes + otherBytes <= limit) {
+                excessStartNanos = OptionalLong.empty();
+                return true;
+            }
+            excessStartNanos = OptionalLong.of(excessStartNanos.orElseGet(System::nanoTime));
+            if (jobBytes + otherBytes - others.newerActiveBytes() > limit
+                    || System.nanoTime() - excessStartNanos.getAsLong() > EXCESS_TIMEOUT.toNanos()) {
                 throw new SkyshardException(
                         ErrorCode.LIMIT_EXCEEDED,
                         "user " + user + " has exceeded the quota max_stored_bytes=" + limit + " with " + jobBytes
                                 + " bytes in this job and " + otherBytes
                                 + " in others: select less data, or delete a job");
             }
+            return false;
         }
     }
 }
