@@ -104,7 +104,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 runtime.getChannels(),
                 runtime.getReleaseCatalog(),
                 health,
-                queries);
+                queries,
+                runtime.getConfiguration().memoryBytes());
         this.jobs = new JobManager(
                 runtime.getConfiguration(),
                 runtime.getLocalNode(),
@@ -126,7 +127,13 @@ public final class CoordinatorNode implements AutoCloseable {
                 runner,
                 leases,
                 localExecutor.getFetcher());
-        this.peerService = new PeerService(runtime.getReleaseCatalog(), health, router, queries, jobs::openResult);
+        this.peerService = new PeerService(
+                runtime.getReleaseCatalog(),
+                health,
+                router,
+                queries,
+                jobs::openResult,
+                runtime.getConfiguration().memoryBytes());
         this.runningQueries = new ClusterQueries(runtime.getMembership(), runtime.getChannels(), runner.getRegistry());
         this.releases = new ReleaseService(
                 runtime.getConfiguration(),

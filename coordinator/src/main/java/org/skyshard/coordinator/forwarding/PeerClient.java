@@ -18,6 +18,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
@@ -29,6 +30,7 @@ import org.skyshard.coordinator.protocol.ForwardingServiceGrpc;
 import org.skyshard.coordinator.protocol.ResultFrame;
 import org.skyshard.coordinator.protocol.ResultHeader;
 import org.skyshard.coordinator.query.StreamedResult;
+import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.executor.api.FrameCodec;
 
 /** Obtains results from a {@link PeerService}. A wait fails with UNAVAILABLE when the peer answers no probe. Thread-safe. */
@@ -38,14 +40,27 @@ final class PeerClient {
     private final Counters counters;
     private final RpcChannels channels;
     private final NodeHealth health;
+    private final ForwardingBudget budget;
 
-    PeerClient(Counters counters, RpcChannels channels, NodeHealth health) {
+    PeerClient(Counters counters, RpcChannels channels, NodeHealth health, long heapBytes) {
+        budget = new ForwardingBudget(heapBytes);
         this.counters = counters;
         this.channels = channels;
         this.health = health;
     }
 
     QueryResult executeQuery(NodeInfo peer, QueryRequest request) {
+        long uploadBytes = request.uploads().stream()
+                .flatMap(table -> table.batches().stream())
+                .mapToLong(Batches::getByteSize)
+                .sum();
+        try (AdmissionQueue.Ticket _ =
+                budget.reserveBytes(request.user(), request.sql().length() + uploadBytes)) {
+            return sendQuery(peer, request);
+        }
+    }
+
+    private QueryResult sendQuery(NodeInfo peer, QueryRequest request) {
         ForwardedQuery.Builder query = ForwardedQuery.newBuilder()
                 .setUser(request.user())
                 .setSql(request.sql())

@@ -39,6 +39,7 @@ import org.skyshard.coordinator.protocol.ForwardingServiceGrpc;
 import org.skyshard.coordinator.protocol.ResultFrame;
 import org.skyshard.coordinator.protocol.ResultHandle;
 import org.skyshard.coordinator.protocol.ResultHeader;
+import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.protocol.LeaseRequest;
 import org.skyshard.exchange.protocol.LeaseResponse;
 import org.skyshard.executor.api.FrameCodec;
@@ -51,6 +52,9 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
     private static final int MAXIMUM_INLINE_ROW_COUNT = 10_000;
 
     private static final int MAXIMUM_INLINE_BYTES = 1 << 20;
+
+    /** The message, and its decoded uploads. */
+    private static final int REQUEST_COPY_COUNT = 2;
 
     private interface FrameSink {
         void acceptFrame(ResultFrame frame) throws InterruptedException;
@@ -65,6 +69,7 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
     private final QueryRouter router;
     private final QueryService localQueries;
     private final Function<String, QueryResult> localJobResults;
+    private final ForwardingBudget budget;
     private final Map<String, QueryResult> openResults = new ConcurrentHashMap<>();
     private final ExecutorService probeThreads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -73,7 +78,9 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
             NodeHealth health,
             QueryRouter router,
             QueryService localQueries,
-            Function<String, QueryResult> localJobResults) {
+            Function<String, QueryResult> localJobResults,
+            long heapBytes) {
+        budget = new ForwardingBudget(heapBytes);
         this.catalog = catalog;
         this.health = health;
         this.router = router;
@@ -114,9 +121,11 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
                     && !localQueries.admitQuery(request.getQuery().getUser())) {
                 throw new OverloadException();
             }
-            try (QueryResult result = request.hasQuery()
-                    ? localQueries.executeQuery(decodeQuery(request.getQuery()))
-                    : localJobResults.apply(request.getJobId())) {
+            try (AdmissionQueue.Ticket _ = budget.reserveBytes(
+                            request.getQuery().getUser(), (long) REQUEST_COPY_COUNT * request.getSerializedSize());
+                    QueryResult result = request.hasQuery()
+                            ? localQueries.executeQuery(decodeQuery(request.getQuery()))
+                            : localJobResults.apply(request.getJobId())) {
                 ResultHeader.Builder header = ResultHeader.newBuilder()
                         .setSupportsRanges(true)
                         .setRelease(result.getRelease())

@@ -49,11 +49,12 @@ public final class QueryRouter implements QueryService, AutoCloseable {
             RpcChannels channels,
             ReleaseCatalog catalog,
             NodeHealth health,
-            QueryService localQueries) {
+            QueryService localQueries,
+            long heapBytes) {
         this.counters = counters;
         this.localQueries = localQueries;
         selector = new RouteSelector(localNode, membership, channels, catalog, health);
-        peerClient = new PeerClient(counters, channels, health);
+        peerClient = new PeerClient(counters, channels, health, heapBytes);
     }
 
     public void start() {
