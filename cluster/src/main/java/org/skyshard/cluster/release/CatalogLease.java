@@ -215,8 +215,15 @@ final class CatalogLease implements AutoCloseable {
                         leaseExists
                                 ? new MetadataOperation.Update(leasePath, lease, MetadataOperation.ANY_VERSION)
                                 : new MetadataOperation.Create(leasePath, lease));
-                renewedNanos = startNanos;
-                return;
+                // After a forced start of the store, a catalog with other contents can reach the same version.
+                CatalogSnapshot stored = isValid() ? snapshot : store.readCatalog();
+                if (stored.catalog().equals(snapshot.catalog())) {
+                    renewedNanos = startNanos;
+                    return;
+                }
+                leaseExists = true;
+                snapshot = stored;
+                changeListener.run();
             } catch (CommitConflictException conflict) {
                 if (conflict.getOperationIndex() == 0) {
                     snapshot = store.readCatalog();
