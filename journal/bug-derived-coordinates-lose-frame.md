@@ -8,6 +8,7 @@
   top projection counted as a constant, and a selected `DISTANCE` had no unit.
 - **Fix:** `CoordinateBinder` derives the system of an expression. A conversion between systems needs both coordinates, so arithmetic on one keeps
   its system. Different systems in one column are an error when it is used as a position.
+  Later corrections: [other columns read as coordinates](bug-uncertainties-read-as-coordinates.md), [`LATERAL`](bug-lateral-alias-loses-frame.md).
 - **X24:** Adoption did allow these wrong results. What remains of it are rules of the dialect: coordinates about which nothing is known adopt the
   other argument's implied system, `BOX` is ADQL's polygon, and a geometry's text after a set operation is an error in any geometry function.
 - **Cost:** Such result columns have a UCD, and `DISTANCE`, `AREA`, `COORD1` and `COORD2` a unit.

@@ -5,8 +5,8 @@
 | query | cause | fix | test |
 | --- | --- | --- | --- |
 | Sums and moments with `DISTINCT` over wide frames | Every row of every frame was read. | Each value is added to a segment tree for the intervals of frames that contain it. | `WindowOperatorsTest` |
-| Join on `DATE_DIFF` | An integer quotient, or an equality, gave no bound on a difference, and timestamp fields had no range. | They do, so the interval index applies. | `PlanShapeTest`, `joins.sql` |
-| Nearest match with an equality on a column of few values | Any equality selected a hash join. | With up to 100 values, it uses the rings. | `PlanShapeTest`, `joins.sql` |
+| Join on `DATE_DIFF` | An integer quotient, or an equality, gave no bound on a difference, and timestamp fields had no range. | They do, so the interval index applies unless there is another two-sided bound. | `PlanShapeTest`, `joins.sql` |
+| Nearest match with an equality on a column of few values | Any equality selected a hash join. | With up to 100 values in each input, it uses the rings. | `PlanShapeTest`, `joins.sql` |
 
 **Open**, with right answers and as docs/planning.md describes:
 - A count over an inequality join produces every pair. Avoiding that needs a join operator that aggregates, which is a new plan node.

@@ -109,3 +109,23 @@ SELECT ROUND(IN_UNIT(d, 'arcmin')) FROM (SELECT 1.0 AS d UNION SELECT 2.0 UNION 
 =VALUES (60), (120), (180)
 SELECT IN_UNIT(CASE WHEN flags > 2 THEN ra ELSE 0 END, 'arcmin'), IN_UNIT(LAG(ra, 0) OVER (ORDER BY object_id), 'arcmin') FROM object
 =SELECT CASE WHEN flags > 2 THEN ra * 60 ELSE 0 END, ra * 60 FROM object
+-- An uncertainty, the b of a table without l, and a radius imply no frame.
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b), (VALUES (45, 0, 0)) g (x, y, b) WHERE DISTANCE(ra, dec, x, y + g.b / 3600.0) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462, 0, 0)) v (l, b, ra_err, dec_err) WHERE DISTANCE(ra, dec, l + ra_err / 3600.0, b + dec_err / 3600.0) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (VALUES (45, 0, 0, 0)) v (x, y, glon_error, glat_error) WHERE DISTANCE(ra, dec, x + glon_error, y + glat_error) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (VALUES (0.1, 0)) v (l, b) WHERE CONTAINS(POINT(ra, dec), CIRCLE(POINT('ICRS', 45, 0), GREATEST(l, -ra))) = 1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+-- A coordinate keeps its frame in a LATERAL subquery, in USING, and in a select list without the other coordinate.
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b), LATERAL (SELECT l AS x, b AS y) t WHERE DISTANCE(ra, dec, x, y) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b), LATERAL (SELECT l AS x) s, LATERAL (SELECT b AS y) t WHERE DISTANCE(ra, dec, x, y) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b) JOIN (VALUES (176.961291255641)) w (l) USING (l) WHERE DISTANCE(ra, dec, l, -48.902644338462) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (SELECT 1 AS id, l FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) s JOIN (SELECT 1 AS id, b FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t USING (id) WHERE DISTANCE(ra, dec, l + 0, b + 0) <= 0.1
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b), (VALUES (45, 0)) t (ra_gaia, dec_gaia) WHERE DISTANCE(ra, dec, 45, 0) <= 0.1 AND DISTANCE(l, b, ra_gaia + 0, dec_gaia + 0) < 1e-6
+=SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1

@@ -178,7 +178,7 @@ class PlanShapeTest implements PlanningContext {
     }
 
     @ParameterizedTest
-    @CsvSource({"a.class = b.class, true", "a.object_id = b.object_id + 1, false"})
+    @CsvSource({"a.class = b.class, true", "a.object_id = b.object_id + 1, false", "a.object_id = b.flags, false", "a.flags = b.object_id, false"})
     void searchesRingsForANearestMatchOnlyIfItsKeyHasFewValues(String condition, boolean expectedRings) {
         String sql = "SELECT a.object_id, MIN(DISTANCE(a.ra, a.dec, b.ra, b.dec)) FROM object a JOIN object b ON "
                 + condition + " GROUP BY 1";
@@ -188,6 +188,19 @@ class PlanShapeTest implements PlanningContext {
                                 .flatMap(stage -> Stages.streamNodes(stage.getRoot()))
                                 .anyMatch(node -> node.hasNeighborJoin()))
                 .isEqualTo(expectedRings);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DATE_DIFF('year', a.t, b.t) = 0", "ABS(DATE_DIFF('year', a.t, b.t)) <= 1", "a.t < b.t AND DATE_DIFF('day', a.t, b.t) < 300"})
+    void prefersOtherIntervalsToThoseOfDateDiff(String condition) {
+        String sql = "WITH v AS (SELECT MJD_TO_TIMESTAMP(60000 + ra) AS t, dec FROM visit) SELECT COUNT(*) FROM v a JOIN v b ON "
+                + condition + " AND ABS(a.dec - b.dec) < 1e-6";
+
+        assertThat(new Planner().plan(sql, this).plan().getStagesList().stream()
+                        .flatMap(stage -> Stages.streamNodes(stage.getRoot())))
+                .filteredOn(node -> node.hasProject())
+                .isNotEmpty()
+                .allSatisfy(node -> assertThat(node.getProject().toString()).doesNotContain("TIMESTAMP_FIELD", "TIMESTAMP_MICROSECONDS"));
     }
 
     @Test
@@ -301,6 +314,8 @@ class PlanShapeTest implements PlanningContext {
             deg | pos.galactic.lon | SELECT GALACTIC_LONGITUDE(ra, dec) FROM object
         deg | pos.ecliptic.lat | SELECT (SELECT TOP 1 ECLIPTIC_LATITUDE(ra, dec) FROM object)
         deg | pos;pos.frame | SELECT ra FROM object UNION SELECT GALACTIC_LONGITUDE(ra, dec) FROM object
+        `` | `` | SELECT AVG(ra_err) FROM (VALUES (1, 2)) v (ra_err, dec_err)
+        `` | `` | SELECT g.b FROM (VALUES (1, 2)) g (a, b), (VALUES (1, 2)) s (l, b)
         """)
     void keepsOnlyAnnotationsThatHoldForAllRows(String expectedUnit, String expectedUcd, String sql) {
         ColumnSchema column = new Planner().plan(sql, this).columns().getFirst();

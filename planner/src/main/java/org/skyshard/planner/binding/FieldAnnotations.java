@@ -22,6 +22,11 @@ public final class FieldAnnotations {
     /** Matches every name that can imply a coordinate system, so that few columns search for their other coordinate. */
     private static final Pattern COORDINATE_NAME =
             Pattern.compile("(?i)(ra|de)\\w*|\\w*(lon|lat)\\w*|(gal\\w*)?[lb](ii|_gal)?");
+    /** Matches the names of a coordinate's uncertainty or offset, such as {@code ra_err}. */
+    private static final Pattern DEVIATION_NAME = Pattern.compile(
+            "(?i)\\w*(err(or)?|sig(ma)?|std(dev)?|_unc|uncertainty|rms|_i?var|offset|diff|resid(ual)?)(_\\w*|\\d*)|\\w*_e");
+    /** Matches the UCDs that do not contradict a coordinate's name: none, or that of a position, also in UCD1. */
+    private static final Pattern COMPATIBLE_UCD = Pattern.compile("(?i)|(meta\\.main;)?pos([._](eq|gal|ec).*|;.*)?");
 
     private FieldAnnotations() {}
 
@@ -37,10 +42,14 @@ public final class FieldAnnotations {
                         field.position());
     }
 
-    /** As {@link #renameField}, for the only column of a query, whose name implies no system without the other coordinate. */
-    static Field isolateField(Field field, String name, List<Field> tableFields) {
+    /** As {@link #renameField}, for a select list, where a name implies no system unless {@code outputNames} has the other coordinate. */
+    static Field selectField(Field field, String name, List<Field> tableFields, Stream<String> outputNames) {
+        String ucd = findCoordinateUcd(field, tableFields);
         // Coordinates are equatorial by default.
-        boolean keepsSystem = findCoordinateUcd(field, tableFields).startsWith("pos.eq.");
+        boolean keepsSystem = ucd.isEmpty()
+                || ucd.startsWith("pos.eq.")
+                || outputNames.anyMatch(other -> CoordinateSystem.findFrameByNames(name, other) != null
+                        || CoordinateSystem.findFrameByNames(other, name) != null);
         return keepsSystem
                 ? renameField(field, name, tableFields)
                 : renameField(field, "", tableFields).withName(name);
@@ -126,7 +135,7 @@ public final class FieldAnnotations {
             return MIXED_UCD;
         }
 
-        if (!COORDINATE_NAME.matcher(field.getName()).matches()) {
+        if (!hasCoordinateName(field)) {
             return "";
         }
         for (Field other : tableFields) {
@@ -134,11 +143,30 @@ public final class FieldAnnotations {
             SkyFrame frame = asLongitude != null
                     ? asLongitude
                     : CoordinateSystem.findFrameByNames(other.getName(), field.getName());
-            if (frame != null) {
+            // The names l and b also denote other quantities, such as a semi-minor axis.
+            if (frame != null
+                    && hasCoordinateName(other)
+                    && (field.getName().length() > 1 || isInSameTable(field, other, tableFields))) {
                 return getUcd(frame, asLongitude != null);
             }
         }
         return "";
+    }
+
+    private static boolean hasCoordinateName(Field field) {
+        return COORDINATE_NAME.matcher(field.getName()).matches()
+                && !DEVIATION_NAME.matcher(field.getName()).matches()
+                && COMPATIBLE_UCD.matcher(field.schema().ucd()).matches();
+    }
+
+    /** A column that USING merged has no qualifier, and belongs to the tables of both its inputs. */
+    private static boolean isInSameTable(Field field, Field other, List<Field> tableFields) {
+        return field.qualifier().equals(other.qualifier())
+                || (field.qualifier().isEmpty()
+                        && tableFields.stream()
+                                .anyMatch(input -> input.qualifiedOnly()
+                                        && input.getName().equalsIgnoreCase(field.getName())
+                                        && input.qualifier().equals(other.qualifier())));
     }
 
     /** Returns the frame whose longitude or latitude the UCD of {@code field} names, or null. */

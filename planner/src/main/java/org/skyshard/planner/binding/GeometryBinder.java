@@ -1,5 +1,6 @@
 package org.skyshard.planner.binding;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -8,6 +9,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlCall;
@@ -277,14 +279,15 @@ final class GeometryBinder {
         CoordinateSystem declared = CoordinateSystem.DEFAULT;
         List<Scalar> numbers = new ArrayList<>();
         // The system of the position that starts at each index of numbers, for a point and for a pair of columns.
-        List<CoordinateSystem> systems = new ArrayList<>();
+        // It is inferred on demand, because that can fail for a pair that is no position, such as a latitude and a radius.
+        List<Supplier<CoordinateSystem>> systems = new ArrayList<>();
         Field previousField = null;
         for (SqlNode operand : operands) {
             Geometry point = findGeometry(operand);
             Field field = null;
             if (point != null) {
                 numbers.addAll(requirePoint(name, point).components());
-                systems.addAll(List.of(point.system(), CoordinateSystem.DEFAULT));
+                systems.addAll(List.of(point::system, () -> CoordinateSystem.DEFAULT));
             } else {
                 Scalar value = expressions.bind(operand);
                 if (operand == operands.getFirst() && value.type() == ValueType.VARCHAR) {
@@ -296,10 +299,12 @@ final class GeometryBinder {
                     checkStoredPosition(name, declared, previousField, field);
                 }
                 if (!systems.isEmpty() && !declared.isExplicit()) {
-                    systems.set(systems.size() - 1, inferSystem(previousField, field));
+                    Field longitude = previousField;
+                    Field latitude = field;
+                    systems.set(systems.size() - 1, () -> inferSystem(longitude, latitude));
                 }
                 numbers.add(value);
-                systems.add(declared);
+                systems.add(Suppliers.ofInstance(declared));
             }
             previousField = field;
         }
@@ -338,12 +343,12 @@ final class GeometryBinder {
 
     /** Converts each position to the declared system or, without one, to the system that the positions have. */
     private static Geometry createInCommonSystem(
-            String name, CoordinateSystem declared, List<Scalar> numbers, List<CoordinateSystem> systems) {
+            String name, CoordinateSystem declared, List<Scalar> numbers, List<Supplier<CoordinateSystem>> systems) {
         List<Geometry> points = new ArrayList<>();
         for (int index = 0; index < (name.equals("POLYGON") ? numbers.size() : 2); index += 2) {
             List<Scalar> position = numbers.subList(index, index + 2);
             SkyFrame computedFrame = FrameConversion.findTargetFrame(position);
-            CoordinateSystem system = systems.get(index);
+            CoordinateSystem system = systems.get(index).get();
             if (system.equals(CoordinateSystem.DEFAULT)) {
                 system = computedFrame == null
                         ? declared

@@ -68,9 +68,7 @@ final class SelectList {
                     name,
                     value,
                     source.geometry(),
-                    items.size() == 1
-                            ? FieldAnnotations.isolateField(source, name, expressions.getScope().fields)
-                            : FieldAnnotations.renameField(source, name, expressions.getScope().fields));
+                    FieldAnnotations.selectField(source, name, expressions.getScope().getVisibleFields(), items.stream().map(Item::name)));
         }
         String unit = new UnitBinder(expressions).getResultUnit(node);
         if (!unit.isEmpty()) {

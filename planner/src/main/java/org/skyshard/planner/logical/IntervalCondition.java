@@ -42,8 +42,26 @@ public record IntervalCondition(Scalar leftMinimum, Scalar leftMaximum, Scalar r
 
     /** Prefers two opposite inequalities with a column in common, such as BETWEEN; null if there is no inequality. */
     public static @Nullable IntervalCondition match(Relation.Join join) {
+        List<Scalar> conjuncts = Scalars.getConjuncts(join.condition());
+        // A bound on whole units can be as wide as a year, so two opposite bounds of another kind take precedence.
+        List<Scalar> preferred = conjuncts.stream().filter(conjunct -> !comparesWholeUnits(conjunct)).toList();
+        IntervalCondition interval = matchConjuncts(join, preferred, true);
+        return interval != null ? interval : matchConjuncts(join, conjuncts, false);
+    }
+
+    /** Returns true if {@code value} has an equality, an integer quotient or a timestamp's field, as bounds on DATE_DIFF do. */
+    private static boolean comparesWholeUnits(Scalar value) {
+        return value instanceof Call call
+                && (call.function() == Function.EQUAL
+                        || call.function() == Function.TIMESTAMP_FIELD
+                        || (call.function() == Function.DIVIDE && Types.isInteger(call.type()))
+                        || call.arguments().stream().anyMatch(IntervalCondition::comparesWholeUnits));
+    }
+
+    private static @Nullable IntervalCondition matchConjuncts(
+            Relation.Join join, List<Scalar> conjuncts, boolean requiresBothBounds) {
         List<Inequality> inequalities = new ArrayList<>();
-        for (Scalar conjunct : Scalars.getConjuncts(join.condition())) {
+        for (Scalar conjunct : conjuncts) {
             if (conjunct instanceof Call call
                     && call.arguments().size() == 2
                     && (Types.isNumeric(call.getArgument(0).type())
@@ -73,6 +91,9 @@ public record IntervalCondition(Scalar leftMinimum, Scalar leftMaximum, Scalar r
                     return new IntervalCondition(lower.smaller(), upper.larger(), upper.smaller(), lower.larger());
                 }
             }
+        }
+        if (requiresBothBounds) {
+            return null;
         }
         if (!lowerBounds.isEmpty()) {
             Inequality lower = lowerBounds.getFirst();

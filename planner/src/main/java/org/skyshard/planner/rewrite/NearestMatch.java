@@ -149,14 +149,11 @@ final class NearestMatch {
                 && !Failures.canFail(join, distance);
     }
 
-    /** Estimates the distinct join keys of the larger input; 1 if the join has no key. */
+    /** Estimates the distinct join keys of the input that has more, which divide the pairs; 1 if the join has no key. */
     private double estimateKeyCount(Relation.Join join, JoinCondition condition) {
-        boolean isLeftLarger = estimator.estimateRows(join.left()) > estimator.estimateRows(join.right());
-        return estimator.estimateGroups(
-                isLeftLarger ? join.left() : join.right(),
-                condition.keys().stream()
-                        .map(key -> isLeftLarger ? key.left() : key.right())
-                        .toList());
+        return Math.max(
+                estimator.estimateGroups(join.left(), condition.keys().stream().map(key -> key.left()).toList()),
+                estimator.estimateGroups(join.right(), condition.keys().stream().map(key -> key.right()).toList()));
     }
 
     /** The first circle is expected to hold twice the needed rows, if the right rows fill their bounding box evenly. */
