@@ -24,6 +24,8 @@ import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Determinism;
+import org.skyshard.planner.logical.Failures;
+import org.skyshard.planner.logical.JoinCondition;
 import org.skyshard.planner.logical.KeyedRelation;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
@@ -257,14 +259,15 @@ final class FromBinder {
             return createFullJoinAsUnion(
                     Determinism.makeRepeatable(left), Determinism.makeRepeatable(right), condition, scope);
         }
-        if (guardsByBothInputs(condition, scope, left, right)) {
+        List<Scalar> guards = findGuards(condition, scope, left, right);
+        if (guardsByBothInputs(condition, scope, left, right) || joinsOnGuards(guards, condition, scope, left, right)) {
             return createJoinOnMatches(
                     type, KeyedRelation.addKeys(Determinism.makeRepeatable(left)), right, condition, scope);
         }
         // A subquery that depends on the right input is joined to it, which may make it lateral.
         RelationBuilder leftBuilder = new RelationBuilder(scope, left);
         RelationBuilder rightBuilder = new RelationBuilder(scope, right);
-        Scalar resolved = resolveInInputs(condition, scope, leftBuilder, rightBuilder);
+        Scalar resolved = resolveInInputs(condition, guards, scope, leftBuilder, rightBuilder);
         return Decorrelator.joinLateral(type, leftBuilder.getRelation(), rightBuilder.getRelation(), resolved);
     }
 
@@ -275,9 +278,36 @@ final class FromBinder {
                 condition,
                 part -> Scalars.matchCall(part, Function.CASE) != null
                         && Scalars.contains(part, term -> pairs.canFail(scope.deferredValues.get(term)))
-                        && Stream.of(left, right)
-                                .noneMatch(input -> Collections.disjoint(
-                                        RelationBuilder.getDependencies(scope, part), input.getColumns())));
+                        && readsBothInputs(part, scope, left, right));
+    }
+
+    /** Returns the conjuncts without subqueries if a subquery can fail for some rows of an input; otherwise none. */
+    private static List<Scalar> findGuards(Scalar condition, Scope scope, Relation left, Relation right) {
+        RelationBuilder pairs = new RelationBuilder(scope, Relations.join(JoinType.INNER, left, right, Constant.TRUE));
+        return Scalars.contains(condition, term -> pairs.canFailForSomeRows(scope.deferredValues.get(term)))
+                ? Scalars.getConjuncts(condition).stream()
+                        .filter(conjunct -> !Scalars.referencesAny(conjunct, scope.deferredValues.keySet()))
+                        .toList()
+                : List.of();
+    }
+
+    /** Returns true if the inputs can be joined on {@code guards} first, without a subquery that may supply the only join key. */
+    private static boolean joinsOnGuards(
+            List<Scalar> guards, Scalar condition, Scope scope, Relation left, Relation right) {
+        if (guards.isEmpty()) {
+            return false;
+        }
+        JoinCondition analyzed =
+                JoinCondition.analyze(new Relation.Join(JoinType.INNER, left, right, Scalars.conjoin(guards)));
+        return !analyzed.keys().isEmpty()
+                || analyzed.distance() != null
+                || Scalars.getConjuncts(condition).stream()
+                        .allMatch(conjunct -> guards.contains(conjunct) || !readsBothInputs(conjunct, scope, left, right));
+    }
+
+    private static boolean readsBothInputs(Scalar value, Scope scope, Relation left, Relation right) {
+        Set<Column> dependencies = RelationBuilder.getDependencies(scope, value);
+        return Stream.of(left, right).noneMatch(input -> Collections.disjoint(dependencies, input.getColumns()));
     }
 
     /** Evaluates {@code condition} in an inner join, where its subqueries see pairs of rows, and joins {@code left} with the matches. */
@@ -290,8 +320,8 @@ final class FromBinder {
         return Relations.join(type, left.relation(), Relations.rename(matches, copies), Relations.matchCopies(copies));
     }
 
-    /** A CASE over one input is resolved whole, so that its conditions guard its subqueries. */
-    private static Scalar resolveInInputs(Scalar value, Scope scope, RelationBuilder left, RelationBuilder right) {
+    /** A CASE over one input is resolved whole, so that its conditions guard its subqueries, as do the {@code guards} on that input. */
+    private static Scalar resolveInInputs(Scalar value, List<Scalar> guards, Scope scope, RelationBuilder left, RelationBuilder right) {
         if (!Scalars.referencesAny(value, scope.deferredValues.keySet())) {
             return value;
         }
@@ -303,9 +333,17 @@ final class FromBinder {
                         || (usesRight
                                 && !Collections.disjoint(
                                         dependencies, left.getRelation().getColumns())))) {
-            return call.mapArguments(argument -> resolveInInputs(argument, scope, left, right));
+            return call.mapArguments(argument -> resolveInInputs(argument, guards, scope, left, right));
         }
-        return (usesRight ? right : left).resolve(value);
+        RelationBuilder input = usesRight ? right : left;
+        List<Scalar> inputGuards = guards.stream()
+                .filter(guard -> Scalars.referencesOnly(guard, input.getRelation().getColumns())
+                        && !Failures.canFail(input.getRelation(), guard))
+                .toList();
+        return input.resolve(
+                inputGuards.isEmpty()
+                        ? value
+                        : new Call(Function.CASE, value.type(), List.of(Scalars.conjoin(inputGuards), value, Constant.createNull(value.type()))));
     }
 
     /** Resolves the RAND calls of {@code condition}, which have one value for each pair of rows. */

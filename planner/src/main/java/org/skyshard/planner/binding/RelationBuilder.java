@@ -1,6 +1,7 @@
 package org.skyshard.planner.binding;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -161,9 +162,20 @@ final class RelationBuilder {
 
     boolean canFail(@Nullable DeferredValue value) {
         return value instanceof DeferredValue.Subquery subquery
-                && (Failures.canFail(subquery.relation())
-                        || (value instanceof DeferredValue.Any any
-                                && any.operands().stream().anyMatch(operand -> Failures.canFail(relation, operand))));
+                && (Failures.canFail(subquery.relation()) || hasFallibleOperand(value));
+    }
+
+    /** As {@link #canFail}, except for a failure that does not depend on the row of the relation. */
+    boolean canFailForSomeRows(@Nullable DeferredValue value) {
+        return value instanceof DeferredValue.Subquery subquery
+                && (hasFallibleOperand(value)
+                        || (Failures.canFail(subquery.relation())
+                                && !Collections.disjoint(Relations.getFreeColumns(subquery.relation()), relation.getColumns())));
+    }
+
+    private boolean hasFallibleOperand(DeferredValue value) {
+        return value instanceof DeferredValue.Any any
+                && any.operands().stream().anyMatch(operand -> Failures.canFail(relation, operand));
     }
 
     private Map<Column, Scalar> compute(Column placeholder, DeferredValue value, List<Scalar> guards) {
