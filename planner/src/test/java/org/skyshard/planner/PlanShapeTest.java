@@ -178,7 +178,12 @@ class PlanShapeTest implements PlanningContext {
     }
 
     @ParameterizedTest
-    @CsvSource({"a.class = b.class, true", "a.object_id = b.object_id + 1, false", "a.object_id = b.flags, false", "a.flags = b.object_id, false"})
+    @CsvSource({
+        "a.class = b.class, true",
+        "a.object_id = b.object_id + 1, false",
+        "a.object_id = b.flags, false",
+        "a.flags = b.object_id, false"
+    })
     void searchesRingsForANearestMatchOnlyIfItsKeyHasFewValues(String condition, boolean expectedRings) {
         String sql = "SELECT a.object_id, MIN(DISTANCE(a.ra, a.dec, b.ra, b.dec)) FROM object a JOIN object b ON "
                 + condition + " GROUP BY 1";
@@ -191,16 +196,24 @@ class PlanShapeTest implements PlanningContext {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"DATE_DIFF('year', a.t, b.t) = 0", "ABS(DATE_DIFF('year', a.t, b.t)) <= 1", "a.t < b.t AND DATE_DIFF('day', a.t, b.t) < 300"})
+    @ValueSource(
+            strings = {
+                "DATE_DIFF('year', a.t, b.t) = 0",
+                "ABS(DATE_DIFF('year', a.t, b.t)) <= 1",
+                "a.t < b.t AND DATE_DIFF('day', a.t, b.t) < 300"
+            })
     void prefersOtherIntervalsToThoseOfDateDiff(String condition) {
-        String sql = "WITH v AS (SELECT MJD_TO_TIMESTAMP(60000 + ra) AS t, dec FROM visit) SELECT COUNT(*) FROM v a JOIN v b ON "
-                + condition + " AND ABS(a.dec - b.dec) < 1e-6";
+        String sql =
+                "WITH v AS (SELECT MJD_TO_TIMESTAMP(60000 + ra) AS t, dec FROM visit) SELECT COUNT(*) FROM v a JOIN v b ON "
+                        + condition + " AND ABS(a.dec - b.dec) < 1e-6";
 
-        assertThat(new Planner().plan(sql, this).plan().getStagesList().stream()
-                        .flatMap(stage -> Stages.streamNodes(stage.getRoot())))
+        assertThat(new Planner()
+                        .plan(sql, this).plan().getStagesList().stream()
+                                .flatMap(stage -> Stages.streamNodes(stage.getRoot())))
                 .filteredOn(node -> node.hasProject())
                 .isNotEmpty()
-                .allSatisfy(node -> assertThat(node.getProject().toString()).doesNotContain("TIMESTAMP_FIELD", "TIMESTAMP_MICROSECONDS"));
+                .allSatisfy(node -> assertThat(node.getProject().toString())
+                        .doesNotContain("TIMESTAMP_FIELD", "TIMESTAMP_MICROSECONDS"));
     }
 
     @Test

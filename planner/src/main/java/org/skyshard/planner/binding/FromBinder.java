@@ -302,7 +302,8 @@ final class FromBinder {
         return !analyzed.keys().isEmpty()
                 || analyzed.distance() != null
                 || Scalars.getConjuncts(condition).stream()
-                        .allMatch(conjunct -> guards.contains(conjunct) || !readsBothInputs(conjunct, scope, left, right));
+                        .allMatch(conjunct ->
+                                guards.contains(conjunct) || !readsBothInputs(conjunct, scope, left, right));
     }
 
     private static boolean readsBothInputs(Scalar value, Scope scope, Relation left, Relation right) {
@@ -321,7 +322,8 @@ final class FromBinder {
     }
 
     /** A CASE over one input is resolved whole, so that its conditions guard its subqueries, as do the {@code guards} on that input. */
-    private static Scalar resolveInInputs(Scalar value, List<Scalar> guards, Scope scope, RelationBuilder left, RelationBuilder right) {
+    private static Scalar resolveInInputs(
+            Scalar value, List<Scalar> guards, Scope scope, RelationBuilder left, RelationBuilder right) {
         if (!Scalars.referencesAny(value, scope.deferredValues.keySet())) {
             return value;
         }
@@ -337,13 +339,17 @@ final class FromBinder {
         }
         RelationBuilder input = usesRight ? right : left;
         List<Scalar> inputGuards = guards.stream()
-                .filter(guard -> Scalars.referencesOnly(guard, input.getRelation().getColumns())
-                        && !Failures.canFail(input.getRelation(), guard))
+                .filter(guard ->
+                        Scalars.referencesOnly(guard, input.getRelation().getColumns())
+                                && !Failures.canFail(input.getRelation(), guard))
                 .toList();
         return input.resolve(
                 inputGuards.isEmpty()
                         ? value
-                        : new Call(Function.CASE, value.type(), List.of(Scalars.conjoin(inputGuards), value, Constant.createNull(value.type()))));
+                        : new Call(
+                                Function.CASE,
+                                value.type(),
+                                List.of(Scalars.conjoin(inputGuards), value, Constant.createNull(value.type()))));
     }
 
     /** Resolves the RAND calls of {@code condition}, which have one value for each pair of rows. */

@@ -279,7 +279,8 @@ final class GeometryBinder {
         CoordinateSystem declared = CoordinateSystem.DEFAULT;
         List<Scalar> numbers = new ArrayList<>();
         // The system of the position that starts at each index of numbers, for a point and for a pair of columns.
-        // It is inferred on demand, because that can fail for a pair that is no position, such as a latitude and a radius.
+        // It is inferred on demand, because that can fail for a pair that is no position, such as a latitude and a
+        // radius.
         List<Supplier<CoordinateSystem>> systems = new ArrayList<>();
         Field previousField = null;
         for (SqlNode operand : operands) {

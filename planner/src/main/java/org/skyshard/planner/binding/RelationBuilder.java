@@ -170,7 +170,8 @@ final class RelationBuilder {
         return value instanceof DeferredValue.Subquery subquery
                 && (hasFallibleOperand(value)
                         || (Failures.canFail(subquery.relation())
-                                && !Collections.disjoint(Relations.getFreeColumns(subquery.relation()), relation.getColumns())));
+                                && !Collections.disjoint(
+                                        Relations.getFreeColumns(subquery.relation()), relation.getColumns())));
     }
 
     private boolean hasFallibleOperand(DeferredValue value) {

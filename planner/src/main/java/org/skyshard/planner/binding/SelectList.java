@@ -68,7 +68,11 @@ final class SelectList {
                     name,
                     value,
                     source.geometry(),
-                    FieldAnnotations.selectField(source, name, expressions.getScope().getVisibleFields(), items.stream().map(Item::name)));
+                    FieldAnnotations.selectField(
+                            source,
+                            name,
+                            expressions.getScope().getVisibleFields(),
+                            items.stream().map(Item::name)));
         }
         String unit = new UnitBinder(expressions).getResultUnit(node);
         if (!unit.isEmpty()) {

@@ -44,7 +44,9 @@ public record IntervalCondition(Scalar leftMinimum, Scalar leftMaximum, Scalar r
     public static @Nullable IntervalCondition match(Relation.Join join) {
         List<Scalar> conjuncts = Scalars.getConjuncts(join.condition());
         // A bound on whole units can be as wide as a year, so two opposite bounds of another kind take precedence.
-        List<Scalar> preferred = conjuncts.stream().filter(conjunct -> !comparesWholeUnits(conjunct)).toList();
+        List<Scalar> preferred = conjuncts.stream()
+                .filter(conjunct -> !comparesWholeUnits(conjunct))
+                .toList();
         IntervalCondition interval = matchConjuncts(join, preferred, true);
         return interval != null ? interval : matchConjuncts(join, conjuncts, false);
     }

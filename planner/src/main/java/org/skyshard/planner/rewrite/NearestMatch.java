@@ -152,8 +152,12 @@ final class NearestMatch {
     /** Estimates the distinct join keys of the input that has more, which divide the pairs; 1 if the join has no key. */
     private double estimateKeyCount(Relation.Join join, JoinCondition condition) {
         return Math.max(
-                estimator.estimateGroups(join.left(), condition.keys().stream().map(key -> key.left()).toList()),
-                estimator.estimateGroups(join.right(), condition.keys().stream().map(key -> key.right()).toList()));
+                estimator.estimateGroups(
+                        join.left(),
+                        condition.keys().stream().map(key -> key.left()).toList()),
+                estimator.estimateGroups(
+                        join.right(),
+                        condition.keys().stream().map(key -> key.right()).toList()));
     }
 
     /** The first circle is expected to hold twice the needed rows, if the right rows fill their bounding box evenly. */
