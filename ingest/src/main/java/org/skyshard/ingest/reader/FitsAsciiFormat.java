@@ -1,8 +1,10 @@
 package org.skyshard.ingest.reader;
 
 import com.google.common.io.ByteStreams;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +15,10 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.ingest.reader.column.TextValues;
 import org.skyshard.ingest.reader.input.TableFile;
+import uk.ac.starlink.fits.AsciiTableStarTable;
 import uk.ac.starlink.fits.FitsHeader;
-import uk.ac.starlink.fits.FitsTableBuilder;
+import uk.ac.starlink.fits.FitsUtil;
+import uk.ac.starlink.fits.InputFactory;
 import uk.ac.starlink.table.StarTable;
 import uk.ac.starlink.table.TableFormatException;
 import uk.ac.starlink.table.TableSink;
@@ -39,19 +43,17 @@ final class FitsAsciiFormat extends StilFormat {
     @Override
     void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException {
         List<FitsTable> tables = FitsExtensions.listTables(file, true);
-        streamExtension(file, tables.getFirst(), stream, sink, true);
-        for (FitsTable table : tables.subList(1, tables.size())) {
-            try (InputStream tableStream = file.openStream()) {
-                streamExtension(file, table, tableStream, sink, false);
-            }
+        for (int index = 0; index < tables.size(); index++) {
+            streamExtension(file, tables.get(index), sink, index == 0);
         }
     }
 
-    private static void streamExtension(
-            TableFile file, FitsTable table, InputStream stream, TableSink sink, boolean isFirst) throws IOException {
+    private static void streamExtension(TableFile file, FitsTable table, TableSink sink, boolean isFirst)
+            throws IOException {
         List<Field> fields = describeFields(file, table);
         byte[] text = new byte[table.rowBytes()];
-        try (InputStream rows = file.openRange(table.dataOffset(), Long.MAX_VALUE)) {
+        try (InputStream rows = file.openRange(table.dataOffset(), Long.MAX_VALUE);
+                InputStream data = file.openRange(table.dataOffset(), Long.MAX_VALUE)) {
             TableSink correctingSink = new TableSink() {
                 @Override
                 public void acceptMetadata(StarTable metadata) throws TableFormatException {
@@ -76,7 +78,12 @@ final class FitsAsciiFormat extends StilFormat {
                     sink.endRows();
                 }
             };
-            new FitsTableBuilder().streamStarTable(stream, correctingSink, Integer.toString(table.extensionIndex()));
+            // After the last row, STIL skips the used length of the last block instead of its padding, which may pass
+            // the end of the file.
+            InputStream paddedData =
+                    new SequenceInputStream(data, new ByteArrayInputStream(new byte[FitsUtil.BLOCK_LENG]));
+            AsciiTableStarTable.streamStarTable(
+                    table.header(), InputFactory.createSequentialInput(paddedData), correctingSink);
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.skyshard.common.DataType;
 import org.skyshard.ingest.reader.input.TableFile;
 import uk.ac.starlink.fits.FitsHeader;
 import uk.ac.starlink.fits.FitsUtil;
@@ -41,8 +42,8 @@ final class FitsExtensions {
                 Long dataSum =
                         FitsChecksum.findDataSum(header, FitsChecksum.computeSum(stream, header.getHeaderByteCount()));
                 offset += header.getHeaderByteCount();
-                boolean isRead =
-                        isTable(header) && (tables.isEmpty() || continuesTable(file, tables.getFirst(), header, index));
+                boolean isRead = isTable(header)
+                        && (tables.isEmpty() || continuesTable(file, tables.getFirst(), header, index, offset));
                 if (isRead) {
                     tables.add(FitsTable.createTable(file, header, index, offset));
                 }
@@ -80,25 +81,36 @@ final class FitsExtensions {
                 && !getText(header, "EXTNAME").equals("LDAC_IMHEAD");
     }
 
-    private static boolean continuesTable(TableFile file, FitsTable first, FitsHeader header, int index)
-            throws IOException {
+    private static boolean continuesTable(
+            TableFile file, FitsTable first, FitsHeader header, int index, long dataOffset) throws IOException {
+        // The names are compared first, because a table with other columns need not be readable.
         return header.getRequiredLongValue("NAXIS2") > 0
-                && describeTable(header).continuesTable(file, describeTable(first.header()), "FITS extension " + index);
+                && TableSignature.hasSameColumns(getColumnNames(header), getColumnNames(first.header()))
+                && describeTable(FitsTable.createTable(file, header, index, dataOffset))
+                        .continuesTable(file, describeTable(first), "FITS extension " + index);
     }
 
-    private static TableSignature describeTable(FitsHeader header) {
+    private static List<String> getColumnNames(FitsHeader header) {
         int columnCount = Math.clamp(
                 Objects.requireNonNullElse(header.getLongValue("TFIELDS"), 0L), 0, FitsTable.MAXIMUM_COLUMN_COUNT);
+        return IntStream.rangeClosed(1, columnCount)
+                .mapToObj(number -> Objects.toString(header.getStringValue("TTYPE" + number), "col" + number)
+                        .strip())
+                .toList();
+    }
+
+    private static TableSignature describeTable(FitsTable table) throws IOException {
+        FitsHeader header = table.header();
+        List<DataType> types = table.findColumnTypes();
         return new TableSignature(
                 getText(header, "EXTNAME"),
-                IntStream.rangeClosed(1, columnCount)
-                        .mapToObj(number -> getText(header, "TTYPE" + number))
-                        .toList(),
-                IntStream.rangeClosed(1, columnCount)
+                getColumnNames(header),
+                IntStream.rangeClosed(1, types.size())
                         .mapToObj(number -> String.join(
                                 " ",
                                 getText(header, "XTENSION"),
                                 getText(header, "TFORM" + number).replaceAll("[^A-Z]", ""),
+                                types.get(number - 1).name(),
                                 getText(header, "TUNIT" + number)))
                         .toList());
     }

@@ -83,11 +83,11 @@ final class FitsFormat implements TableFormat {
         }
     }
 
-    private static void readRows(
+    private void readRows(
             TableFile file, FitsTable table, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
             throws IOException {
         List<FitsField> fields = table.describeColumns();
-        AstropyMasks masks = findMasks(table, fields);
+        AstropyMasks masks = findMasks(firstTable, fields);
         List<ColumnSchema> storedColumns = masks.addMasks(columns);
         int[] indexes = ColumnNames.findAll(
                 file, fields.stream().map(field -> field.getSchema().name()).toList(), storedColumns);

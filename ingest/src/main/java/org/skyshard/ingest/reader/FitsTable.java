@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.skyshard.common.DataType;
 import org.skyshard.ingest.reader.input.TableFile;
+import uk.ac.starlink.fits.AsciiTableStarTable;
 import uk.ac.starlink.fits.BintableStarTable;
 import uk.ac.starlink.fits.FitsHeader;
 import uk.ac.starlink.fits.InputFactory;
@@ -71,6 +73,22 @@ record FitsTable(FitsHeader header, int extensionIndex, long dataOffset, long ro
                 offset += fields.getLast().getWidth();
             }
             return fields;
+        }
+    }
+
+    /** Returns the types that the columns load as, which also depend on TSCAL, TZERO and the width of an ASCII field. */
+    List<DataType> findColumnTypes() throws IOException {
+        if (isBinary()) {
+            return describeColumns().stream()
+                    .map(field -> field.getSchema().type())
+                    .toList();
+        }
+        try (StarTable table =
+                AsciiTableStarTable.createTable(header, InputFactory.createByteStoreFactory(new MemoryByteStore()))) {
+            return IntStream.range(0, table.getColumnCount())
+                    .mapToObj(index -> StilFormat.describeColumn(table.getColumnInfo(index), index)
+                            .type())
+                    .toList();
         }
     }
 

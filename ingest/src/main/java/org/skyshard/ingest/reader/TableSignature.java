@@ -29,10 +29,14 @@ record TableSignature(String name, List<String> columnNames, List<String> column
     }
 
     boolean hasColumnsOf(TableSignature other) {
-        return normalizeColumnNames().equals(other.normalizeColumnNames());
+        return hasSameColumns(columnNames, other.columnNames);
     }
 
-    private Set<String> normalizeColumnNames() {
+    static boolean hasSameColumns(List<String> leftNames, List<String> rightNames) {
+        return normalizeColumnNames(leftNames).equals(normalizeColumnNames(rightNames));
+    }
+
+    private static Set<String> normalizeColumnNames(List<String> columnNames) {
         return columnNames.stream()
                 .map(column -> column.toLowerCase(Locale.ROOT))
                 .collect(Collectors.toSet());

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
 import org.jspecify.annotations.Nullable;
@@ -79,11 +80,17 @@ final class VoTableFormat extends StilFormat {
             this(name, new ArrayList<>(), new HashMap<>());
         }
 
+        private String getColumnName(int index) {
+            Attributes field = fields.get(index);
+            return Objects.toString(
+                    field.getValue("name"), Objects.toString(field.getValue("ID"), "col" + (index + 1)));
+        }
+
         TableSignature getSignature() {
             return new TableSignature(
                     name,
-                    fields.stream()
-                            .map(field -> Objects.toString(field.getValue("name"), ""))
+                    IntStream.range(0, fields.size())
+                            .mapToObj(this::getColumnName)
                             .toList(),
                     fields.stream()
                             .map(field -> field.getValue("datatype") + " " + field.getValue("unit"))
@@ -103,6 +110,10 @@ final class VoTableFormat extends StilFormat {
         private final List<VoTableField> fields = new ArrayList<>();
         private TableDeclaration declaration = new TableDeclaration("");
         private TableDeclaration firstDeclaration = declaration;
+
+        /** The table whose columns the sink received. It is a later one if the first has no DATA. */
+        private TableDeclaration schemaDeclaration = declaration;
+
         private @Nullable String firstTableId;
 
         /** The position in the document, from 1, of the TABLE of {@link #firstDeclaration}. */
@@ -302,6 +313,7 @@ final class VoTableFormat extends StilFormat {
                 }
                 declaredRowCount = table.getRowCount();
                 if (!hasTable) {
+                    schemaDeclaration = declaration;
                     sink.acceptMetadata(table);
                 }
                 hasTable = true;
@@ -324,9 +336,11 @@ final class VoTableFormat extends StilFormat {
         public void rowData(Object[] row) throws SAXException {
             try {
                 if (rowCount == previousRowCount && tableCount != firstTableNumber) {
-                    var _ = declaration
-                            .getSignature()
-                            .continuesTable(file, firstDeclaration.getSignature(), "TABLE " + tableCount);
+                    for (TableDeclaration earlier : List.of(firstDeclaration, schemaDeclaration)) {
+                        var _ = declaration
+                                .getSignature()
+                                .continuesTable(file, earlier.getSignature(), "TABLE " + tableCount);
+                    }
                 }
                 rowCount++;
                 correctCells(row);

@@ -423,11 +423,33 @@ class CsvFormatTest {
             'id,ra,dec~,rad,rad~1,2.5,0.5' | [, rad, rad]
             '# id ra dec~# positions in deg~1 2.5 0.5' | [, , ]
             '# my own list~# x y rad~1 2.5 0.5' | [, , ]
+            '# id ra dec m~# 1 2 3 4~# - h deg mag~1 2.5 0.5 1' | [, h, deg, mag]
+            'id ra dec~~# second night~# - h deg~1 2.5 0.5' | [, h, deg]
+            '# id ra dec mag~# (h) (deg) (mag)~1 2.5 0.5 1' | [, h, , ]
+            '# id ra dec~# h deg~1 2.5 0.5' | [, h, ]
+            'id,RAJ2000,DEJ2000~# [rad] [rad]~1,2.5,0.5' | [, rad, ]
+            '# id t ra dec~# (h) (deg) (deg)~1 1 2.5 0.5' | [, , , ]
+            '# id period mag~# (h) (mag)~1 2.5 0.5' | [, , ]
+            'id,ra,dec,mag,rad~#id,ra,dec,mag,rad~1,2.5,0.5,1,1' | [, , , , ]
+            'id ra dec m~# Observed 2MASS H band~1 2.5 0.5 1' | [, , , ]
+            'id ra dec m~# Gaia G mag limited~1 2.5 0.5 1' | [, , , ]
+            'id ra dec m~# coordinates J2000 decimal degrees~1 2.5 0.5 1' | [, , , ]
+            'id ra dec~# exposure two hours~1 2.5 0.5' | [, , ]
+            'id ra dec~# int hours float~1 2.5 0.5' | [int, hours, float]
+            'a b c~# units: dex Msun mag~1 2.5 0.5' | [dex, Msun, mag]
+            '# n t~# - h~1 2.5' | [, h]
             """)
     void readsTheUnitsUnderTheNames(String text, String units) throws IOException {
         TableFiles.Table table = readTable(text.replace('~', '\n').getBytes(StandardCharsets.UTF_8));
         assertThat(table.columns().stream().map(ColumnSchema::unit).toList()).hasToString(units);
         assertThat(getRows(table)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"H", "h", "rad"})
+    void keepsAFirstRowWithOneWordThatMayBeAUnit(String value) throws IOException {
+        assertThat(getRows(readTable(("name,band\n-," + value + "\nA,3\nB,4\n").getBytes(StandardCharsets.UTF_8))))
+                .containsExactly(List.of("-", value), List.of("A", "3"), List.of("B", "4"));
     }
 
     @Test

@@ -161,6 +161,40 @@ class FitsFormatTest {
                 .hasMessageStartingWith("t: FITS extension 2 has the columns of the first table, but the two do not");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "TABLE,NAXIS1=4 TFORM1='F4.1',NAXIS1=8 TFORM1='F8.6'",
+        "TABLE,NAXIS1=8 TFORM1='F8.6',NAXIS1=4 TFORM1='F4.1'",
+        "TABLE,NAXIS1=4 TFORM1='F4.1',NAXIS1=4 TFORM1='F4.1' TZERO1=2450000",
+        "BINTABLE,NAXIS1=4 TFORM1='E',NAXIS1=4 TFORM1='E' TZERO1=2450000",
+        "BINTABLE,NAXIS1=8 TFORM1='2E',NAXIS1=4 TFORM1='E'"
+    })
+    void rejectsALaterExtensionWhoseColumnHasAnotherType(String type, String firstCards, String laterCards) {
+        String cards = "XTENSION='" + type + "' NAXIS2=1 TFIELDS=1 TBCOL1=1 TTYPE1='x' EXTNAME='T' ";
+        byte[] bytes = createFile(
+                formatExtension(cards + firstCards, "1.234567"), formatExtension(cards + laterCards, "1.234567"));
+        assertThatThrownBy(() -> readTable(bytes)).hasMessageContaining("other types or units");
+    }
+
+    @Test
+    void skipsALaterExtensionWithAnotherNumberOfUnnamedColumns() throws IOException {
+        String cards = "XTENSION='BINTABLE' NAXIS2=1 TFORM1='A' ";
+        byte[] bytes = createFile(
+                formatExtension(cards + "NAXIS1=1 TFIELDS=1", "a"),
+                formatExtension(cards + "NAXIS1=2 TFIELDS=2 TFORM2='A'", "bc"));
+        assertThat(CsvFormatTest.getRows(readTable(bytes))).hasToString("[[a]]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1440", "1441", "2879", "2880"})
+    void readsAnAsciiTableThatEndsAnywhereInABlock(int rowCount) throws IOException {
+        String cards = "XTENSION='TABLE' NAXIS1=1 NAXIS2=" + rowCount + " TFIELDS=1 TTYPE1='x' TBCOL1=1 TFORM1='I1'";
+        byte[] bytes = createFile(formatExtension(cards, "7".repeat(rowCount)));
+        assertThat(CsvFormatTest.getRows(readTable(bytes))).hasSize(rowCount).containsOnly(List.of(7));
+        byte[] truncated = Arrays.copyOf(bytes, 2 * 2880 + rowCount - 1);
+        assertThatThrownBy(() -> readTable(truncated)).hasMessageContaining("truncated");
+    }
+
     @Test
     void readsASplitThatSpansExtensions() {
         String cards = "XTENSION='BINTABLE' NAXIS1=1 NAXIS2=2 TFIELDS=1 TFORM1='A' TTYPE1='x' EXTNAME='OBJECTS'";

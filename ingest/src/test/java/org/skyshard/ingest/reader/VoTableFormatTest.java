@@ -127,6 +127,22 @@ class VoTableFormatTest {
     }
 
     @Test
+    void identifiesAFieldWithoutANameByItsId() {
+        String table = "<TABLE name='t'><FIELD ID='%s' datatype='int'/>" + ONE_ROW + "</TABLE>";
+        assertThat(readRows(table.formatted("id") + table.formatted("flag"))).hasSize(1);
+        assertThat(readRows(table.formatted("id") + "<TABLE name='t'>" + ID_FIELD + ONE_ROW + "</TABLE>"))
+                .hasSize(2);
+    }
+
+    @Test
+    void rejectsRowsWhoseTypesDifferFromThoseOfAnEarlierEmptyTable() {
+        String start = "<TABLE name='t'>" + ID_FIELD;
+        String empty = start.replace("'int'", "'float'") + "<DATA><TABLEDATA/></DATA></TABLE>";
+        assertThatThrownBy(() -> readRows(start + "</TABLE>" + empty + start + ONE_ROW + "</TABLE>"))
+                .hasMessageContaining("other types or units");
+    }
+
+    @Test
     void readsAnyNumberOfEscapesButLimitsDeclaredEntities() {
         assertThat(readRows(formatCell("datatype='char' arraysize='*'>", "&amp;".repeat(200_000))))
                 .containsExactly(List.of("&".repeat(200_000)));

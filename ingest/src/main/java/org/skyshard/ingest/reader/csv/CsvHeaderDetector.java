@@ -149,9 +149,15 @@ public final class CsvHeaderDetector {
             lastRow = rows.get(index + 1);
             units = HeaderRows.parseUnits(lastRow);
         }
-        List<String> lines = text.lines().skip(row.lineNumber() - 1).limit(2).toList();
-        if (units.isEmpty() && lines.size() == 2 && lines.get(1).stripLeading().startsWith("#")) {
-            units = UnitComments.parseUnits(lines.get(0), lines.get(1), sample, delimiter);
+        if (units.isEmpty()) {
+            List<String> comments = text.lines()
+                    .skip(row.lineNumber())
+                    .filter(line -> !line.isBlank())
+                    .takeWhile(line -> line.stripLeading().startsWith("#"))
+                    .toList();
+            String namesLine =
+                    text.lines().skip(row.lineNumber() - 1).findFirst().orElse("");
+            units = UnitComments.parseUnits(names, namesLine, comments, sample, delimiter);
         }
         long lineBreakCount = String.join("", lastRow.fields())
                 .chars()

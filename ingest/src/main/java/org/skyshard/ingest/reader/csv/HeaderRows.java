@@ -13,9 +13,11 @@ final class HeaderRows {
     private static final Pattern UNIT = Pattern.compile(
             "[\\[(]?(deg(rees?)?|arcsec|mas(/yr)?|mag|[num]?Jy|km/s)[\\])]?|[\\[(](-+|\\p{L}.*/.*|[kM]?pc|[dshK]|days?|yr|rad|[MRL]_?(sun|earth|jup))[\\])]");
 
+    /** The units of a right ascension other than degrees. A capital H is a photometric band. */
+    private static final String HOUR_OR_RADIAN = "(?i:rad(ian)?s?|hrs?|hours?|hourangle)|h";
+
     /** These are also common column names, so one of them does not make a row of units. */
-    private static final Pattern ANGLE_UNIT =
-            Pattern.compile("(?i)[\\[(]?(rad(ian)?s?|h|hrs?|hours?|hourangle|arcmin)[\\])]?");
+    private static final Pattern ANGLE_UNIT = Pattern.compile("[\\[(]?(" + HOUR_OR_RADIAN + "|(?i:arcmin))[\\])]?");
 
     private static final Pattern PROSE_WORD = Pattern.compile("(?i)in|is|are|and|of|the|to|from|with|for|per");
 
@@ -36,6 +38,7 @@ final class HeaderRows {
 
     private static final Pattern CATALOG_PREFIX = Pattern.compile(
             "M|NGC|IC|[UP]GC|HD|HIP|HR|SAO|TYC|[TKE]P?IC|TOI|GJ|Gl|BD|ESO|Abell|ACO|Arp|Mrk|[34]C|PKS|PSR|SN|GRB|IRAS|2MASS|SDSS|WISE");
+    private static final Pattern RIGHT_ASCENSION_NAME = Pattern.compile("(?i)ra([_j].*)?");
     private static final Pattern COMMON_NAME = Pattern.compile(
             "(?i)(.*[_ ])?(id|name|type|class|band|filter|object|target|source|flux)|(ra|dec?)([_j].*)?");
 
@@ -96,7 +99,7 @@ final class HeaderRows {
         if (row.fields().size() > 1 && row.fields().stream().allMatch(field -> field.matches("-?"))) {
             return true;
         }
-        if (hasOnlyUnits(row) && hasAngleUnit(row, sample)) {
+        if (hasOnlyUnits(row) && countAngleUnits(row, sample) > 1) {
             return true;
         }
         boolean isBracketed =
@@ -110,22 +113,67 @@ final class HeaderRows {
     }
 
     /** As {@link #isUnitRow}, for a comment after the names, which cannot be data but may be prose. */
-    static boolean isCommentedUnitRow(CsvRow row, CsvSample sample) {
-        return (isUnitRow(row, sample) || hasAngleUnit(row, sample))
-                && row.fields().stream().noneMatch(PROSE_WORD.asMatchPredicate().or(TextValues::isNumber));
+    static boolean isCommentedUnitRow(CsvRow row, CsvRow names, CsvSample sample, boolean hasUnitsPrefix) {
+        // Prose may have one word such as mag. That suffices only where ignoring it could misread a position.
+        boolean hasEnoughUnits = hasUnitsPrefix
+                || countPossibleUnits(row) >= (row.fields().size() > 2 ? 2 : 1)
+                || IntStream.range(0, row.fields().size())
+                        .anyMatch(column -> RIGHT_ASCENSION_NAME
+                                        .matcher(names.getField(column))
+                                        .matches()
+                                && ANGLE_UNIT.matcher(row.getField(column)).matches());
+        return hasEnoughUnits && (isUnitRow(row, sample) || countAngleUnits(row, sample) > 0) && !hasProse(row);
+    }
+
+    /**
+     * Returns the units of {@code names} from a comment whose {@code words} cannot be assigned to the columns. Only the right ascension
+     * gets one: hours or radians, if the comment has them and lacks degrees for two coordinates. Otherwise the list is empty.
+     */
+    static List<String> inferRightAscensionUnit(CsvRow names, CsvRow words) {
+        List<String> units = parseUnits(words);
+        String unit = units.stream()
+                .filter(word -> word.matches(HOUR_OR_RADIAN))
+                .findFirst()
+                .orElse("");
+        if (unit.isEmpty()
+                || hasProse(words)
+                || 2 * countPossibleUnits(words) <= units.size()
+                || units.stream().filter(word -> word.startsWith("deg")).count() > 1
+                || names.fields().stream().noneMatch(RIGHT_ASCENSION_NAME.asMatchPredicate())) {
+            return List.of();
+        }
+        return names.fields().stream()
+                .map(name -> RIGHT_ASCENSION_NAME.matcher(name).matches() ? unit : "")
+                .toList();
+    }
+
+    private static boolean hasProse(CsvRow row) {
+        return row.fields().stream().anyMatch(PROSE_WORD.asMatchPredicate().or(TextValues::isNumber));
+    }
+
+    /** Counts the fields that are known units, bracketed words, hyphens or empty. */
+    private static long countPossibleUnits(CsvRow row) {
+        return row.fields().stream()
+                .filter(field ->
+                        isKnownUnit(field) || POSSIBLE_UNIT.matcher(field).matches())
+                .count();
     }
 
     static boolean hasOnlyUnits(CsvRow row) {
-        return row.fields().stream()
-                .allMatch(UNIT.asMatchPredicate()
-                        .or(ANGLE_UNIT.asMatchPredicate())
-                        .or(RULE.asMatchPredicate()));
+        return row.fields().stream().allMatch(HeaderRows::isKnownUnit);
     }
 
-    private static boolean hasAngleUnit(CsvRow row, CsvSample sample) {
+    private static boolean isKnownUnit(String field) {
+        return UNIT.matcher(field).matches()
+                || ANGLE_UNIT.matcher(field).matches()
+                || RULE.matcher(field).matches();
+    }
+
+    private static long countAngleUnits(CsvRow row, CsvSample sample) {
         return IntStream.range(0, row.fields().size())
-                .anyMatch(column -> sample.isTyped(column)
-                        && ANGLE_UNIT.matcher(row.getField(column)).matches());
+                .filter(column -> sample.isTyped(column)
+                        && ANGLE_UNIT.matcher(row.getField(column)).matches())
+                .count();
     }
 
     static List<String> parseUnits(CsvRow row) {

@@ -50,20 +50,18 @@ final class LeadingComments {
         CsvRow names = rows.reversed().stream()
                 .max(Comparator.comparing(CsvRow::hasDistinctFields)
                         .thenComparingLong(HeaderRows::countCommonNames)
-                        .thenComparing(row -> !HeaderRows.isUnitRow(row, sample)))
+                        .thenComparing(row -> !HeaderRows.isUnitRow(row, sample) && !HeaderRows.hasOnlyUnits(row)))
                 .orElse(null);
         if (names == null) {
             return null;
         }
         List<String> lines = comments.stream()
                 .filter(comment -> comment.lineNumber() >= names.lineNumber())
-                .filter(comment -> !comment.text().matches("[-= ]*"))
-                .limit(2)
                 .map(comment -> ignoresCommas ? comment.line().replace(',', ' ') : comment.line())
                 .toList();
         return new Header(
                 names,
-                lines.size() < 2 ? List.of() : UnitComments.parseUnits(lines.get(0), lines.get(1), sample, delimiter));
+                UnitComments.parseUnits(names, lines.getFirst(), lines.subList(1, lines.size()), sample, delimiter));
     }
 
     /** Source Extractor writes a comment for each column: its position, name, description and unit. */

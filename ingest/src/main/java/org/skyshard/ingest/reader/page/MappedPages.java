@@ -42,6 +42,11 @@ final class MappedPages {
             throws IOException {
         int compressedBytes = header.getCompressed_page_size();
         int pageBytes = header.getUncompressed_page_size();
+        if (pageBytes == 0) {
+            // The dictionary of a column of NULLs. An empty mapping is not a direct buffer, which the codecs require.
+            input.skipNBytes(compressedBytes);
+            return ByteBuffer.allocate(0);
+        }
         try (OutputStream output = DiskFiles.newOutputStream(temporaryFile, IoClass.LOAD)) {
             if (ByteStreams.limit(input, compressedBytes).transferTo(output) != compressedBytes) {
                 throw new EOFException();
