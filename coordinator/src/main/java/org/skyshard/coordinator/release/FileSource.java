@@ -106,17 +106,16 @@ final class FileSource implements LoadSource {
         return changedName;
     }
 
-    /** A worker would have failed on a file that was deleted or visibly changed before it had been read. */
+    /** Throws if the size or modification time differs. A worker would have failed on a file that was deleted before it had been read. */
     private InputSplit refreshChangeTime(InputSplit file) {
+        InputSplit present;
         try {
-            InputSplit present = describeFile.apply(file.getTable(), InputSplits.getFile(file));
-            return present.getFileSize() == file.getFileSize()
-                            && present.getModifiedMillis() == file.getModifiedMillis()
-                    ? present
-                    : file;
+            present = describeFile.apply(file.getTable(), InputSplits.getFile(file));
         } catch (SkyshardException _) {
             return file;
         }
+        InputSplits.checkUnchanged(file, present);
+        return present;
     }
 
     @Override

@@ -467,6 +467,22 @@ class ReleaseLoadTest {
         release.assertReplicasIntact();
     }
 
+    @Test
+    void failsIfAFileIsReplacedAfterItWasRead(@TempDir Path input) throws IOException {
+        Path file = Files.writeString(input.resolve("a.csv"), formatRows(0, 10));
+        Path replacement = Files.writeString(input.resolve("new.txt"), formatRows(0, 20));
+        AtomicBoolean isReplaced = new AtomicBoolean();
+        cluster.setUnitListener((_, phase) -> {
+            if (phase == Phase.WRITE_INDEX && !isReplaced.getAndSet(true)) {
+                assertThat(replacement.toFile().renameTo(file.toFile())).isTrue();
+            }
+        });
+        cluster.getReleases().startLoad(createRequest(input, "replaced"));
+        LoadStatus status = cluster.waitForLoad("replaced");
+        assertThat(status.state()).isEqualTo(LoadStatus.State.FAILED);
+        assertThat(status.message()).startsWith("a.csv: the file changed during the load");
+    }
+
     /** Repeats until the file system's coarse clock has passed {@code time}. */
     private static void rewriteKeepingModificationTime(Path file, String text, Instant time) {
         await().until(() -> {

@@ -59,7 +59,11 @@ public final class InputSplits {
     }
 
     private static void checkUnchanged(InputSplit split) {
-        InputSplit present = describeFile(split.getTable(), getFile(split));
+        checkUnchanged(split, describeFile(split.getTable(), getFile(split)));
+    }
+
+    /** Throws INVALID_INPUT if {@code present} has another file size or modification time than {@code split}. */
+    public static void checkUnchanged(InputSplit split, InputSplit present) {
         if (present.getFileSize() != split.getFileSize() || present.getModifiedMillis() != split.getModifiedMillis()) {
             throw getFile(split)
                     .createError(
