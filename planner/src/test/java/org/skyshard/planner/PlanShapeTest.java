@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -214,6 +216,29 @@ class PlanShapeTest implements PlanningContext {
                 .isNotEmpty()
                 .allSatisfy(node -> assertThat(node.getProject().toString())
                         .doesNotContain("TIMESTAMP_FIELD", "TIMESTAMP_MICROSECONDS"));
+    }
+
+    /** Binding each level twice would take 2^32 steps. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "COORD1(POINT(%s + 1, dec))",
+                "COORD1(POINT(%s, dec))",
+                "COORD1(POINT(CAST(%s AS DOUBLE), dec))",
+                "COORD1(POINT(IN_UNIT(%s, 'deg'), dec))"
+            })
+    @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void plansDeeplyNestedCoordinates(String template) {
+        String expression = "ra";
+        for (int depth = 0; depth < 32; depth++) {
+            expression = template.formatted(expression);
+        }
+
+        assertThat(new Planner()
+                        .plan("SELECT " + expression + " FROM object", this)
+                        .columns())
+                .extracting(ColumnSchema::ucd)
+                .containsExactly("pos.eq.ra");
     }
 
     @Test

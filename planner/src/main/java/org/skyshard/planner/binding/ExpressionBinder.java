@@ -74,6 +74,9 @@ final class ExpressionBinder {
             default -> throw new InvalidCallException("a list or parameter is not valid here");
         });
         depth--;
+        if (node instanceof SqlCall) {
+            scope.boundCalls.put(node, value);
+        }
         return value;
     }
 
@@ -119,7 +122,8 @@ final class ExpressionBinder {
         }
         if (getFunctionName(call).equals("IN_UNIT")
                 || (call.getKind() == SqlKind.CAST && Types.isFloatingPoint(value.type()))) {
-            Field source = findSource(call.operand(0), bind(call.operand(0)));
+            Scalar operand = scope.boundCalls.get(call.operand(0));
+            Field source = findSource(call.operand(0), operand != null ? operand : bind(call.operand(0)));
             Field coordinate =
                     source == null ? null : FieldAnnotations.convertCoordinate(source, scope.getVisibleFields());
             String targetUnit = new UnitBinder(this).getTargetUnit(node);

@@ -86,6 +86,7 @@ final class GeometryBinder {
             second = second.convertTo(frame);
         } else if (name.startsWith("COORD")) {
             checkSingleFrame(name, first.system());
+            expressions.getScope().pointSystems.put(call, first.system());
         }
         return switch (name) {
             case "CONTAINS" -> Call.of(Function.CAST, ValueType.INTEGER, first.testWithin(second));
@@ -116,7 +117,9 @@ final class GeometryBinder {
     @Nullable
     Field findPointCoordinate(SqlCall call) {
         String name = ExpressionBinder.getFunctionName(call);
-        CoordinateSystem system = requireGeometry(name, call.operand(0)).system();
+        CoordinateSystem system = Objects.requireNonNullElseGet(
+                expressions.getScope().pointSystems.get(call),
+                () -> requireGeometry(name, call.operand(0)).system());
         return system.equals(CoordinateSystem.DEFAULT)
                 ? null
                 : FieldAnnotations.createCoordinate(system.frame(), name.equals("COORD1"));

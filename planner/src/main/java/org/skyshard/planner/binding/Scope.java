@@ -44,6 +44,11 @@ final class Scope {
 
     final IdentityHashMap<SqlNode, Field> scalarSubqueries = new IdentityHashMap<>();
 
+    /** The latest value of each call. Deriving its annotations by binding it again would double the work at each level of nesting. */
+    final IdentityHashMap<SqlNode, Scalar> boundCalls = new IdentityHashMap<>();
+    /** Likewise, the latest system of the point in each call of COORD1 or COORD2. */
+    final IdentityHashMap<SqlNode, CoordinateSystem> pointSystems = new IdentityHashMap<>();
+
     /** For each placeholder of a deferred value, an expression that is equal for values that are written alike. */
     final Map<Column, Supplier<Scalar>> signatures = new HashMap<>();
 
