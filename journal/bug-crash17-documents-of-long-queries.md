@@ -11,3 +11,5 @@
 **Cost.** Such requests queue.
 
 **Test.** `RequestMemoryTest.queuesTheDocumentsOfAJobWithALongQuery`.
+
+An independent model-run test of this fix ended a coordinator with 300 simultaneous starts or updates of such pending jobs. They now reserve too (`queuesChangesOfAPendingJobWithALongQuery`).

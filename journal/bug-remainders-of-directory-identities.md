@@ -15,3 +15,5 @@ During an upgrade, health takes one request for each replica of a job's file.
 **Not fixable.** If every member starts from an old copy of its directory, the members' files are those of a real earlier moment, so no
 member can notice. It has the effect of a restore, and is outside the assumption that a majority keeps its disks. A copy that has
 run in another cluster under the same host names and ports is not recognized either.
+
+An independent model-run test found that a start still deleted `tmp/skyshard-metadata.backup`. It now deletes only names that a node creates (`DirectoryIdentityTest`).

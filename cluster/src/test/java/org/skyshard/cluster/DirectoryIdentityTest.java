@@ -96,7 +96,10 @@ class DirectoryIdentityTest {
         Path leftover =
                 Files.createFile(cluster.startNode("worker-0").getFileStore().createTemporaryPath());
         cluster.stopNode("worker-0");
-        List<Path> files = List.of(createFile("worker-0/tmp/input.csv"), createFile("worker-0/tmp/2027/input.csv"));
+        List<Path> files = List.of(
+                createFile("worker-0/tmp/input.csv"),
+                createFile("worker-0/tmp/skyshard-metadata.backup"),
+                createFile("worker-0/tmp/2027/input.csv"));
         cluster.startNode("worker-0");
         assertThat(leftover).doesNotExist();
         assertThat(files).allMatch(Files::exists);

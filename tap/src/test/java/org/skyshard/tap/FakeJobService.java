@@ -207,8 +207,12 @@ final class FakeJobService implements JobService {
     }
 
     @Override
-    public synchronized void setExecutionDuration(String id, Duration duration) {
-        findPendingJob(id).duration = duration;
+    public void setExecutionDuration(String id, Duration duration) {
+        submissionCount.incrementAndGet();
+        storeAvailable.join();
+        synchronized (this) {
+            findPendingJob(id).duration = duration;
+        }
     }
 
     @Override

@@ -196,6 +196,36 @@ class RequestMemoryTest extends ServerFixture {
     }
 
     @Test
+    void queuesChangesOfAPendingJobWithALongQuery() throws Exception {
+        startServer(null);
+        FakeJobService jobs = (FakeJobService) backend.getJobService();
+        jobs.abbreviates = true;
+        String query = "x".repeat(8 << 20);
+        sendPost("/tap/async", "QUERY=" + query);
+        jobs.submissionCount.set(0);
+        jobs.storeAvailable = new CompletableFuture<>();
+        int fittingCount = Math.toIntExact(Runtime.getRuntime().maxMemory() / 8 / 5 / query.length());
+        List<Future<HttpResponse<String>>> responses = new ArrayList<>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                while (responses.size() < fittingCount + 5) {
+                    responses.add(executor.submit(
+                            () -> sendPost("/tap/async/job1/executionduration", "EXECUTIONDURATION=5")));
+                }
+                await().during(Duration.ofSeconds(1))
+                        .atMost(Duration.ofMinutes(1))
+                        .untilAsserted(
+                                () -> assertThat(jobs.submissionCount.get()).isBetween(1, fittingCount));
+            } finally {
+                jobs.storeAvailable.complete(null);
+            }
+            for (Future<HttpResponse<String>> response : responses) {
+                assertThat(response.get().statusCode()).isEqualTo(303);
+            }
+        }
+    }
+
+    @Test
     void refusesLongUrlsBeyondAQuarterOfTheHeap() throws Exception {
         startServer(null);
         String request =

@@ -18,6 +18,8 @@ public final class DataDirectory {
     /** Distinguishes the node's entries in {@code tmp} from those of other programs. */
     private static final String TEMPORARY_PREFIX = "skyshard-";
 
+    private static final String TEMPORARY_NAME_PATTERN = "[1-9][0-9]*|probe";
+
     final Path root;
     private final Path temporaryDirectory;
     private final Path path;
@@ -44,7 +46,7 @@ public final class DataDirectory {
                 Files.delete(temporaryDirectory);
             }
             Files.createDirectories(temporaryDirectory);
-            deleteTemporaryEntries(TEMPORARY_PREFIX + ".*");
+            deleteTemporaryEntries(TEMPORARY_PREFIX + "(" + TEMPORARY_NAME_PATTERN + ")");
             LocalFileStore.syncPath(path);
             LocalFileStore.syncPath(path.resolve(".."));
             return this;
@@ -57,7 +59,7 @@ public final class DataDirectory {
     public void deleteUnprefixedTemporaryFiles() {
         try {
             if (Files.isDirectory(temporaryDirectory, LinkOption.NOFOLLOW_LINKS)) {
-                deleteTemporaryEntries("[1-9][0-9]*|probe");
+                deleteTemporaryEntries(TEMPORARY_NAME_PATTERN);
             }
         } catch (IOException failure) {
             throw LocalFileStore.convertFailure(temporaryDirectory.toString(), failure);

@@ -60,11 +60,17 @@ final class JobRemover {
         holderIds.addAll(tombstone.getFormerHolderIdsList());
         boolean holdersKnown = !mayHaveUnlistedFiles(tombstone);
         List<String> absentIds = holdersKnown ? List.of() : listAbsentWorkers(context);
+        boolean hasListedFiles = true;
         try {
             context.files().listFiles(tombstone).forEach(file -> holderIds.addAll(file.getHolderIdsList()));
         } catch (SkyshardException e) {
             holdersKnown = false;
+            hasListedFiles = false;
         }
+        // A drained worker that is down may be gone for good.
+        Set<String> drainedIds = context.catalog().getDrainingWorkerIds();
+        holderIds.removeIf(id ->
+                drainedIds.contains(id) && context.membership().findNode(id).isEmpty());
         boolean deleted = holdersKnown
                 ? context.files().getReplicatedFiles().deleteByPrefix(directory, holderIds)
                 : context.files().getReplicatedFiles().deleteByPrefix(directory);
@@ -77,6 +83,13 @@ final class JobRemover {
                         .allMatch(id -> context.membership().findNode(id).isPresent());
         if (deleted || context.clock().hasPassed(tombstone.getDestructionTime() + TOMBSTONE_RETENTION.toMillis())) {
             context.store().deletePath(JobIds.getRecordPath(tombstone.getId()));
+        } else if (hasListedFiles && tombstone.hasRequest()) {
+            // A waiting tombstone counts towards its user's share of the metadata store.
+            addFormerHolders(
+                    context,
+                    tombstone.getId(),
+                    List.copyOf(holderIds),
+                    record -> record.clearRequest().clearResult().clearError());
         }
         return true;
     }

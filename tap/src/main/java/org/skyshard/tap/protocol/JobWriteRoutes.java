@@ -16,6 +16,7 @@ import org.skyshard.coordinator.api.TapParameters;
 import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.coordinator.query.TableChanges;
 import org.skyshard.tap.http.Access;
+import org.skyshard.tap.http.BufferBudget;
 import org.skyshard.tap.http.HttpCall;
 import org.skyshard.tap.http.QueryTextBudget;
 import org.skyshard.tap.http.RequestParameters;
@@ -29,9 +30,16 @@ public final class JobWriteRoutes implements Routes {
         void changeJob(HttpCall call, JobStatus job) throws IOException;
     }
 
+    /** A stored request is read, parsed, merged and serialized. */
+    private static final int STORED_COPY_COUNT = 5;
+
     /** A submission copies its text several times before it is durable, so it gets half the share of a synchronous query. */
     private final QueryTextBudget textBudget =
             new QueryTextBudget(Runtime.getRuntime().maxMemory() / 2);
+
+    /** For the stored request of a pending job, which a start or an update reads. */
+    private final BufferBudget storedRequestMemory =
+            new BufferBudget(Runtime.getRuntime().maxMemory() / 8);
 
     private final JobService jobService;
     private final JobAccess jobs;
@@ -89,7 +97,11 @@ public final class JobWriteRoutes implements Routes {
 
     private void applyChange(HttpCall call, JobChange change) throws IOException {
         JobStatus job = jobs.getOwnJob(call);
-        try {
+        // A slow sender must not hold the memory of the stored request.
+        var _ = call.getParameters();
+        boolean readsRequest = job.phase() == JobPhase.PENDING && job.abbreviated();
+        try (BufferBudget.Reservation _ = storedRequestMemory.reserveBytes(
+                job.user(), readsRequest ? STORED_COPY_COUNT * jobService.getParameterBytes(job.id()) : 0)) {
             change.changeJob(call, job);
         } catch (SkyshardException e) {
             // UWS answers a change that the phase forbids with 403.

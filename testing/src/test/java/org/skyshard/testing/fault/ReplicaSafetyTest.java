@@ -37,6 +37,7 @@ import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.coordinator.CoordinatorNode;
+import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.JobReplicaAudit;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.ResultPins;
@@ -480,6 +481,30 @@ class ReplicaSafetyTest {
 
         await().atMost(TIMEOUT)
                 .untilAsserted(() -> assertThat(listHolders(jobId)).isEmpty());
+    }
+
+    @Test
+    void keepsOnlyASmallTombstoneUntilItsAbsentHolderIsDrained() throws Exception {
+        startCluster(3, 3);
+        String jobId = client.submitJob(new TapQuery("SELECT 1 AS n -- " + "x".repeat(12_000), "csv"));
+        client.waitForJob(jobId).checkCompleted();
+        cluster.stopNodes("worker-2");
+        try (ZooKeeperStore store = new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null)) {
+            client.deleteJob(jobId);
+            await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> {
+                // The command causes a sweep.
+                var _ = runClusterCommand("health");
+                assertThat(store.getValue(JobIds.getRecordPath(jobId))
+                                .orElseThrow()
+                                .data())
+                        .hasSizeLessThan(2000);
+            });
+            runClusterCommand("drain", "worker-2").getSuccessfulOutput();
+            await().atMost(TIMEOUT).untilAsserted(() -> {
+                var _ = runClusterCommand("health");
+                assertThat(store.getValue(JobIds.getRecordPath(jobId))).isEmpty();
+            });
+        }
     }
 
     @Test

@@ -281,9 +281,13 @@ class ConsoleTest {
                 IntStream.range(0, 1000).mapToObj(index -> "ra AS c" + index).collect(Collectors.joining(", "));
         browser.runScript(
                 "document.querySelector('#sql').value = arguments[0]", "SELECT TOP 60 " + columns + " FROM dr1.object");
+        // More rows follow as soon as the last one is in view, so the first ones are counted when they appear.
+        browser.runScript(
+                "new MutationObserver(() => window.firstRowCount ||= document.querySelectorAll('#table tbody tr').length)"
+                        + ".observe(document.body, {childList: true, subtree: true})");
         browser.clickElement("#run");
         browser.waitForText("#result-status", "60 rows");
-        assertThat(browser.countElements("#table tbody tr")).isLessThan(60);
+        assertThat(browser.runScript("return window.firstRowCount")).isEqualTo(25L);
         await().atMost(Browser.TIMEOUT).until(() -> {
             browser.runScript("document.querySelector('#table').scrollTop = 1e6");
             return browser.countElements("#table tbody tr") == 60;
