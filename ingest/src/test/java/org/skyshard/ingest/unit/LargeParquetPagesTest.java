@@ -2,7 +2,15 @@ package org.skyshard.ingest.unit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hardwood.InputFile;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.reader.ParquetFileReader;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -10,6 +18,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +32,7 @@ import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.TableFile;
+import org.skyshard.ingest.reader.page.RepagedInputFile;
 
 class LargeParquetPagesTest {
     private static final int ROW_COUNT = 1_500_000;
@@ -57,6 +69,50 @@ class LargeParquetPagesTest {
             assertThat(resources.getDirectory()).isEmptyDirectory();
         }
         assertThat(actualHash).hasValue(expectedHash.get());
+    }
+
+    /** Fastparquet stores raw blocks under the deprecated codec LZ4. Snappy blocks stand for Hadoop's frames, which are not raw either. */
+    @ParameterizedTest
+    @CsvSource({"lz4_raw,true", "snappy,false"})
+    void copiesAnLz4ColumnOnlyIfItHasRawBlocks(String codec, boolean isCopied, @TempDir Path directory)
+            throws IOException, SQLException {
+        Path path = directory.resolve("t.parquet");
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET threads = 1");
+            statement.execute(
+                    "COPY (SELECT i FROM range(1200000) t(i)) TO '%s' (ROW_GROUP_SIZE 1300000, COMPRESSION %s)"
+                            .formatted(path, codec));
+        }
+        declareLz4Codec(path);
+        try (UnitResources resources = new UnitResources(new MemoryBudget(1, null), new LocalFileStore(directory, 0));
+                RepagedInputFile input = new RepagedInputFile(new TableFile(path, "t"), resources);
+                ParquetFileReader reader = ParquetFileReader.open(InputFile.of(path))) {
+            ColumnChunk chunk =
+                    reader.getFileMetaData().rowGroups().getFirst().columns().getFirst();
+            assertThat(input.splitLargePages(chunk, reader.getFileSchema().getColumn(0), 1)
+                            .metaData()
+                            .codec())
+                    .hasToString(isCopied ? "UNCOMPRESSED" : "LZ4");
+        }
+    }
+
+    private static void declareLz4Codec(Path path) throws IOException {
+        byte[] bytes = Files.readAllBytes(path);
+        int footerBytes = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+        int footerOffset = bytes.length - 8 - footerBytes;
+        FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(bytes, footerOffset, footerBytes));
+        metadata.getRow_groups()
+                .getFirst()
+                .getColumns()
+                .getFirst()
+                .getMeta_data()
+                .setCodec(CompressionCodec.LZ4);
+        ByteArrayOutputStream footer = new ByteArrayOutputStream();
+        Util.writeFileMetaData(metadata, footer);
+        assertThat(footer.size()).isEqualTo(footerBytes);
+        System.arraycopy(footer.toByteArray(), 0, bytes, footerOffset, footerBytes);
+        Files.write(path, bytes);
     }
 
     private static void addRows(Batch batch, AtomicLong hash) {

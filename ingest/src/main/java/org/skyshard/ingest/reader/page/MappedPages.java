@@ -31,7 +31,7 @@ final class MappedPages {
 
     static boolean isSupported(CompressionCodec codec) {
         return switch (codec) {
-            case UNCOMPRESSED, SNAPPY, ZSTD, GZIP, LZ4_RAW -> true;
+            case UNCOMPRESSED, SNAPPY, ZSTD, GZIP, LZ4, LZ4_RAW -> true;
             default -> false;
         };
     }
@@ -76,7 +76,7 @@ final class MappedPages {
                         ? Snappy.uncompress(compressed, page.duplicate())
                         : -1;
             case ZSTD -> Zstd.decompress(page.duplicate(), compressed);
-            case LZ4_RAW ->
+            case LZ4, LZ4_RAW ->
                 LZ4Factory.safeInstance()
                         .safeDecompressor()
                         .decompress(compressed, 0, compressedBytes, page, 0, pageBytes);
