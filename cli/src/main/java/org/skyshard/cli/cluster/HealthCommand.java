@@ -163,7 +163,7 @@ final class HealthCommand implements Callable<Integer> {
                         worker -> worker.getLive() && !worker.getUnresponsive() && worker.getMissingUnitCount() > 0)
                 .ifPresent(ids -> problems.add("workers have missing or damaged replicas: " + ids));
         joinWorkerIds(report, worker -> worker.getLacksReplicatedTables() && !worker.getDraining())
-                .ifPresent(ids -> problems.add("workers lack a replicated table: " + ids));
+                .ifPresent(ids -> problems.add("workers lack a replicated table, manifest or placement: " + ids));
         joinWorkerIds(report, worker -> worker.getReadOnly() && !worker.getDraining())
                 .ifPresent(ids -> problems.add("workers have no writable disk: " + ids));
         report.getWorkersList().stream()

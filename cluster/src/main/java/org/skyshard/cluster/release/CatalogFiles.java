@@ -194,6 +194,18 @@ public final class CatalogFiles {
                 .build();
     }
 
+    /** Replaces this node's copies of a release's manifest and placement if their sizes are wrong. Returns whether both exist. */
+    public boolean restoreMissingCopies(ReleaseRecord release) {
+        if (services.files().hasExpectedSize(FileInfo.fromMessage(release.getManifest()))
+                && services.files().hasExpectedSize(FileInfo.fromMessage(release.getPlacement()))) {
+            return true;
+        }
+        VerifyReplicasResponse response = verifyLocalCopies(release);
+        response.getRepairedList().forEach(LOG::warn);
+        response.getUnrepairedList().forEach(LOG::warn);
+        return response.getUnrepairedCount() == 0;
+    }
+
     private VerifyReplicasResponse verifyLocalCopy(FileReferenceMessage reference, Supplier<byte[]> cachedContents) {
         FileInfo file = FileInfo.fromMessage(reference);
         VerifyReplicasResponse.Builder response = VerifyReplicasResponse.newBuilder();

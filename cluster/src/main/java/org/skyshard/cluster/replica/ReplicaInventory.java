@@ -33,6 +33,7 @@ final class ReplicaInventory {
     private final Map<String, ReplicaFile> filesByName = new ConcurrentHashMap<>();
     private volatile ReleaseRecord release;
     private volatile ReplicaMoves moves;
+    private volatile boolean lacksCatalogFiles;
 
     ReplicaInventory(ReleaseServices services, CatalogFiles catalogFiles, ReleaseRecord release) {
         this.services = services;
@@ -76,16 +77,17 @@ final class ReplicaInventory {
         return getReplicas().stream().filter(LocalReplica::isAssigned).flatMap(replica -> replica.getFiles().stream());
     }
 
-    /** Detects files that were deleted or truncated. */
+    /** Detects files that were deleted or truncated. The manifest and the placement are restored at once. */
     void checkFileSizes() {
         filesByName.values().forEach(ReplicaFile::checkSize);
+        lacksCatalogFiles = !catalogFiles.restoreMissingCopies(release);
     }
 
     VerifiedReplicas describeReplicas() {
         VerifiedReplicas.Builder verified = VerifiedReplicas.newBuilder().setManifestHash(getManifestHash());
         for (LocalReplica replica : getReplicas()) {
             if (replica.getUnit() == LocalReplica.REPLICATED_TABLES) {
-                verified.setLacksReplicatedTables(!replica.isVerified());
+                verified.setLacksReplicatedTables(!replica.isVerified() || lacksCatalogFiles);
             } else if (replica.isVerified() && replica.isAssigned()) {
                 verified.addAssignedUnits(replica.getUnit());
             } else if (replica.isVerified()) {
