@@ -125,7 +125,13 @@ public class ClusterRuntime implements AutoCloseable {
             disks.joinCluster(
                     retryUntilAvailable(() -> NodeRegistration.readClusterId(metadata)),
                     retryUntilAvailable(() -> new CatalogStore(metadata).hasLocalRelease(files)));
+            // Once a release exists, every worker stores its manifest, so an empty directory may be a copy of
+            // an earlier state of a worker that is merely down.
             disks.findFormerWorkerId()
+                    .filter(_ -> retryUntilAvailable(() -> new CatalogStore(metadata).readLatestCatalog())
+                            .catalog()
+                            .getReleasesList()
+                            .isEmpty())
                     .ifPresent(id -> retryUntilAvailable(() -> {
                         KnownWorkers.forgetAbsentWorker(metadata, id);
                         return id;

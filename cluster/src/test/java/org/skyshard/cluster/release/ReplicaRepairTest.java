@@ -354,4 +354,35 @@ class ReplicaRepairTest {
                             manifest.getUnitFiles(unit).getFirst()));
         }
     }
+
+    @Test
+    void reportRestoresMissingManifestAndPlacement() throws IOException {
+        startCluster(2, 2, Map.of());
+        waitUntil(() -> fetchRelease().getDegradedUnitsCount() == 0);
+        Path releaseDirectory = directory.resolve("worker-0/files").resolve(manifest.getDirectory());
+        LocalFileStore.deleteTree(releaseDirectory.resolve(".manifests"));
+        LocalFileStore.deleteTree(releaseDirectory.resolve(".placements"));
+
+        assertThat(fetchWorker("worker-0").getLacksReplicatedTables()).isFalse();
+
+        assertThat(releaseDirectory.resolve(".manifests/" + manifest.getHash())).hasBinaryContent(manifest.toBytes());
+        assertThat(releaseDirectory.resolve(".placements")).isNotEmptyDirectory();
+    }
+
+    @Test
+    void keepsFailureDomainOfWorkerWhoseEmptyDirectoryWasCopied() throws IOException {
+        startCluster(2, 2, Map.of());
+        cluster.stopNode("worker-1");
+        // This equals a copy of the directory from before the load.
+        Files.move(directory.resolve("worker-1"), directory.resolve("worker-2"));
+        LocalFileStore.deleteTree(directory.resolve("worker-2/files/releases"));
+
+        cluster.startNode("worker-2", "worker-0", Map.of());
+
+        assertThat(cluster.getNode("coordinator-0")
+                        .getReleaseCatalog()
+                        .createReplicaPolicy()
+                        .listMissingWorkers())
+                .containsExactly("worker-1");
+    }
 }
