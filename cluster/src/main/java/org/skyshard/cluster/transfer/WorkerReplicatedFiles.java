@@ -171,7 +171,9 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         if (!inspection.damagedIds().isEmpty()) {
             reportDamage(reference.file());
         }
-        return classifyReplicas(reference, inspection, reference.holderIds().size());
+        // Only coordinators know job.replication, which may be lower than the holder count, but is at least 2.
+        return classifyReplicas(
+                reference, inspection, Math.min(2, reference.holderIds().size()));
     }
 
     /** Another worker has the file if it keeps a surplus replica, or if the reference is from a backup and the file has moved since. */

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cluster.ClusterAdministration;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.InProcessCluster;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -235,6 +236,23 @@ class ReplicatedFilesTest {
         assertThatThrownBy(() -> files.writeFile("upload-2", List.of(new byte[1]), 1))
                 .hasMessageContaining("the disk is full");
         assertThat(files.writeFile("checkpoint", new byte[1], 1).holderIds()).hasSize(1);
+    }
+
+    @Test
+    void inspectionAcceptsSurplusHolderInSameFailureDomain() {
+        FileReference reference = files.writeFile("part", new byte[1], 3);
+        List<String> holderIds = reference.holderIds();
+        cluster.stopNode(holderIds.get(1));
+        cluster.startNode(holderIds.get(1), holderIds.get(0), Map.of());
+
+        try (ClusterAdministration administration = new ClusterAdministration(cluster.getMetadataAddresses(), null)) {
+            assertThat(administration.createReplicatedFiles().inspectFile(reference, false))
+                    .isEqualTo(ReplicaState.SAFE);
+            cluster.stopNode(holderIds.get(2));
+            cluster.startNode(holderIds.get(2), holderIds.get(0), Map.of());
+            assertThat(administration.createReplicatedFiles().inspectFile(reference, false))
+                    .isEqualTo(ReplicaState.UNSAFE);
+        }
     }
 
     private void drainWorkers(String... workerIds) {
