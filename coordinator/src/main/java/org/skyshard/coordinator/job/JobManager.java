@@ -218,9 +218,13 @@ public final class JobManager implements JobService, AutoCloseable {
             enqueueJob(builder, parameters);
         }
         try (Subscription _ = registerWrite()) {
-            JobRecord record = builder.setRequest(
-                            files.writePayload(id, JobRequests.createRequest(files, id, parameters, uploads)))
-                    .build();
+            try {
+                builder.setRequest(files.writePayload(id, JobRequests.createRequest(files, id, parameters, uploads)));
+            } catch (SkyshardException failure) {
+                files.deleteUncommittedFiles(JobFiles.getDirectory(id));
+                throw failure;
+            }
+            JobRecord record = builder.build();
             if (start) {
                 supervisor.createAndStartJob(record);
             } else {

@@ -27,9 +27,12 @@ import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
 import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.coordinator.protocol.Payload;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The replicated files of jobs. Every file has a fresh name, so a former owner can overwrite nothing. */
 public final class JobFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(JobFiles.class);
     private static final String PAYLOAD_DIRECTORY = "payload";
     private static final int MAXIMUM_INLINE_BYTES = 16 << 10;
     private static final int MAXIMUM_INLINE_TABLE_BYTES = 512;
@@ -132,9 +135,27 @@ public final class JobFiles {
     }
 
     FileReferenceMessage writeRequestFile(String jobId, String kind, Iterable<byte[]> pieces) {
-        return requestFiles
-                .writeFile(createName(jobId, kind), pieces, replicaCount)
-                .toMessage();
+        String name = createName(jobId, kind);
+        try {
+            return requestFiles.writeFile(name, pieces, replicaCount).toMessage();
+        } catch (SkyshardException failure) {
+            deleteUncommittedFiles(name);
+            throw failure;
+        }
+    }
+
+    /**
+     * Deletes {@code prefix} on all live workers in the background. No commit of a record that refers to a file under
+     * {@code prefix} may have been attempted.
+     */
+    public void deleteUncommittedFiles(String prefix) {
+        Thread.startVirtualThread(() -> {
+            try {
+                files.deleteByPrefix(prefix);
+            } catch (SkyshardException failure) {
+                LOG.warn("cannot delete {} of a refused request: {}", prefix, failure.getMessage());
+            }
+        });
     }
 
     /** The records of tables never expire, so less of them is kept in the metadata store. */

@@ -59,9 +59,14 @@ public final class JobRequests {
     public static JobRequest createRequest(
             JobFiles files, String jobId, Map<String, String> parameters, List<AttachedTable> uploads) {
         JobRequest.Builder request = JobRequest.newBuilder().putAllParameters(parameters);
-        for (AttachedTable table : uploads) {
-            FileReferenceMessage file = writeUpload(files, jobId, table);
-            request.addUploads(file).putUploadFileNames(getKey(table), file.getName());
+        try {
+            for (AttachedTable table : uploads) {
+                FileReferenceMessage file = writeUpload(files, jobId, table);
+                request.addUploads(file).putUploadFileNames(getKey(table), file.getName());
+            }
+        } catch (SkyshardException failure) {
+            request.getUploadsList().forEach(file -> files.deleteUncommittedFiles(file.getName()));
+            throw failure;
         }
         return request.build();
     }
