@@ -98,7 +98,17 @@ final class ReleaseStager {
         if (isStaged(store.readLatestCatalog(), manifest)) {
             return;
         }
+        boolean lacksSecondDomain = manifest.getParentHash().isEmpty()
+                && placement.getReplicaCount() == 1
+                && placement.getReplicationFactor() > 1
+                && !createPolicy(store.readCatalog()).listMissingWorkers().isEmpty();
         FileReferenceMessage manifestReference = catalogFiles.writeManifest(manifest);
+        if (lacksSecondDomain) {
+            // writeManifest has waited for that failure domain, so the next attempt of the load can use it.
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "release " + manifest.getName() + " is stored in only one of several failure domains");
+        }
         ReleaseRecord release = ReleaseRecord.newBuilder()
                 .setName(manifest.getName())
                 .setState(ReleaseState.STAGED.name())
@@ -169,11 +179,15 @@ final class ReleaseStager {
         });
     }
 
-    private void checkPlacement(CatalogSnapshot snapshot, Placement placement) {
-        ReplicaPolicy policy = new ReplicaPolicy(
+    private ReplicaPolicy createPolicy(CatalogSnapshot snapshot) {
+        return new ReplicaPolicy(
                 services.membership().getWorkers(),
                 Set.copyOf(snapshot.catalog().getDrainingWorkerIdsList())::contains,
                 services.metadata());
+    }
+
+    private void checkPlacement(CatalogSnapshot snapshot, Placement placement) {
+        ReplicaPolicy policy = createPolicy(snapshot);
         for (int unit = 0; unit < placement.getUnitCount(); unit++) {
             if (policy.countDomains(placement.getReplicas(unit)) < placement.getReplicaCount()) {
                 throw new SkyshardException(

@@ -297,7 +297,8 @@ final class LoadJob {
 
     private void runAttempt(String directory, LoadSettings settings, PhaseRunner runner) {
         checkStillLoading();
-        runner.selectWorkers(listCandidates());
+        List<NodeInfo> candidates = listCandidates();
+        runner.selectWorkers(candidates);
         ReleaseWriter writer =
                 new ReleaseWriter(source, directory, settings, runner, source.prepareRows(runner, settings));
         ReleaseManifest manifest = writer.writeRelease();
@@ -308,6 +309,15 @@ final class LoadJob {
                     ErrorCode.CORRUPT_DATA,
                     "the contents or attributes of " + changedName + " changed during the load");
         }
+        if (source.getParent() == null
+                && writer.getPlacement().getReplicationFactor() > 1
+                && countDomains(candidates) == 1
+                && countDomains(listCandidates()) > 1) {
+            // The next attempt begins with several failure domains, so this causes one retry.
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "release " + name + " is stored in one failure domain, but workers of others have registered");
+        }
         progress.reportTotals(writer.getTotals());
         progress.startPhase("staging", 0);
 
@@ -317,6 +327,10 @@ final class LoadJob {
                 "{}: staging took {} ms",
                 directory,
                 Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+    }
+
+    private static long countDomains(List<NodeInfo> workers) {
+        return workers.stream().map(NodeInfo::failureDomain).distinct().count();
     }
 
     /** The catalog's cache may not show a new load at once, so absence counts only after presence. */

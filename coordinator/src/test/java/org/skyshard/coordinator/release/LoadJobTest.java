@@ -10,11 +10,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.cluster.ClusterRuntime;
+import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.release.LoadRecord;
 import org.skyshard.cluster.release.ReleaseCatalog;
@@ -69,6 +72,39 @@ class LoadJobTest {
 
             assertThat(load).succeedsWithin(TIMEOUT);
             assertThat(job.getStatus().state()).as(job.getStatus().message()).isEqualTo(LoadStatus.State.STAGED);
+        }
+    }
+
+    @Test
+    void stagesInSeveralFailureDomainsIfWorkersRegisterDuringAttempt(@TempDir Path directory) throws IOException {
+        try (LoadCluster cluster = new LoadCluster(directory)) {
+            ClusterRuntime runtime = cluster.getCoordinator();
+            AtomicBoolean listsOneWorker = new AtomicBoolean();
+            AtomicInteger stagedReplicaCount = new AtomicInteger();
+            ReleaseCatalog catalog = Reflection.newProxy(ReleaseCatalog.class, (_, method, arguments) -> {
+                if (method.getName().equals("getPlacementWorkers") && listsOneWorker.getAndSet(false)) {
+                    return runtime.getReleaseCatalog().getPlacementWorkers().subList(0, 1);
+                }
+                if (method.getName().equals("stageRelease")) {
+                    stagedReplicaCount.set(((Placement) arguments[1]).getReplicaCount());
+                }
+                try {
+                    return method.invoke(runtime.getReleaseCatalog(), arguments);
+                } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                }
+            });
+            String manifestPath = new SampleCatalog(Files.createDirectory(directory.resolve("input")))
+                    .createRequest("dr1")
+                    .manifest();
+            LoadJob job = createJob(runtime, catalog, manifestPath);
+            LoadRecord record = job.reserveName();
+            listsOneWorker.set(true);
+
+            job.runLoad(record);
+
+            assertThat(job.getStatus().state()).as(job.getStatus().message()).isEqualTo(LoadStatus.State.STAGED);
+            assertThat(stagedReplicaCount).hasValueGreaterThan(1);
         }
     }
 }
