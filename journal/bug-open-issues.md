@@ -1,11 +1,11 @@
-# Open: K8, K17, K18 and K21
+# K8, K18, K24 and K33
 
 | ID | found by | cause | state |
 | --- | --- | --- | --- |
-| K8, K17, K18 | the project's own measurements | Cold code; no limit on a download's share of the link; queues beyond the peak rate. | Not attempted. They have no test, since each depends on a machine's speed. |
-| K21 | the project's own records | The pairs are enumerated. | [Partly fixed](bug-k21-quadratic-queries.md). |
+| K8 | the project's own measurements | A new JVM has not compiled its code yet. | Open. Failing `/health/ready` during the warm-up would turn seconds of slow lookups into a longer outage after a restart of all nodes. |
+| K18 | the project's own measurements | At three times the peak rate, two thirds of the lookups must wait or be refused, and both count as misses. | Open, and unavoidable by that argument. The first 10 s are queued so that a burst loses nothing. |
 
-`KnownIssuesTest` has the tests that are expected to fail.
+Neither has a test, since each depends on a machine's speed.
 
 K24 is deliberate: without credentials a node listens only on loopback, where it cannot tell local accounts apart, and an operator is trusted with the nodes' files.
 K33 was refuted by a run of the independent test of loads and file readers.

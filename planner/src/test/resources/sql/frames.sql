@@ -129,3 +129,8 @@ SELECT object_id FROM object, (SELECT 1 AS id, l FROM (VALUES (176.961291255641,
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
 SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b), (VALUES (45, 0)) t (ra_gaia, dec_gaia) WHERE DISTANCE(ra, dec, 45, 0) <= 0.1 AND DISTANCE(l, b, ra_gaia + 0, dec_gaia + 0) < 1e-6
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
+-- A scaled term is an offset.
+SELECT DISTANCE(ra, dec, alpha, delta + b / 3600.0) < 0.001 FROM (VALUES (10.0, 20.0, 10.0, 20.0, 1.0, 5.0)) t (ra, dec, alpha, delta, b, l)
+=SELECT TRUE
+SELECT DISTANCE(POINT('GALACTIC', 10, 20), POINT(l + ra_x / 3600.0, b + dec_x / 3600.0)) < 0.001, DISTANCE(POINT('GALACTIC', 10, 20), POINT(l * 1 + 0, b / 1 - 0)) < 0.001, DISTANCE(POINT('ICRS', 10, 20), POINT(l + ra_x / 3600.0, b + dec_x / 3600.0)) > 1 FROM (VALUES (10.0, 20.0, 1.0, 1.0)) t (l, b, ra_x, dec_x)
+=SELECT TRUE, TRUE, TRUE

@@ -91,7 +91,7 @@ class KnownIssuesTest {
 
     /** Astropy computed the checksums for the value 7. Its {@code writeto} keeps them after the value is changed to 6. */
     @Test
-    @ExpectedToFail(value = "FITS edited without new checksums", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "INPUT11", withExceptions = AssertionError.class)
     void readsAFitsTableThatWasEditedWithoutNewChecksums() {
         String text = formatFitsHeader("SIMPLE=T BITPIX=8 NAXIS=0")
                 + formatFitsHeader("XTENSION='BINTABLE' BITPIX=8 NAXIS=2 NAXIS1=4 NAXIS2=1 PCOUNT=0 GCOUNT=1 TFIELDS=1"
@@ -109,7 +109,7 @@ class KnownIssuesTest {
 
     /** The ACL is what {@code setfacl -m u:1234:rw} makes of mode 600. */
     @Test
-    @ExpectedToFail(value = "-o drops an ACL", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "SEC8", withExceptions = AssertionError.class)
     void keepsTheAclOfAReplacedOutputFile() throws Exception {
         Path source = Files.createFile(directory.resolve("result.csv"));
         Path target = Files.createFile(directory.resolve("result.part"));

@@ -45,7 +45,7 @@ public final class JvmOptions {
                 "-Xmx" + heapMegabytes + "m",
                 // G1 would otherwise shrink the young generation and the heap under scan load, and collect ten times as
                 // long.
-                "-XX:InitialHeapSize=" + heapMegabytes / 3 + "m",
+                "-XX:InitialHeapSize=" + Math.max(32, heapMegabytes / 3) + "m",
                 "-XX:MinHeapSize=32m",
                 "-XX:NewSize=" + heapMegabytes / 4 + "m",
                 "-XX:MaxDirectMemorySize=" + heapMegabytes + "m",

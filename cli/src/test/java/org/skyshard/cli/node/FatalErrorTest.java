@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -131,5 +132,14 @@ class FatalErrorTest {
                 new BackgroundTask("test", Duration.ofMillis(1), () -> action.accept(runCount.incrementAndGet()));
         task.startWithRun();
         return task;
+    }
+
+    @Test
+    void givesTheSmallestHeapOptionsThatTheJvmAccepts() throws Exception {
+        List<String> command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        command.addAll(JvmOptions.createOptions(NodeRole.METADATA, 1, JvmOptions.computeHeapBytes(128 << 20)));
+        command.add("-version");
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
     }
 }

@@ -89,10 +89,19 @@ final class CoordinateBinder {
                         field, expressions.getScope().getVisibleFields());
     }
 
+    /** A scaled term that is added to an unscaled one is an offset, as in {@code delta + b / 3600}, whatever its columns' names. */
+    private static List<SqlNode> omitOffset(List<SqlNode> terms) {
+        List<SqlNode> unscaled = terms.stream()
+                .filter(term -> term.getKind() != SqlKind.TIMES && term.getKind() != SqlKind.DIVIDE)
+                .toList();
+        return unscaled.stream().allMatch(term -> term.getKind() == SqlKind.LITERAL) ? terms : unscaled;
+    }
+
     private static List<SqlNode> findArithmeticOperands(SqlCall call) {
         List<SqlNode> operands = call.getOperandList();
         return switch (call.getKind()) {
-            case PLUS, MINUS, TIMES, PLUS_PREFIX, MINUS_PREFIX -> operands;
+            case PLUS, MINUS -> omitOffset(operands);
+            case TIMES, PLUS_PREFIX, MINUS_PREFIX -> operands;
             case DIVIDE, MOD, CAST, FLOOR, CEIL -> operands.subList(0, 1);
             default ->
                 switch (ExpressionBinder.getFunctionName(call)) {
