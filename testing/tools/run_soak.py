@@ -10,6 +10,7 @@ import json
 import os
 import random
 import re
+import shutil
 import subprocess
 import sys
 import time
@@ -129,6 +130,7 @@ def run_load(launcher: Path, directory: Path, urls: list[str], seconds: int) -> 
                     "--scans=80", "--rate=100", "--alone=none")
         worst_millis.append(json.loads((output / "report.json").read_text())["worst_window"]["p99_millis"])
         run_command(sys.executable, ROOT / "benchmark/tools/verify_answers.py", output, f"--data={directory / 'cluster'}")
+        shutil.rmtree(output)
         samples.append({node_id: measure_node(directory / "cluster", node_id) for node_id in NODE_IDS})
         print(f"survey day {len(samples)}: p99 of {worst_millis[-1]:.0f} ms in the worst 10 s", flush=True)
 

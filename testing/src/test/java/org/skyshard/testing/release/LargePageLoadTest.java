@@ -37,8 +37,10 @@ class LargePageLoadTest {
                         "-XX:InitialHeapSize=64m",
                         "-XX:NewSize=32m");
                 TapClient client = new TapClient(cluster.getUrl(0))) {
-            ProcessCluster.CommandResult load =
-                    ProcessCluster.runCommand("release", "load", manifest.toString(), "--url", client.getBaseUrl());
+            // The memory for writing a chunk grows with its rows, and a default chunk of these narrow rows needs over
+            // half of this heap.
+            ProcessCluster.CommandResult load = ProcessCluster.runCommand(
+                    "release", "load", manifest.toString(), "--url", client.getBaseUrl(), "--chunk-size=8MB");
             assertThat(load.exitStatus()).as(load.errorOutput()).isZero();
             assertThat(client.fetchRows(
                             "SELECT COUNT(*), SUM(id) FROM dr1.t WHERE ra = MOD(id, 360) AND dec = MOD(id, 89)"))
