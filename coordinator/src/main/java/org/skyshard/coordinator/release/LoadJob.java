@@ -297,8 +297,7 @@ final class LoadJob {
 
     private void runAttempt(String directory, LoadSettings settings, PhaseRunner runner) {
         checkStillLoading();
-        List<NodeInfo> candidates = listCandidates();
-        runner.selectWorkers(candidates);
+        runner.selectWorkers(listCandidates());
         ReleaseWriter writer =
                 new ReleaseWriter(source, directory, settings, runner, source.prepareRows(runner, settings));
         ReleaseManifest manifest = writer.writeRelease();
@@ -311,12 +310,12 @@ final class LoadJob {
         }
         if (source.getParent() == null
                 && writer.getPlacement().getReplicationFactor() > 1
-                && countDomains(candidates) == 1
-                && countDomains(listCandidates()) > 1) {
+                && countDomains(runner.getWorkers()) == 1
+                && countDomains(runner.listReachableWorkers(listCandidates())) > 1) {
             // The next attempt begins with several failure domains, so this causes one retry.
             throw new SkyshardException(
                     ErrorCode.UNAVAILABLE,
-                    "release " + name + " is stored in one failure domain, but workers of others have registered");
+                    "release " + name + " is stored in one failure domain, but workers of others are now reachable");
         }
         progress.reportTotals(writer.getTotals());
         progress.startPhase("staging", 0);

@@ -92,13 +92,17 @@ final class PhaseRunner {
 
     /** Chooses the workers of this attempt: the candidates that answer now. */
     void selectWorkers(List<NodeInfo> candidates) {
-        Set<String> reachable = listUnits(candidates, Phase.INSPECT).keySet();
-        workers = candidates.stream()
-                .filter(worker -> reachable.contains(worker.id()))
-                .toList();
+        workers = listReachableWorkers(candidates);
         if (workers.isEmpty()) {
             throw new SkyshardException(ErrorCode.UNAVAILABLE, "no worker is reachable" + listingFailure);
         }
+    }
+
+    List<NodeInfo> listReachableWorkers(List<NodeInfo> candidates) {
+        Set<String> reachable = listUnits(candidates, Phase.INSPECT).keySet();
+        return candidates.stream()
+                .filter(worker -> reachable.contains(worker.id()))
+                .toList();
     }
 
     List<NodeInfo> getWorkers() {
