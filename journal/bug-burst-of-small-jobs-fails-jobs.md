@@ -6,7 +6,8 @@
 
 **Cause.** An interactive job passed no admission, so thousands executed at once. Tasks that timed out in that overload counted as lost nodes.
 
-**Fix.** A coordinator executes two interactive jobs for each worker, and at least 24. One user gets three quarters of them.
+**Fix.** A coordinator executes two interactive jobs for each worker, and at least 24. One user gets three quarters of them. A `DROP TABLE` is exempt: an independent model-run test of this fix
+showed one waiting for 72 s behind jobs that needed the space it would free.
 
 **Cost.** The others wait in phase QUEUED.
 

@@ -7,3 +7,5 @@
 - **Cost.** If an empty worker is renamed while down and a release is loaded meanwhile, writes can wait for its former domain until its ID is drained. The error names it.
 - **Remaining.** In a cluster without any release, such a copy still removes the entry of a worker that is down, until that worker starts again.
 - **Test.** `ReplicaRepairTest.keepsFailureDomainOfWorkerWhoseEmptyDirectoryWasCopied`.
+
+What remains is the known issue LOSS23.

@@ -13,3 +13,5 @@ and the peer before it decodes. Afterwards all 160 queries were answered.
 A message that waits on the peer is in its heap already, so each further coordinator that forwards to the same peer adds its own budget.
 
 **Test.** `PeerServiceTest.queuesLargeQueriesBeyondTheBudgetButNoLookup`, for the peer's side.
+
+An independent model-run test of this fix showed that two users' forwarded scans could hold the whole budget. Each user now leaves a quarter of what the others leave (`ForwardingBudgetTest`).

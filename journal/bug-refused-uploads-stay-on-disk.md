@@ -7,3 +7,5 @@
 - **Cost.** A call to every worker for each such file and submission.
 - **Remaining.** The deletion is tried once. A file stays if its worker is unreachable then, if the coordinator crashes, or if the commit of the record fails.
 - **Test.** `JobFilesTest.deletesOnlyTheReplicasOfRefusedUpload`.
+
+What remains is the known issue FAIL23.

@@ -5,3 +5,5 @@
 - **Cause.** Queued scans request scan memory at once, and the resumed job only after planning. It is deferred, which releases its reserved slot. Only the queue for slots has a priority for resumed jobs.
 - **State.** Not attempted. `QueryMemoryBudget` needs the same priority, without a deadlock between a reserved slot and memory that queued jobs hold.
 - **Test.** None: the order of the requests is a race between the jobs' threads.
+
+This is the known issue FAIL22.

@@ -8,3 +8,5 @@
 - **Remaining.** An attempt with two of three domains stages two replicas. One replica is staged if the other workers are still registered from
   before the restart, and first answer during the 10 s for which the write of the manifest waits. Repair adds the rest, and health fails until then.
 - **Test.** `LoadJobTest.stagesInSeveralFailureDomainsIfWorkersRegisterDuringAttempt`. The check in `ReleaseStager` has no test.
+
+What remains is the known issue LOSS22.

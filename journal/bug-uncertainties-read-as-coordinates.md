@@ -12,3 +12,5 @@
   subquery or result lists together with an `l`. That matters only if it is added without a factor, and a declared system overrides both.
 - **Cost:** A galactic or ecliptic column that is selected without the other coordinate gets its UCD, since it no longer pairs across tables.
 - **Tests:** The last cases of `frames.sql`, `PlanShapeTest.keepsOnlyAnnotationsThatHoldForAllRows`.
+
+The limit is the known issue WRONG19.

@@ -129,7 +129,7 @@ def run_load(launcher: Path, directory: Path, urls: list[str], seconds: int) -> 
         run_command(launcher, "benchmark", f"--url={','.join(urls)}", f"--output={output}", f"--seed={len(samples)}",
                     "--scans=80", "--rate=100", "--alone=none")
         worst_millis.append(json.loads((output / "report.json").read_text())["worst_window"]["p99_millis"])
-        run_command(sys.executable, ROOT / "benchmark/tools/verify_answers.py", output, f"--data={directory / 'cluster'}")
+        run_command(sys.executable, ROOT / "benchmark/tools/verify_answers.py", output, f"--data={directory / 'export'}")
         shutil.rmtree(output)
         samples.append({node_id: measure_node(directory / "cluster", node_id) for node_id in NODE_IDS})
         print(f"survey day {len(samples)}: p99 of {worst_millis[-1]:.0f} ms in the worst 10 s", flush=True)
@@ -167,6 +167,7 @@ def main() -> None:
                     "--coordinators=2", "--workers=3", "--worker-cores=2", "--worker-memory=1g", "--coordinator-memory=1g",
                     "--set=job.retention=2m", "--jvm-option=-XX:NativeMemoryTracking=summary")
         run_command(arguments.launcher, "release", "generate", "dr1", f"--url={urls[0]}", "--objects=150000", "--publish")
+        run_command(arguments.launcher, "release", "export", "dr1", arguments.directory / "export", f"--url={urls[0]}")
         failures = run_load(arguments.launcher, arguments.directory, urls, arguments.seconds)
     finally:
         run_command(arguments.launcher, "cluster", "stop", cluster_option)

@@ -35,6 +35,9 @@ class InteractiveJobsTest {
                     .untilAsserted(() -> assertThat(client.listJobs(40))
                             .filteredOn(job -> job.phase().equals("EXECUTING"))
                             .hasSize(18));
+            String dropId = client.submitJob(new TapQuery("DROP TABLE IF EXISTS mydb.t", "csv"));
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> !client.getJob(dropId).phase().equals("QUEUED"));
             cluster.restartNodes("worker-0");
             for (String jobId : jobIds) {
                 assertThat(client.waitForJob(jobId).checkCompleted().rowCount()).isEqualTo(1);

@@ -80,6 +80,17 @@ class KnownIssuesTest {
         assertThat(load.exitStatus()).as(load.errorOutput()).isZero();
     }
 
+    /** The column b is a small offset in degrees, and alpha and delta are equatorial. */
+    @Test
+    @ExpectedToFail(value = "WRONG19", withExceptions = AssertionError.class)
+    void keepsTheSystemOfAPositionToWhichAColumnNamedBIsAdded() throws IOException {
+        startCluster(1, Map.of());
+        String sql = "SELECT DISTANCE(ra, dec, alpha, delta + b)"
+                + " FROM (VALUES (10.0, 20.0, 10.0, 20.0, 0.001, 5.0)) AS t (ra, dec, alpha, delta, b, l)";
+        assertThat(Double.parseDouble(client.fetchRows(sql).getFirst().getFirst()))
+                .isLessThan(0.01);
+    }
+
     /** The query has about 10^12 pairs, so no machine enumerates them within the limit. */
     @Test
     @ExpectedToFail(value = "K21", withExceptions = AssertionError.class)

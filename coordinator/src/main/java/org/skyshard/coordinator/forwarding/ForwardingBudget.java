@@ -16,7 +16,7 @@ final class ForwardingBudget {
     private final QueryMemoryBudget budget;
 
     ForwardingBudget(long heapBytes) {
-        budget = new QueryMemoryBudget(heapBytes / 8);
+        budget = new QueryMemoryBudget(heapBytes / 8, AdmissionQueue::createWithHeadroom);
     }
 
     /** Blocks until {@code byteCount} fits. Returns null for a size that needs no reservation. */

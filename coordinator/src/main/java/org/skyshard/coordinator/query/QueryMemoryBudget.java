@@ -1,6 +1,7 @@
 package org.skyshard.coordinator.query;
 
 import com.google.common.primitives.Ints;
+import java.util.function.IntFunction;
 import org.skyshard.exchange.AdmissionQueue;
 
 /**
@@ -17,16 +18,20 @@ public final class QueryMemoryBudget {
     private final AdmissionQueue largeQueries;
 
     public QueryMemoryBudget(long limitBytes) {
-        maximumSmallBytes = limitBytes / 1024;
-        maximumMediumBytes = limitBytes / 32;
-        smallQueries = createQueue(limitBytes / 4);
-        mediumQueries = createQueue(limitBytes / 4);
-        largeQueries = createQueue(limitBytes / 2);
+        this(limitBytes, slotCount -> new AdmissionQueue(() -> slotCount, Integer.MAX_VALUE));
     }
 
-    private static AdmissionQueue createQueue(long limitBytes) {
-        int slotCount = Ints.saturatedCast(limitBytes / SLOT_BYTES);
-        return new AdmissionQueue(() -> slotCount, Integer.MAX_VALUE);
+    /** {@code queueFactory} receives a number of slots. */
+    public QueryMemoryBudget(long limitBytes, IntFunction<AdmissionQueue> queueFactory) {
+        maximumSmallBytes = limitBytes / 1024;
+        maximumMediumBytes = limitBytes / 32;
+        smallQueries = queueFactory.apply(countSlots(limitBytes / 4));
+        mediumQueries = queueFactory.apply(countSlots(limitBytes / 4));
+        largeQueries = queueFactory.apply(countSlots(limitBytes / 2));
+    }
+
+    private static int countSlots(long limitBytes) {
+        return Ints.saturatedCast(limitBytes / SLOT_BYTES);
     }
 
     /** The memory is reserved from the ticket's admission until it is closed. */

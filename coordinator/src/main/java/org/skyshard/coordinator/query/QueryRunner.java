@@ -34,6 +34,7 @@ import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.task.TaskExecutor;
 import org.skyshard.ingest.partition.ReleaseRouter;
 import org.skyshard.planner.api.PlannedQuery;
+import org.skyshard.planner.api.TableChange;
 
 /** Runs prepared queries on the calling thread: prunes, classifies, admits and drives them. Thread-safe. */
 public final class QueryRunner {
@@ -221,7 +222,10 @@ public final class QueryRunner {
                 return executeScan();
             }
             interactiveCount.increment();
-            try (AdmissionQueue.Ticket ticket = registration.isJob() ? interactiveJobs.enqueue(query.user()) : null) {
+            // A DROP TABLE reads nothing, and may free the disk space that other jobs wait for.
+            TableChange change = query.tableChange();
+            boolean needsTicket = registration.isJob() && (change == null || change.kind() == TableChange.Kind.CREATE);
+            try (AdmissionQueue.Ticket ticket = needsTicket ? interactiveJobs.enqueue(query.user()) : null) {
                 if (ticket != null) {
                     registration.setQueued(true);
                     ticket.awaitAdmission();
