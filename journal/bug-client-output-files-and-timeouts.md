@@ -16,3 +16,5 @@
 `Files.copy` would carry the ACL over, but only with the old contents, which costs every replacement their time and space. The test is `KnownIssuesTest.keepsTheAclOfAReplacedOutputFile`.
 
 **Tests.** `TapClientTimeoutTest` and `ClientCommandTest`, in which `syncsEveryFileAndNewDirectoryOfAnExport` records the export's syncs.
+
+The loss of an ACL is the known issue SEC8.

@@ -13,3 +13,4 @@
 **Test.** `RequestMemoryTest.queuesTheDocumentsOfAJobWithALongQuery`.
 
 An independent model-run test of this fix ended a coordinator with 300 simultaneous starts or updates of such pending jobs. They now reserve too (`queuesChangesOfAPendingJobWithALongQuery`).
+A further test showed that a multipart update then took the two budgets in the opposite order, and deadlocked. It now decodes its query first (`holdsNoStoredRequestWhileAMultipartUpdateWaitsForItsText`).

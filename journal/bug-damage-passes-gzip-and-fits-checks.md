@@ -15,3 +15,5 @@ In astropy 8.0.1, `_update_checksum` leaves both cards as they are unless `check
 that differs from the original in one bit, so no reader can tell the edit from damage. The refusal stays, because the old bug was worse: it put wrong values into a
 release unnoticed, whereas the error names both causes and the remedy, `checksum=True`. Files from `mode='update'`, which renews the checksums, and files whose header
 changed, as with `Table.write`, load. The test is `KnownIssuesTest.readsAFitsTableThatWasEditedWithoutNewChecksums`.
+
+The refusal of an edited file is the known issue INPUT11.

@@ -226,6 +226,42 @@ class RequestMemoryTest extends ServerFixture {
     }
 
     @Test
+    void holdsNoStoredRequestWhileAMultipartUpdateWaitsForItsText() throws Exception {
+        startServer(null);
+        FakeJobService jobs = (FakeJobService) backend.getJobService();
+        jobs.abbreviates = true;
+        String query = "x".repeat(8 << 20);
+        sendPost("/tap/async", "QUERY=" + query);
+        jobs.submissionCount.set(0);
+        jobs.storeAvailable = new CompletableFuture<>();
+        int textCount = Math.toIntExact(Runtime.getRuntime().maxMemory() / 16 / query.length());
+        String body = "--b\r\nContent-Disposition: form-data; name=\"QUERY\"\r\n\r\n" + query + "\r\n--b--\r\n";
+        List<Socket> sockets = new ArrayList<>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                for (int index = 0; index < textCount; index++) {
+                    var _ = executor.submit(() -> sendPost("/tap/async", "QUERY=" + query));
+                }
+                await().atMost(Duration.ofMinutes(1)).until(() -> jobs.submissionCount.get() >= textCount * 3 / 4 - 1);
+                while (sockets.size() < textCount / 2) {
+                    sockets.add(openSocket("POST /tap/async/job1/parameters HTTP/1.1\r\nHost: localhost\r\n"
+                            + "Content-Type: multipart/form-data; boundary=b\r\nContent-Length: " + body.length()
+                            + "\r\n\r\n" + body));
+                }
+                assertThat(executor.submit(() ->
+                                sendPost("/tap/async/job1/phase", "PHASE=ABORT").statusCode()))
+                        .succeedsWithin(Duration.ofMinutes(1))
+                        .isEqualTo(303);
+            } finally {
+                jobs.storeAvailable.complete(null);
+                for (Socket socket : sockets) {
+                    socket.close();
+                }
+            }
+        }
+    }
+
+    @Test
     void refusesLongUrlsBeyondAQuarterOfTheHeap() throws Exception {
         startServer(null);
         String request =

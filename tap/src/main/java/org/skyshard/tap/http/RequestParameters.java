@@ -136,6 +136,12 @@ public final class RequestParameters {
         return values.getOrDefault(upperCaseName, List.of());
     }
 
+    /** Decodes the only parameter that may be long, after which no other waits for memory that lasts until the request ends. */
+    public void finishReservations() {
+        var _ = getValues("QUERY");
+        hasBodyReservation = true;
+    }
+
     private String decodePart(MultiPart.Part part) {
         decodedPartBytes += part.getLength();
         if (decodedPartBytes > MAX_TEXT_BYTES) {

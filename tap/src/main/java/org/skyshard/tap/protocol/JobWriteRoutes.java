@@ -97,8 +97,8 @@ public final class JobWriteRoutes implements Routes {
 
     private void applyChange(HttpCall call, JobChange change) throws IOException {
         JobStatus job = jobs.getOwnJob(call);
-        // A slow sender must not hold the memory of the stored request.
-        var _ = call.getParameters();
+        // A request that waits for its client or for the memory of its text must not hold that of the stored request.
+        call.getParameters().finishReservations();
         boolean readsRequest = job.phase() == JobPhase.PENDING && job.abbreviated();
         try (BufferBudget.Reservation _ = storedRequestMemory.reserveBytes(
                 job.user(), readsRequest ? STORED_COPY_COUNT * jobService.getParameterBytes(job.id()) : 0)) {
