@@ -251,6 +251,20 @@ Options are abbreviated as above, and "tables N", "parts N" and "releases N" are
 | `6162960f` | 9709 | 330 | 38 | releases 2, tables 1, `--load-files` | 0.45 s | 0 |
 | `6162960f` | 9710 | 330 | 40 | releases 2, tables 1, `--roles METADATA,COORDINATOR` | 0.78 s | 0 |
 
+## The fifth audit
+The runs followed most of the fixes in the `bug-*` files, on `08b9254a`. Later commits changed the planner, readers, health, resumed loads and tombstones. The options of the
+three old seeds were rebuilt from the tables above, so their schedules may differ from the earlier runs.
+
+| seed | `--seconds` | faults | options | worst 10 s, p99 | violations |
+| --- | --- | --- | --- | --- | --- |
+| 9602 | 540 | 31 | as in the third audit | 1.13 s | 0 |
+| 9702 | 300 | 26 | as in the fourth | 0.95 s | 0 |
+| 9706 | 630 | 47 | as in the fourth | 1.07 s | 0 |
+| 9804 | 570 | 52 | as 9704 | 1.02 s | 0 |
+| 9805 | 630 | 54 | as 9705 | 0.51 s | 0 |
+
+Independent tests that read the code and aimed one fault or load found dozens of bugs in these commits. Random faults found none.
+
 ## Limits
 A release lives for some 15 s in most runs, and a dropped file counts as repaired, so only the runs with
 `--release-seconds` test chunk repair strictly. A result of several parts counts as repaired when one part is. Faults do not

@@ -1,0 +1,15 @@
+# What the correctness fixes cost
+
+`202bcee` and `379cc0fe` ran the survey day in three alternating pairs on an otherwise idle machine with 32 cores: `measure_goals.py --objects 1000000 --repetitions 1 survey-day verify`,
+with 50 million cached detections, 240 scans, 80 at once, and 500 interactive queries per second. Each version generated its own release.
+
+| | 202bcee | 379cc0fe | ratio of medians |
+| --- | --- | --- | --- |
+| scans per hour | 332,880, 345,794, 375,776 | 331,259, 309,729, 341,094 | 0.96 |
+| p99 of the worst interactive class, ms | 136, 80, 108 | 102, 85, 102 | 0.95 |
+| processor seconds of the nodes | 60, 60, 57 | 62, 66, 60 | 1.03 |
+| GB that scans read | 7.5, 7.7, 8.1 | 9.4, 8.1, 9.0 | 1.17 |
+
+DuckDB confirmed all 240 scans and 1,000 interactive answers of every run. The later commit was slower in each pair, but the ranges overlap and a list takes under 3 s,
+so the size of the cost is not established. The additional bytes were not traced. Wide rows, disks and several machines were not measured again.
+Each `bug-*` file states the cost of its own fix.
