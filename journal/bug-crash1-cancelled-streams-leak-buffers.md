@@ -15,4 +15,4 @@ Draining each call after its cancellation was rejected: it needs every caller to
 **Cost.** One more thread handoff for each streamed message; not timed by itself.
 
 **Test.** `CancelledStreamTest` cancels 800 streams with an unread message of 1 MiB. Without the fix, the second 400 add 891 MB of direct memory.
-The tests with real processes also run with Netty's leak detection, and `LeakDetectionTest` abandons results under it.
+The tests with real processes also run with Netty's leak detection, and `LeakDetectionTest` abandons results under it. With 15 rounds of job downloads alone it passed without the fix; with six that also abandon a synchronous result it fails.

@@ -13,7 +13,8 @@ task and thread, and the decoded columns of each task that reads only its select
 batches of their own, so a scan task that joins more than 64 columns first reserves a batch for each core from a quarter of the heap. `PartPacker` bounds the readers and parts of all jobs together.
 
 The first version made every wide scan reserve in that way. An independent model-run test showed that 40 selective scans then took 86 s instead of 13 s, since only five shared a pass.
+The second exempted top-N scans too. `WideScanTest` then lost a worker of 512 MB in one of two full runs, presumably to its heap; the log was not kept. They reserve again.
 
-**Cost.** Few wide joins share a pass: with 1,000 columns, 3 of one user on a worker of 1 GB and two cores, and by the same formula 10 with a heap of 14 GiB and 16 cores. Further ones wait on the worker.
+**Cost.** Few wide joins and top-N scans share a pass: with 1,000 columns, 3 of one user on a worker of 1 GB and two cores, and by the same formula 10 with a heap of 14 GiB and 16 cores. Further ones wait on the worker.
 
 **Tests.** `OutputPartitionerTest.keepsNoMoreRowsThanItsMemoryBudgetAllows`, `UserSharesTest`, `PartPackerTest`, and on real processes `WideScanTest.completesManyWideScansAtOnce`.

@@ -72,9 +72,9 @@ def abort_job(url: str, generator: random.Random, _: list[int]) -> None:
     form = {"QUERY": "SELECT * FROM detection WHERE MOD(detection_id, 20) = 0 ORDER BY mjd", "PHASE": "RUN"}
     job_url = requests.post(f"{url}/tap/async", form, timeout=TIMEOUT_SECONDS).url
     time.sleep(generator.random())
-    requests.post(f"{job_url}/phase", {"PHASE": "ABORT"}, timeout=TIMEOUT_SECONDS).raise_for_status()
+    response = requests.post(f"{job_url}/phase", {"PHASE": "ABORT"}, timeout=TIMEOUT_SECONDS)
     phase = requests.get(f"{job_url}/phase", timeout=TIMEOUT_SECONDS).text
-    check_equal(f"whether phase {phase} is final", phase in ("ABORTED", "COMPLETED"), True)
+    check_equal("the outcome of an abort", (response.status_code, phase), (403, "COMPLETED") if phase == "COMPLETED" else (200, "ABORTED"))
 
 
 def close_download(url: str, _: random.Random, __: list[int]) -> None:

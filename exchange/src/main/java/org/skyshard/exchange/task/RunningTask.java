@@ -63,7 +63,6 @@ public final class RunningTask implements FragmentContext {
             PlanNode.KindCase.FILTER,
             PlanNode.KindCase.PROJECT,
             PlanNode.KindCase.AGGREGATE,
-            PlanNode.KindCase.SORT,
             PlanNode.KindCase.LIMIT);
 
     /** The window of a block's stream, and the queue of its sender. */
@@ -144,7 +143,7 @@ public final class RunningTask implements FragmentContext {
         sendEvent(TaskEvent.newBuilder());
     }
 
-    /** Waits until the node has memory for one more scan task. A wide join waits in a queue of its own, and delays no other. */
+    /** Waits until the node has memory for one more scan task. A wide join or sort waits in a queue of its own, and delays no other. */
     void acquireScanPermit() {
         int columnCount = Stages.streamNodes(stage.getRoot())
                 .mapToInt(PlanNode::getOutputTypesCount)
