@@ -18,3 +18,5 @@ The second exempted top-N scans too. `WideScanTest` then lost a worker of 512 MB
 **Cost.** Few wide joins and top-N scans share a pass: with 1,000 columns, 3 of one user on a worker of 1 GB and two cores, and by the same formula 10 with a heap of 14 GiB and 16 cores. Further ones wait on the worker.
 
 **Tests.** `OutputPartitionerTest.keepsNoMoreRowsThanItsMemoryBudgetAllows`, `UserSharesTest`, `PartPackerTest`, and on real processes `WideScanTest.completesManyWideScansAtOnce`.
+
+That cost is the known issue FAIL25.
