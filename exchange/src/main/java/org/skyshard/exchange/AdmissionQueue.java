@@ -168,7 +168,11 @@ public final class AdmissionQueue {
 
     /** Requests a slot ahead of the ordinary requests, for work that has been admitted before. The limits apply as usual. */
     public Ticket enqueueResumed(String user) {
-        return enqueue(user, 1, true, _ -> {});
+        return enqueueResumed(user, 1);
+    }
+
+    public Ticket enqueueResumed(String user, int weight) {
+        return enqueue(user, weight, true, _ -> {});
     }
 
     private synchronized Ticket enqueue(

@@ -1,5 +1,7 @@
 package org.skyshard.cli.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.function.IntConsumer;
 import org.skyshard.cluster.concurrent.EssentialThreadError;
 import org.slf4j.Logger;
@@ -12,13 +14,19 @@ record FatalErrorHandler(IntConsumer exitAction) implements Thread.UncaughtExcep
 
     private static final Logger LOG = LoggerFactory.getLogger(FatalErrorHandler.class);
 
+    /** Logging needs heap too, and writing these bytes does not. */
+    private static final byte[] EXHAUSTED_HEAP_LINE =
+            "ERROR a thread has failed, and its stack trace could not be logged: java.lang.OutOfMemoryError\n"
+                    .getBytes(UTF_8);
+
     @Override
     public void uncaughtException(Thread thread, Throwable failure) {
         boolean fatal = failure instanceof EssentialThreadError || failure instanceof OutOfMemoryError;
         try {
             LOG.error("uncaught exception in thread {}{}", thread.getName(), fatal ? "; the node exits" : "", failure);
+        } catch (OutOfMemoryError _) {
+            System.err.write(EXHAUSTED_HEAP_LINE, 0, EXHAUSTED_HEAP_LINE.length);
         } finally {
-            // Logging needs heap too.
             if (fatal) {
                 exitAction.accept(EXIT_STATUS);
             }

@@ -1,9 +1,12 @@
 package org.skyshard.cli.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,5 +144,27 @@ class FatalErrorTest {
         command.addAll(JvmOptions.createOptions(NodeRole.METADATA, 1, JvmOptions.computeHeapBytes(128 << 20)));
         command.add("-version");
         assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+    }
+
+    @Test
+    void reportsAnExitThatCannotBeLogged() {
+        OutOfMemoryError failure = new OutOfMemoryError() {
+            private static final long serialVersionUID = 1;
+
+            @Override
+            public String getMessage() {
+                throw new OutOfMemoryError("injected");
+            }
+        };
+        PrintStream previousStream = System.err;
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        System.setErr(new PrintStream(output, true, UTF_8));
+        try {
+            handler.uncaughtException(Thread.currentThread(), failure);
+        } finally {
+            System.setErr(previousStream);
+        }
+        assertThat(output.toString(UTF_8)).contains("java.lang.OutOfMemoryError");
+        assertThat(exitStatus).isCompletedWithValue(FatalErrorHandler.EXIT_STATUS);
     }
 }
