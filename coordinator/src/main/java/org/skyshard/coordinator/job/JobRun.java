@@ -173,10 +173,7 @@ final class JobRun implements Runnable {
                     ErrorCode.LIMIT_EXCEEDED,
                     "job " + id + " lost its coordinator " + MAXIMUM_CRASH_COUNT + " times without progress");
         }
-        // Only a scan has pins before it executes.
-        boolean isScan = record.getPhase() == JobRecord.Phase.QUEUED
-                && !JobStore.getPins(record).isEmpty();
-        try (QueryMemory memory = requestMemory(record, isScan)) {
+        try (QueryMemory memory = requestMemory(record)) {
             try {
                 executeWithMemory(record, memory);
             } catch (QueryMemory.DeferralException _) {
@@ -206,7 +203,13 @@ final class JobRun implements Runnable {
         return isBeingCreated() ? initialRecord : lease.updateRecord(_ -> {});
     }
 
-    private QueryMemory requestMemory(JobRecord record, boolean isScan) {
+    private QueryMemory requestMemory(JobRecord record) {
+        // Only a scan has pins before it executes.
+        QueryMemory.Progress progress = record.getPhase() == JobRecord.Phase.EXECUTING
+                ? QueryMemory.Progress.EXECUTING
+                : JobStore.getPins(record).isEmpty()
+                        ? QueryMemory.Progress.UNPLANNED
+                        : QueryMemory.Progress.QUEUED_SCAN;
         Payload payload = record.getRequest();
         long textBytes = payload.hasFile()
                 ? payload.getFile().getSizeBytes()
@@ -214,7 +217,7 @@ final class JobRun implements Runnable {
         long uploadBytes =
                 UPLOAD_COPY_COUNT * JobRequests.sumUploadBytes(JobRequests.readSummary(context.files(), record));
         return new QueryMemory(
-                context.planningBudget(), context.memoryBudget(), isScan, record.getUser(), textBytes, uploadBytes);
+                context.planningBudget(), context.memoryBudget(), progress, record.getUser(), textBytes, uploadBytes);
     }
 
     private QueryRegistry.Registration registerJob(JobRecord record, QueryRequest request) {

@@ -15,6 +15,14 @@ public final class QueryMemory implements AutoCloseable {
         private static final long serialVersionUID = 1;
     }
 
+    /** What earlier attempts have shown about a query. */
+    public enum Progress {
+        UNPLANNED,
+        QUEUED_SCAN,
+        /** It may be a scan, which then gets its memory ahead of the queued ones. */
+        EXECUTING
+    }
+
     /** The text, the plan and the row lists of an IN list of IDs, for each character of its text. */
     private static final int BYTES_PER_CHARACTER = 24;
 
@@ -29,6 +37,10 @@ public final class QueryMemory implements AutoCloseable {
     private final long textBytes;
     private final long uploadBytes;
     private final boolean beganAsScan;
+    private final boolean isResumed;
+
+    /** The scan memory that a resumed job requests before it is planned, so that no queued scan takes it meanwhile. */
+    private AdmissionQueue.@Nullable Ticket earlyTicket;
 
     /** Null while a query that reserves nothing for planning is not known to be a scan. */
     private AdmissionQueue.@Nullable Ticket ticket;
@@ -38,11 +50,11 @@ public final class QueryMemory implements AutoCloseable {
     /** Covers the plan of a deferred scan until that is dropped. */
     private AdmissionQueue.@Nullable Ticket planningTicket;
 
-    /** {@code planningBudget} is null for a query that must not wait. {@code isScan} is true if an earlier plan has shown that. */
+    /** {@code planningBudget} is null for a query that must not wait. */
     public QueryMemory(
             @Nullable QueryMemoryBudget planningBudget,
             QueryMemoryBudget scanBudget,
-            boolean isScan,
+            Progress progress,
             String user,
             long textLength,
             long uploadBytes) {
@@ -51,14 +63,18 @@ public final class QueryMemory implements AutoCloseable {
         this.uploadBytes = uploadBytes;
         textBytes = BYTES_PER_CHARACTER * textLength;
         // Otherwise the query would wait for the size of its plan behind larger scans.
-        beganAsScan = isScan && textBytes + uploadBytes > ASSUMED_PLAN_BYTES;
+        boolean isLarge = textBytes + uploadBytes > ASSUMED_PLAN_BYTES;
+        beganAsScan = progress == Progress.QUEUED_SCAN && isLarge;
+        isResumed = progress == Progress.EXECUTING;
+        earlyTicket = isResumed && isLarge ? requestMemory(scanBudget, ASSUMED_PLAN_BYTES) : null;
         ticket = planningBudget == null
                 ? null
                 : requestMemory(beganAsScan ? scanBudget : planningBudget, ASSUMED_PLAN_BYTES);
     }
 
     private AdmissionQueue.Ticket requestMemory(QueryMemoryBudget budget, long planBytes) {
-        return budget.requestMemory(user, Math.max(textBytes, planBytes) + uploadBytes);
+        long byteCount = Math.max(textBytes, planBytes) + uploadBytes;
+        return isResumed ? budget.requestResumedMemory(user, byteCount) : budget.requestMemory(user, byteCount);
     }
 
     public AdmissionQueue.Ticket getTicket() {
@@ -76,9 +92,17 @@ public final class QueryMemory implements AutoCloseable {
     /** Requests the memory of a scan, and returns false if the scan must wait for it. */
     public boolean tryBeginScan(QueryPlan plan) {
         long planBytes = (long) BYTES_PER_PLAN_BYTE * plan.getSerializedSize();
-        if (!hasPlanSize && !(beganAsScan && planBytes <= Math.max(ASSUMED_PLAN_BYTES, textBytes))) {
+        boolean fitsAssumedSize = planBytes <= Math.max(ASSUMED_PLAN_BYTES, textBytes);
+        if (!hasPlanSize && !(beganAsScan && fitsAssumedSize)) {
             planningTicket = ticket;
-            ticket = requestMemory(scanBudget, planBytes);
+            if (earlyTicket != null && fitsAssumedSize) {
+                ticket = earlyTicket;
+            } else {
+                // The new request is made first, and so gets the memory that the early one releases.
+                ticket = requestMemory(scanBudget, planBytes);
+                closeEarlyTicket();
+            }
+            earlyTicket = null;
         }
         hasPlanSize = true;
         if (!getTicket().isAdmitted()) {
@@ -94,8 +118,15 @@ public final class QueryMemory implements AutoCloseable {
         }
     }
 
+    private void closeEarlyTicket() {
+        if (earlyTicket != null) {
+            earlyTicket.close();
+        }
+    }
+
     @Override
     public void close() {
+        closeEarlyTicket();
         closePlanningTicket();
         if (ticket != null) {
             ticket.close();

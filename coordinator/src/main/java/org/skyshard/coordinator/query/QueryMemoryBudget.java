@@ -36,9 +36,17 @@ public final class QueryMemoryBudget {
 
     /** The memory is reserved from the ticket's admission until it is closed. */
     public AdmissionQueue.Ticket requestMemory(String user, long byteCount) {
-        AdmissionQueue queue = byteCount <= maximumSmallBytes
+        return selectQueue(byteCount).enqueueWeighted(user, countSlots(byteCount + SLOT_BYTES));
+    }
+
+    /** As {@link #requestMemory}, but ahead of the waiting queries, for a job that has already executed. */
+    AdmissionQueue.Ticket requestResumedMemory(String user, long byteCount) {
+        return selectQueue(byteCount).enqueueResumed(user, countSlots(byteCount + SLOT_BYTES));
+    }
+
+    private AdmissionQueue selectQueue(long byteCount) {
+        return byteCount <= maximumSmallBytes
                 ? smallQueries
                 : byteCount <= maximumMediumBytes ? mediumQueries : largeQueries;
-        return queue.enqueueWeighted(user, Ints.saturatedCast(1 + byteCount / SLOT_BYTES));
     }
 }

@@ -128,7 +128,7 @@ public final class SynchronousQueries implements QueryService {
         try (QueryMemory memory = new QueryMemory(
                 isShort ? null : planningBudget,
                 memoryBudget,
-                false,
+                QueryMemory.Progress.UNPLANNED,
                 request.user(),
                 request.sql().length(),
                 0)) {
