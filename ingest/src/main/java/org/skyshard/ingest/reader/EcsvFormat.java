@@ -1,6 +1,12 @@
 package org.skyshard.ingest.reader;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -24,6 +30,7 @@ import org.skyshard.ingest.reader.input.TableFile;
  */
 final class EcsvFormat implements TableFormat {
     private static final int SAMPLE_ROW_COUNT = 100;
+    private static final JsonFactory JSON = new JsonFactory();
 
     @Override
     public FileLayout inspect(TableFile file) throws IOException {
@@ -47,16 +54,44 @@ final class EcsvFormat implements TableFormat {
         boolean hasNullWords = hasNullWords(file, header);
         try (CsvRows rows = new CsvRows(file, header.csvHeader(), split)) {
             int[] indexes = ColumnNames.findAll(file, rows.getNames(), storedColumns);
+            BitSet jsonIndexes = new BitSet();
+            Arrays.stream(ColumnNames.findAll(file, rows.getNames(), header.jsonColumns()))
+                    .forEach(jsonIndexes::set);
             RowCollector collector = new RowCollector(
                     file, split, storedColumns, header.masks().createMaskingConsumer(columns, consumer));
             for (CsvRow row; (row = rows.readRow()) != null; collector.finishRow()) {
                 for (int column = 0; column < indexes.length; column++) {
                     String field = row.fields().get(indexes[column]);
+                    if (jsonIndexes.get(indexes[column])) {
+                        try {
+                            field = decodeJsonCell(field);
+                        } catch (JsonProcessingException e) {
+                            throw file.createError("line " + rows.getLineNumber(row) + ", column "
+                                    + storedColumns.get(column).name() + ": invalid JSON: " + e.getOriginalMessage());
+                        }
+                    }
                     boolean isNull = field.isEmpty() || hasNullWords && isNullWord(row, indexes[column]);
                     collector.append(column, isNull ? null : field);
                 }
             }
             collector.flush();
+        }
+    }
+
+    /**
+     * Astropy writes every column of Python objects as JSON, also one of plain strings, in which pandas marks a missing value
+     * with NaN. Returns an empty string for a missing value, and the JSON text of any other value that is no string.
+     */
+    private static String decodeJsonCell(String cell) throws IOException {
+        if (!cell.startsWith("\"")) {
+            return cell.equals("null") || cell.equals("NaN") ? "" : cell;
+        }
+        try (JsonParser parser = JSON.createParser(cell)) {
+            String text = parser.nextTextValue();
+            if (parser.nextToken() != null) {
+                throw new JsonParseException(parser, "the cell has more than one value");
+            }
+            return text;
         }
     }
 

@@ -21,8 +21,8 @@ import org.yaml.snakeyaml.nodes.ScalarNode;
 import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
 
-/** The YAML comments of an ECSV file, and the row of names that follows them. */
-public record EcsvHeader(AstropyMasks masks, CsvHeader csvHeader) {
+/** The YAML comments of an ECSV file, and the row of names that follows them. The cells of {@code jsonColumns} are JSON values. */
+public record EcsvHeader(AstropyMasks masks, CsvHeader csvHeader, List<ColumnSchema> jsonColumns) {
     public static EcsvHeader readHeader(TableFile file) throws IOException {
         StringBuilder yaml = new StringBuilder();
         try (BufferedReader text = new BufferedReader(file.openText())) {
@@ -46,10 +46,16 @@ public record EcsvHeader(AstropyMasks masks, CsvHeader csvHeader) {
     }
 
     private static List<ColumnSchema> describeColumns(TableFile file, @Nullable Node root) {
+        return listColumnNodes(file, root).stream()
+                .map(EcsvHeader::describeColumn)
+                .toList();
+    }
+
+    private static List<Node> listColumnNodes(TableFile file, @Nullable Node root) {
         if (!(findValue(root, "datatype") instanceof SequenceNode columns)) {
             throw file.createError("invalid ECSV header: it has no datatype list");
         }
-        return columns.getValue().stream().map(EcsvHeader::describeColumn).toList();
+        return columns.getValue();
     }
 
     /** Builds only the node graph and constructs no object, so the tags of astropy and Python are harmless. */
@@ -77,7 +83,11 @@ public record EcsvHeader(AstropyMasks masks, CsvHeader csvHeader) {
                         List.of(),
                         lineNumber,
                         SkippedRows.NONE,
-                        true));
+                        true),
+                listColumnNodes(file, root).stream()
+                        .filter(column -> getText(column, "subtype").equals("json"))
+                        .map(EcsvHeader::describeColumn)
+                        .toList());
     }
 
     private static ColumnSchema describeColumn(Node column) {
