@@ -11,3 +11,6 @@
 **Open**, with right answers and as docs/planning.md describes:
 - A count over an inequality join produces every pair. Avoiding that needs a join operator that aggregates, which is a new plan node.
 - The nearest match of a row without enough matches within the last ring (2 to 15 degrees) is compared with every row. Wider rings would send each row to nearly every partition.
+
+Neither holds up other users. Beside three such jobs on two workers of two cores, ID lookups and cones took at most 0.06 s and a scan of
+150,000 rows at most 3.8 s. One second after an abort, the nodes were idle.

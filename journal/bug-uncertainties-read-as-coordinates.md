@@ -8,9 +8,7 @@
   A constructor inferred a system for every two adjacent numbers, so also for a latitude and a radius.
 - **Fix:** `l` and `b` pair only within a table. Conventional names of uncertainties and offsets, and columns with another UCD, pair with nothing.
   A constructor infers only the systems of its positions. A scaled term that is added to an unscaled one is an offset.
-- **Limit:** Without UCDs, an uncertainty with an unconventional suffix (`ra_x, dec_x`) still counts as a coordinate, and so does any `b` that a
-  subquery or result lists together with an `l`. That matters only if it is added without a factor, and a declared system overrides both.
 - **Cost:** A galactic or ecliptic column that is selected without the other coordinate gets its UCD, since it no longer pairs across tables.
 - **Tests:** The last cases of `frames.sql`, `PlanShapeTest.keepsOnlyAnnotationsThatHoldForAllRows`.
 
-The limit is the known issue WRONG19.
+Other columns with such names are the subject of [WRONG19](bug-wrong19-added-column-selects-frame.md).

@@ -134,3 +134,10 @@ SELECT DISTANCE(ra, dec, alpha, delta + b / 3600.0) < 0.001 FROM (VALUES (10.0, 
 =SELECT TRUE
 SELECT DISTANCE(POINT('GALACTIC', 10, 20), POINT(l + ra_x / 3600.0, b + dec_x / 3600.0)) < 0.001, DISTANCE(POINT('GALACTIC', 10, 20), POINT(l * 1 + 0, b / 1 - 0)) < 0.001, DISTANCE(POINT('ICRS', 10, 20), POINT(l + ra_x / 3600.0, b + dec_x / 3600.0)) > 1 FROM (VALUES (10.0, 20.0, 1.0, 1.0)) t (l, b, ra_x, dec_x)
 =SELECT TRUE, TRUE, TRUE
+-- A derived unit passes through a subquery. Inside an aggregate, a name denotes the column and not an alias.
+SELECT IN_UNIT(x, 'arcmin'), IN_UNIT(y, 'arcmin') FROM (SELECT MAX(ra) AS x, MAX(ra) - MIN(ra) AS y FROM object) t
+=SELECT MAX(ra) * 60, (MAX(ra) - MIN(ra)) * 60 FROM object
+SELECT IN_UNIT((SELECT MAX(ra) FROM object), 'arcmin')
+=SELECT MAX(ra) * 60 FROM object
+SELECT IN_UNIT(MAX(ra), 'rad') AS ra FROM object HAVING IN_UNIT(MAX(ra), 'deg') < 361
+=SELECT RADIANS(MAX(ra)) FROM object

@@ -126,3 +126,8 @@ SELECT detection_id, v.visit_id FROM detection d JOIN visit v ON (d.detection_id
 SELECT a.object_id, MIN(DISTANCE(a.ra, a.dec, b.ra, b.dec)) FROM object a JOIN object b ON a.class = b.class AND a.object_id <> b.object_id GROUP BY 1
 WITH v AS (SELECT visit_id, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (visit_id) DAY AS t FROM visit) SELECT a.visit_id, b.visit_id FROM v a JOIN v b ON EXTRACT(WEEK FROM a.t) - EXTRACT(WEEK FROM b.t) = 1
 WITH v AS (SELECT visit_id, ra, TIMESTAMP '2024-01-01 00:00:00' + INTERVAL (visit_id * 9) DAY AS t FROM visit) SELECT a.visit_id, b.visit_id FROM v a JOIN v b ON DATE_DIFF('month', a.t, b.t) = 0 AND a.t < b.t
+-- Join ordering does not move a CAST before the join that drops its bad rows.
+SELECT o.object_id, c.visit_id FROM object o JOIN (SELECT visit_id AS id, CASE WHEN visit_id < 8 THEN CAST(visit_id AS VARCHAR) ELSE band END AS label FROM visit) b ON o.flags = b.id JOIN visit c ON c.visit_id = CAST(b.label AS INTEGER)
+=SELECT o.object_id, c.visit_id FROM object o JOIN (SELECT visit_id AS id, CASE WHEN visit_id < 8 THEN CAST(visit_id AS VARCHAR) ELSE band END AS label FROM visit) b ON o.flags = b.id JOIN visit c ON c.visit_id = b.id
+SELECT o.object_id, c.visit_id FROM object o JOIN (SELECT visit_id AS id, CASE WHEN visit_id < 8 THEN CAST(visit_id AS VARCHAR) ELSE band END AS label FROM visit) b ON o.flags = b.id JOIN visit c ON c.visit_id = b.id AND c.visit_id + CAST(b.label AS INTEGER) > 3
+=SELECT o.object_id, c.visit_id FROM object o JOIN (SELECT visit_id AS id, CASE WHEN visit_id < 8 THEN CAST(visit_id AS VARCHAR) ELSE band END AS label FROM visit) b ON o.flags = b.id JOIN visit c ON c.visit_id = b.id AND c.visit_id + b.id > 3

@@ -339,7 +339,9 @@ class PlanShapeTest implements PlanningContext {
         assertThat(query.columns())
                 .extracting(ColumnSchema::name)
                 .containsExactly("ra", "x", "expression", "ra_3", "ra_2", "max_value", "expression_2");
-        assertThat(query.columns()).extracting(ColumnSchema::unit).containsExactly("deg", "deg", "", "deg", "", "", "");
+        assertThat(query.columns())
+                .extracting(ColumnSchema::unit)
+                .containsExactly("deg", "deg", "deg", "deg", "", "deg", "");
     }
 
     @ParameterizedTest
@@ -352,6 +354,10 @@ class PlanShapeTest implements PlanningContext {
             deg | pos.galactic.lon | SELECT GALACTIC_LONGITUDE(ra, dec) FROM object
         deg | pos.ecliptic.lat | SELECT (SELECT TOP 1 ECLIPTIC_LATITUDE(ra, dec) FROM object)
         deg | pos;pos.frame | SELECT ra FROM object UNION SELECT GALACTIC_LONGITUDE(ra, dec) FROM object
+        `` | pos.galactic | SELECT l FROM (VALUES (1, 2)) v (l, b) UNION SELECT b FROM (VALUES (1, 2)) v (l, b)
+        `` | pos.eq | SELECT ra FROM object UNION SELECT dec FROM object
+        deg | pos.eq.ra | SELECT MAX(ra) FROM object
+        `` | pos.eq.ra;arith | SELECT MAX(ra * 2) FROM object
         `` | `` | SELECT AVG(ra_err) FROM (VALUES (1, 2)) v (ra_err, dec_err)
         `` | `` | SELECT g.b FROM (VALUES (1, 2)) g (a, b), (VALUES (1, 2)) s (l, b)
         """)

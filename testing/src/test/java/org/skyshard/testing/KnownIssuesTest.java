@@ -80,27 +80,6 @@ class KnownIssuesTest {
         assertThat(load.exitStatus()).as(load.errorOutput()).isZero();
     }
 
-    /** The column b is a small offset in degrees, and alpha and delta are equatorial. */
-    @Test
-    @ExpectedToFail(value = "WRONG19", withExceptions = AssertionError.class)
-    void keepsTheSystemOfAPositionToWhichAColumnNamedBIsAdded() throws IOException {
-        startCluster(1, Map.of());
-        String sql = "SELECT DISTANCE(ra, dec, alpha, delta + b)"
-                + " FROM (VALUES (10.0, 20.0, 10.0, 20.0, 0.001, 5.0)) AS t (ra, dec, alpha, delta, b, l)";
-        assertThat(Double.parseDouble(client.fetchRows(sql).getFirst().getFirst()))
-                .isLessThan(0.01);
-    }
-
-    @Test
-    @ExpectedToFail(value = "FAIL24", withExceptions = AssertionError.class)
-    void guardsAnInSubqueryAcrossAnOuterJoinWithoutAKey() throws IOException {
-        startCluster(1, Map.of());
-        Path file = Files.writeString(directory.resolve("t.csv"), "id,s\n1,2\n2,bad\n3,bad\n4,3\n");
-        String sql = "SELECT a.id, b.id FROM TAP_UPLOAD.t AS a LEFT JOIN TAP_UPLOAD.t AS b ON a.s <> 'bad'"
-                + " AND b.id IN (SELECT z.id FROM TAP_UPLOAD.t AS z WHERE z.id < CAST(a.s AS INTEGER))";
-        assertAnswered(new TapQuery(sql, "csv").withUpload("t", file), "cannot CAST");
-    }
-
     /** The query has about 10^12 pairs, so no machine enumerates them within the limit. */
     @Test
     @ExpectedToFail(value = "K21", withExceptions = AssertionError.class)

@@ -1,24 +1,37 @@
 package org.skyshard.planner.binding;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNumericLiteral;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 
 /** Derives which coordinate of which system an expression is, from the coordinates that it reads. */
 final class CoordinateBinder {
+    /** A term with at most this constant factor converts arcminutes or a smaller unit to degrees, and is an offset. */
+    private static final double MAX_OFFSET_FACTOR = 1.0 / 60;
+
     private final ExpressionBinder expressions;
+    /** True in the arguments of an inverse trigonometric function, which can restore a coordinate from its sine. */
+    private final boolean followsTrigonometry;
 
     CoordinateBinder(ExpressionBinder expressions) {
+        this(expressions, false);
+    }
+
+    private CoordinateBinder(ExpressionBinder expressions, boolean followsTrigonometry) {
         this.expressions = expressions;
+        this.followsTrigonometry = followsTrigonometry;
     }
 
     /** Returns a field with the UCD of {@code value}, which is the bound {@code node}; null if it is no coordinate. */
@@ -28,11 +41,7 @@ final class CoordinateBinder {
         if (ucd.isEmpty()) {
             return null;
         }
-        boolean isArithmetic = node instanceof SqlCall call
-                && !findArithmeticOperands(call).isEmpty()
-                && !ucd.equals(FieldAnnotations.MIXED_UCD);
-        return Field.create("", new Column(value.type()))
-                .withAnnotations("", isArithmetic ? ucd + ";arith" : ucd, "", Field.Position.OTHER);
+        return Field.create("", new Column(value.type())).withAnnotations("", ucd, "", Field.Position.OTHER);
     }
 
     private String deriveUcd(SqlNode node) {
@@ -43,43 +52,61 @@ final class CoordinateBinder {
         if (node.isA(SqlKind.QUERY)) {
             return findUcd(new OperatorBinder(expressions).bindScalarSubquery(node));
         }
-        if (!(node instanceof SqlCall call)) {
-            return "";
-        }
-        // The clause decides whether a name is a column or an alias.
-        Scope scope = expressions.getScope();
-        Clause clause = scope.clause;
-        if (call.getKind() == SqlKind.OVER) {
-            clause = Clause.WINDOW_ARGUMENT;
-        } else if (clause != Clause.WINDOW_ARGUMENT && AggregateBinder.isAggregate(call)) {
-            clause = Clause.AGGREGATE_ARGUMENT;
-        }
-        return scope.bindInClause(clause, () -> deriveCallUcd(call));
+        return node instanceof SqlCall call
+                ? expressions.getScope().bindInOperands(call, () -> deriveCallUcd(call))
+                : "";
     }
 
     private String deriveCallUcd(SqlCall call) {
         String name = ExpressionBinder.getFunctionName(call);
-        if (name.startsWith("GALACTIC_") || name.startsWith("ECLIPTIC_")) {
+        if (isConversion(call)) {
             SkyFrame frame = name.startsWith("GALACTIC_") ? SkyFrame.GALACTIC : SkyFrame.ECLIPTIC;
-            return FieldAnnotations.getUcd(frame, name.endsWith("_LONGITUDE") || name.endsWith("_L"));
+            return CoordinateUcds.getUcd(frame, name.endsWith("_LONGITUDE") || name.endsWith("_L"));
         }
         if (name.equals("COORD1") || name.equals("COORD2")) {
             return findUcd(new GeometryBinder(expressions).findPointCoordinate(call));
         }
         List<SqlNode> alternatives = ValueOperands.findOperands(call);
         if (!alternatives.isEmpty()) {
-            return FieldAnnotations.mergeCoordinateUcds(deriveUcds(alternatives));
+            return CoordinateUcds.mergeAlternatives(deriveUcds(alternatives));
+        }
+        if (isSum(call)) {
+            return deriveSumUcd(call.getOperandList());
+        }
+        if (Set.of("ASIN", "ATAN", "ATAN2").contains(name)) {
+            return CoordinateUcds.markUncertain(CoordinateUcds.combineOperands(
+                    new CoordinateBinder(expressions, true).deriveUcds(call.getOperandList())));
         }
         // A conversion to another system needs both coordinates, so arithmetic on only one stays in its system.
-        Set<String> ucds = deriveUcds(findArithmeticOperands(call));
-        return ucds.size() == 1 ? ucds.iterator().next() : "";
+        return CoordinateUcds.combineOperands(deriveUcds(
+                followsTrigonometry && Set.of("SIN", "COS", "TAN").contains(name)
+                        ? call.getOperandList()
+                        : findArithmeticOperands(call)));
     }
 
-    private Set<String> deriveUcds(List<SqlNode> nodes) {
-        Set<String> ucds = new HashSet<>();
-        nodes.forEach(node -> ucds.add(deriveUcd(node)));
-        ucds.remove("");
-        return ucds;
+    /** Beside a term of unknown kind, a coordinate is uncertain: either could be the position, and the other its offset. */
+    private String deriveSumUcd(List<SqlNode> operands) {
+        List<SqlNode> terms =
+                operands.stream().filter(term -> findConstant(term) == null).toList();
+        List<SqlNode> offsets = terms.stream().filter(this::isOffset).toList();
+        List<SqlNode> positions = offsets.size() == terms.size()
+                ? terms
+                : terms.stream().filter(term -> !offsets.contains(term)).toList();
+        List<String> ucds = deriveUcds(positions);
+        String ucd = CoordinateUcds.combineOperands(ucds);
+        if (ucd.isEmpty() && offsets.size() < terms.size()) {
+            // A scaled term can be a coordinate in a smaller unit, except for l and b, which then are lengths.
+            return CoordinateUcds.markUncertain(CoordinateUcds.combineOperands(deriveUcds(offsets.stream()
+                    .filter(term -> !readsSingleLetterCoordinate(term))
+                    .toList())));
+        }
+        return ucds.contains("") && positions.stream().noneMatch(this::isDefinitePosition)
+                ? CoordinateUcds.markUncertain(ucd)
+                : ucd;
+    }
+
+    private List<String> deriveUcds(List<SqlNode> nodes) {
+        return nodes.stream().map(this::deriveUcd).toList();
     }
 
     private String findUcd(@Nullable Field field) {
@@ -89,23 +116,78 @@ final class CoordinateBinder {
                         field, expressions.getScope().getVisibleFields());
     }
 
-    /** A scaled term that is added to an unscaled one is an offset, as in {@code delta + b / 3600}, whatever its columns' names. */
-    private static List<SqlNode> omitOffset(List<SqlNode> terms) {
-        List<SqlNode> unscaled = terms.stream()
-                .filter(term -> term.getKind() != SqlKind.TIMES && term.getKind() != SqlKind.DIVIDE)
-                .toList();
-        return unscaled.stream().allMatch(term -> term.getKind() == SqlKind.LITERAL) ? terms : unscaled;
+    private boolean isOffset(SqlNode node) {
+        if (node instanceof SqlIdentifier identifier) {
+            Field field = expressions.findField(identifier);
+            return field != null && FieldAnnotations.isDeviation(field);
+        }
+        return isSum(node)
+                ? ((SqlCall) node)
+                        .getOperandList().stream().allMatch(term -> findConstant(term) != null || isOffset(term))
+                : computeFactor(node) <= MAX_OFFSET_FACTOR;
+    }
+
+    /** Returns the magnitude of the constant factors and divisors of a product. */
+    private double computeFactor(SqlNode node) {
+        Scalar constant = findConstant(node);
+        if (constant != null) {
+            return Math.abs(Constant.getNumber(Simplifier.simplify(constant)));
+        }
+        if (!(node instanceof SqlCall call)) {
+            return 1;
+        }
+        return switch (call.getKind()) {
+            case TIMES -> computeFactor(call.operand(0)) * computeFactor(call.operand(1));
+            case DIVIDE -> computeFactor(call.operand(0)) / computeFactor(call.operand(1));
+            case PLUS_PREFIX, MINUS_PREFIX -> computeFactor(call.operand(0));
+            default -> 1;
+        };
+    }
+
+    /** Returns the value of {@code node} if it reads no column, and otherwise null. */
+    private @Nullable Scalar findConstant(SqlNode node) {
+        Scalar value = node instanceof SqlNumericLiteral
+                ? expressions.bind(node)
+                : expressions.getScope().boundCalls.get(node);
+        return value != null && Scalars.getColumns(value).isEmpty() ? value : null;
+    }
+
+    private boolean readsSingleLetterCoordinate(SqlNode node) {
+        return node instanceof SqlIdentifier identifier
+                ? identifier.names.getLast().length() == 1 && !deriveUcd(node).isEmpty()
+                : node instanceof SqlCall call
+                        && findArithmeticOperands(call).stream().anyMatch(this::readsSingleLetterCoordinate);
+    }
+
+    /** Returns true for a table's position column, a converted coordinate, or a sum with such a term. No name implies these. */
+    private boolean isDefinitePosition(SqlNode node) {
+        if (node instanceof SqlIdentifier identifier) {
+            Field field = expressions.findField(identifier);
+            return field != null && field.storedPosition();
+        }
+        return isSum(node)
+                ? ((SqlCall) node).getOperandList().stream().anyMatch(this::isDefinitePosition)
+                : isConversion(node);
+    }
+
+    private static boolean isSum(SqlNode node) {
+        return node.getKind() == SqlKind.PLUS || node.getKind() == SqlKind.MINUS;
+    }
+
+    private static boolean isConversion(SqlNode node) {
+        String name = ExpressionBinder.getFunctionName(node);
+        return name.startsWith("GALACTIC_") || name.startsWith("ECLIPTIC_");
     }
 
     private static List<SqlNode> findArithmeticOperands(SqlCall call) {
         List<SqlNode> operands = call.getOperandList();
         return switch (call.getKind()) {
-            case PLUS, MINUS -> omitOffset(operands);
-            case TIMES, PLUS_PREFIX, MINUS_PREFIX -> operands;
+            case PLUS, MINUS, TIMES, PLUS_PREFIX, MINUS_PREFIX -> operands;
             case DIVIDE, MOD, CAST, FLOOR, CEIL -> operands.subList(0, 1);
             default ->
                 switch (ExpressionBinder.getFunctionName(call)) {
                     case "IN_UNIT",
+                            "ABS",
                             "MOD",
                             "ROUND",
                             "TRUNCATE",

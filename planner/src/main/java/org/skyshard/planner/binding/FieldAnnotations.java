@@ -17,8 +17,6 @@ import org.skyshard.planner.scalar.Types;
 
 /** Derives the unit and the coordinate system of a column that is renamed, computed, or merged from several others. */
 public final class FieldAnnotations {
-    /** The UCD of a column whose rows come from different coordinate systems. */
-    static final String MIXED_UCD = "pos;pos.frame";
     /** Matches every name that can imply a coordinate system, so that few columns search for their other coordinate. */
     private static final Pattern COORDINATE_NAME =
             Pattern.compile("(?i)(ra|de)\\w*|\\w*(lon|lat)\\w*|(gal\\w*)?[lb](ii|_gal)?");
@@ -33,7 +31,8 @@ public final class FieldAnnotations {
     /** Returns {@code field} with a new name, and with the UCD that its old name implied among {@code tableFields}. */
     public static Field renameField(Field field, String name, List<Field> tableFields) {
         Field renamed = field.withName(name);
-        return name.equalsIgnoreCase(field.getName()) || !field.schema().ucd().isEmpty()
+        String ucd = field.schema().ucd();
+        return name.equalsIgnoreCase(field.getName()) || !(ucd.isEmpty() || CoordinateUcds.isUncertain(ucd))
                 ? renamed
                 : renamed.withAnnotations(
                         field.schema().unit(),
@@ -58,7 +57,7 @@ public final class FieldAnnotations {
     /** Returns a field for a computed longitude or latitude in {@code frame}. */
     static Field createCoordinate(SkyFrame frame, boolean isLongitude) {
         return Field.create("", new Column(ValueType.DOUBLE))
-                .withAnnotations("deg", getUcd(frame, isLongitude), "", Field.Position.OTHER);
+                .withAnnotations("deg", CoordinateUcds.getUcd(frame, isLongitude), "", Field.Position.OTHER);
     }
 
     /** Returns a field for a conversion of {@code source} to another type or unit; null unless that is a coordinate. */
@@ -81,16 +80,15 @@ public final class FieldAnnotations {
                 coordinateUcds.add(findCoordinateUcd(sources.get(index), tables.get(index)));
             }
         }
-        coordinateUcds.remove("");
+        String coordinateUcd = CoordinateUcds.mergeAlternatives(coordinateUcds);
         String ucd = findCommonText(typed, ColumnSchema::ucd);
         boolean keepsName = typed.stream()
                 .allMatch(source -> source.getName().equalsIgnoreCase(result.getName())
                         && source.schema().ucd().isEmpty());
-        if (ucd.isEmpty() && coordinateUcds.size() == 1 && !keepsName) {
+        if ((ucd.isEmpty() && !keepsName) || coordinateUcd.equals(CoordinateUcds.MIXED)) {
             // Coordinates without a system adopt the implied one, as the arguments of a function do.
-            ucd = coordinateUcds.iterator().next();
+            ucd = coordinateUcd;
         }
-        ucd = coordinateUcds.size() > 1 ? MIXED_UCD : ucd;
         Field.Position position = typed.stream().map(Field::position).distinct().count() == 1
                 ? typed.getFirst().position()
                 : Field.Position.OTHER;
@@ -102,18 +100,6 @@ public final class FieldAnnotations {
                 position);
     }
 
-    /** Returns the UCD of a value that is one of several coordinates; empty if they are both axes of one system, or none. */
-    static String mergeCoordinateUcds(Set<String> ucds) {
-        if (ucds.size() == 1) {
-            return ucds.iterator().next();
-        }
-        long systemCount = ucds.stream()
-                .map(ucd -> ucd.substring(0, ucd.lastIndexOf('.')))
-                .distinct()
-                .count();
-        return systemCount > 1 ? MIXED_UCD : "";
-    }
-
     private static String findCommonText(List<Field> fields, Function<ColumnSchema, String> annotation) {
         List<String> texts =
                 fields.stream().map(Field::schema).map(annotation).distinct().toList();
@@ -123,21 +109,31 @@ public final class FieldAnnotations {
     /** Returns the UCD of the coordinate that {@code field} is, alone or with another of {@code tableFields}; empty if it is none. */
     static String findCoordinateUcd(Field field, List<Field> tableFields) {
         if (field.storedPosition()) {
-            return getUcd(SkyFrame.ICRS, field.position() == Field.Position.STORED_RA);
+            return CoordinateUcds.getUcd(SkyFrame.ICRS, field.position() == Field.Position.STORED_RA);
         }
+        String ucd = field.schema().ucd().toLowerCase(Locale.ROOT);
+        SkyFrame frame = CoordinateUcds.findFrame(ucd);
         for (boolean isLongitude : List.of(true, false)) {
-            SkyFrame frame = findFrame(field, isLongitude);
-            if (frame != null) {
-                return getUcd(frame, isLongitude);
+            if (frame != null && CoordinateUcds.isAxis(ucd, isLongitude)) {
+                return CoordinateUcds.getUcd(frame, isLongitude)
+                        + (ucd.contains(CoordinateUcds.ARITHMETIC_SUFFIX) ? CoordinateUcds.ARITHMETIC_SUFFIX : "");
             }
         }
-        if (field.schema().ucd().equals(MIXED_UCD)) {
-            return MIXED_UCD;
+        if (ucd.equals(CoordinateUcds.MIXED)) {
+            return ucd;
         }
+        String namedUcd = hasCoordinateName(field) ? findUcdByName(field, tableFields) : "";
+        return namedUcd.isEmpty() && CoordinateUcds.isUncertain(ucd) ? ucd : namedUcd;
+    }
 
-        if (!hasCoordinateName(field)) {
-            return "";
-        }
+    /** Returns true if the name or the UCD of {@code field} is that of an uncertainty or an offset. */
+    static boolean isDeviation(Field field) {
+        return field.schema().ucd().isEmpty()
+                ? DEVIATION_NAME.matcher(field.getName()).matches()
+                : field.schema().ucd().startsWith("stat.error");
+    }
+
+    private static String findUcdByName(Field field, List<Field> tableFields) {
         for (Field other : tableFields) {
             SkyFrame asLongitude = CoordinateSystem.findFrameByNames(field.getName(), other.getName());
             SkyFrame frame = asLongitude != null
@@ -147,7 +143,7 @@ public final class FieldAnnotations {
             if (frame != null
                     && hasCoordinateName(other)
                     && (field.getName().length() > 1 || isInSameTable(field, other, tableFields))) {
-                return getUcd(frame, asLongitude != null);
+                return CoordinateUcds.getUcd(frame, asLongitude != null);
             }
         }
         return "";
@@ -167,22 +163,5 @@ public final class FieldAnnotations {
                                 .anyMatch(input -> input.qualifiedOnly()
                                         && input.getName().equalsIgnoreCase(field.getName())
                                         && input.qualifier().equals(other.qualifier())));
-    }
-
-    /** Returns the frame whose longitude or latitude the UCD of {@code field} names, or null. */
-    static @Nullable SkyFrame findFrame(Field field, boolean isLongitude) {
-        String ucd = field.schema().ucd().toLowerCase(Locale.ROOT);
-        return Stream.of(SkyFrame.ICRS, SkyFrame.GALACTIC, SkyFrame.ECLIPTIC)
-                .filter(frame -> ucd.startsWith(getUcd(frame, isLongitude)))
-                .findFirst()
-                .orElse(null);
-    }
-
-    static String getUcd(SkyFrame frame, boolean isLongitude) {
-        return switch (frame) {
-            case ICRS, FK5 -> isLongitude ? "pos.eq.ra" : "pos.eq.dec";
-            case GALACTIC -> isLongitude ? "pos.galactic.lon" : "pos.galactic.lat";
-            case ECLIPTIC -> isLongitude ? "pos.ecliptic.lon" : "pos.ecliptic.lat";
-        };
     }
 }

@@ -271,14 +271,22 @@ final class FromBinder {
         return Decorrelator.joinLateral(type, leftBuilder.getRelation(), rightBuilder.getRelation(), resolved);
     }
 
-    /** Returns true if a CASE in {@code condition} reads both inputs and contains a subquery that can fail. */
+    /** Returns true if a conditional in {@code condition} reads both inputs and guards a subquery that can fail. */
     private static boolean guardsByBothInputs(Scalar condition, Scope scope, Relation left, Relation right) {
         RelationBuilder pairs = new RelationBuilder(scope, Relations.join(JoinType.INNER, left, right, Constant.TRUE));
         return Scalars.contains(
                 condition,
-                part -> Scalars.matchCall(part, Function.CASE) != null
-                        && Scalars.contains(part, term -> pairs.canFail(scope.deferredValues.get(term)))
+                part -> part instanceof Call call
+                        && isConditional(call)
+                        && call.arguments().stream()
+                                .skip(call.function() == Function.COALESCE ? 1 : 0)
+                                .anyMatch(argument -> Scalars.contains(
+                                        argument, term -> pairs.canFail(scope.deferredValues.get(term))))
                         && readsBothInputs(part, scope, left, right));
+    }
+
+    private static boolean isConditional(Call call) {
+        return call.function() == Function.CASE || call.function() == Function.COALESCE;
     }
 
     /** Returns the conjuncts without subqueries if a subquery can fail for some rows of an input; otherwise none. */
@@ -301,6 +309,10 @@ final class FromBinder {
                 JoinCondition.analyze(new Relation.Join(JoinType.INNER, left, right, Scalars.conjoin(guards)));
         return !analyzed.keys().isEmpty()
                 || analyzed.distance() != null
+                // A subquery that reads both inputs is no join key.
+                || Scalars.contains(
+                        condition,
+                        term -> scope.deferredValues.containsKey(term) && readsBothInputs(term, scope, left, right))
                 || Scalars.getConjuncts(condition).stream()
                         .allMatch(conjunct ->
                                 guards.contains(conjunct) || !readsBothInputs(conjunct, scope, left, right));
@@ -321,7 +333,7 @@ final class FromBinder {
         return Relations.join(type, left.relation(), Relations.rename(matches, copies), Relations.matchCopies(copies));
     }
 
-    /** A CASE over one input is resolved whole, so that its conditions guard its subqueries, as do the {@code guards} on that input. */
+    /** A conditional over one input is resolved whole, so that its conditions guard its subqueries, as do the {@code guards} on that input. */
     private static Scalar resolveInInputs(
             Scalar value, List<Scalar> guards, Scope scope, RelationBuilder left, RelationBuilder right) {
         if (!Scalars.referencesAny(value, scope.deferredValues.keySet())) {
@@ -331,7 +343,7 @@ final class FromBinder {
         boolean usesRight =
                 !Collections.disjoint(dependencies, right.getRelation().getColumns());
         if (value instanceof Call call
-                && (call.function() != Function.CASE
+                && (!isConditional(call)
                         || (usesRight
                                 && !Collections.disjoint(
                                         dependencies, left.getRelation().getColumns())))) {

@@ -86,6 +86,9 @@ final class GeometryBinder {
             second = second.convertTo(frame);
         } else if (name.startsWith("COORD")) {
             checkSingleFrame(name, first.system());
+            if (name.equals("COORDSYS")) {
+                first.system().checkDefaultFrame(SkyFrame.ICRS);
+            }
             expressions.getScope().pointSystems.put(call, first.system());
         }
         return switch (name) {
@@ -120,24 +123,23 @@ final class GeometryBinder {
         CoordinateSystem system = Objects.requireNonNullElseGet(
                 expressions.getScope().pointSystems.get(call),
                 () -> requireGeometry(name, call.operand(0)).system());
-        return system.equals(CoordinateSystem.DEFAULT)
-                ? null
-                : FieldAnnotations.createCoordinate(system.frame(), name.equals("COORD1"));
+        if (system.equals(CoordinateSystem.DEFAULT)) {
+            return null;
+        }
+        Field coordinate = FieldAnnotations.createCoordinate(system.frame(), name.equals("COORD1"));
+        return system.origin() == CoordinateSystem.Origin.UNCERTAIN
+                ? coordinate.withAnnotations(
+                        "deg", CoordinateUcds.getUncertainUcd(system.frame()), "", Field.Position.OTHER)
+                : coordinate;
     }
 
-    /** Returns the system of a position. A coordinate without a source, such as a constant, has that of the other. */
-    private CoordinateSystem inferSystem(@Nullable Field longitude, @Nullable Field latitude) {
-        if (longitude != null && latitude != null) {
-            return CoordinateSystem.inferFromColumns(longitude, latitude);
-        }
-        Field source = longitude != null ? longitude : latitude;
-        Field coordinate = source == null
-                ? null
-                : FieldAnnotations.convertCoordinate(
-                        source, expressions.getScope().getVisibleFields());
-        return coordinate == null
-                ? CoordinateSystem.DEFAULT
-                : CoordinateSystem.inferFromColumns(coordinate, coordinate);
+    /** Returns the system of {@code position}, whose coordinates have the sources {@code longitude} and {@code latitude}. */
+    private CoordinateSystem inferSystem(@Nullable Field longitude, @Nullable Field latitude, List<Scalar> position) {
+        return CoordinateSystem.inferFromColumns(
+                longitude,
+                latitude,
+                position.stream().anyMatch(value -> Scalars.getColumns(value).isEmpty()),
+                expressions.getScope().getVisibleFields());
     }
 
     /** Returns the point of two coordinates, in the system that they imply. */
@@ -146,7 +148,7 @@ final class GeometryBinder {
         Field longitude = expressions.findSource(longitudeNode, position.getFirst());
         Field latitude = expressions.findSource(latitudeNode, position.getLast());
         position.replaceAll(value -> Coercions.toDouble(name, value));
-        return new Geometry(GeometryType.POINT, inferSystem(longitude, latitude), position);
+        return new Geometry(GeometryType.POINT, inferSystem(longitude, latitude, position), position);
     }
 
     /** Returns the coordinates that a HEALPix index is computed from: ICRS, if the query names the point's frame. */
@@ -305,7 +307,8 @@ final class GeometryBinder {
                 if (!systems.isEmpty() && !declared.isExplicit()) {
                     Field longitude = previousField;
                     Field latitude = field;
-                    systems.set(systems.size() - 1, () -> inferSystem(longitude, latitude));
+                    List<Scalar> position = List.of(numbers.getLast(), value);
+                    systems.set(systems.size() - 1, () -> inferSystem(longitude, latitude, position));
                 }
                 numbers.add(value);
                 systems.add(Suppliers.ofInstance(declared));
@@ -353,7 +356,10 @@ final class GeometryBinder {
             List<Scalar> position = numbers.subList(index, index + 2);
             SkyFrame computedFrame = FrameConversion.findTargetFrame(position);
             CoordinateSystem system = systems.get(index).get();
-            if (system.equals(CoordinateSystem.DEFAULT)) {
+            if (system.origin() == CoordinateSystem.Origin.UNCERTAIN && declared.isExplicit()) {
+                system.checkDefaultFrame(declared.frame());
+                system = declared;
+            } else if (system.equals(CoordinateSystem.DEFAULT)) {
                 system = computedFrame == null
                         ? declared
                         : new CoordinateSystem(computedFrame, CoordinateSystem.Origin.INFERRED);

@@ -154,7 +154,7 @@ public final class QueryBinder {
             fields.add(Field.create(
                             "column" + (index + 1),
                             new Column(valuesByColumn.getLast().getFirst().type()))
-                    .withAnnotations("", FieldAnnotations.mergeCoordinateUcds(ucds), "", Field.Position.OTHER));
+                    .withAnnotations("", CoordinateUcds.mergeAlternatives(ucds), "", Field.Position.OTHER));
         }
         List<Column> columns = fields.stream().map(Field::column).toList();
         List<List<Constant>> constantRows = new ArrayList<>();

@@ -123,12 +123,14 @@ final class RelationBuilder {
         return scope.deferredValues.isEmpty() ? value : expand(value, new ArrayList<>());
     }
 
-    /** {@code guards} are the conditions, in order, under which the enclosing CASE expressions evaluate the value. */
+    /** {@code guards} are the conditions, in order, under which the enclosing CASE and COALESCE calls evaluate the value. */
     private Scalar expand(Scalar value, List<Scalar> guards) {
         if (value instanceof Call call) {
-            return call.function() == Function.CASE
-                    ? expandCase(call, guards)
-                    : call.mapArguments(argument -> expand(argument, guards));
+            return switch (call.function()) {
+                case CASE -> expandCase(call, guards);
+                case COALESCE -> expandCoalesce(call, guards);
+                default -> call.mapArguments(argument -> expand(argument, guards));
+            };
         }
         if (!(value instanceof Column placeholder) || !scope.deferredValues.containsKey(placeholder)) {
             return value;
@@ -158,6 +160,16 @@ final class RelationBuilder {
         }
         arguments.add(expand(call.arguments().getLast(), guards));
         return new Call(Function.CASE, call.type(), arguments);
+    }
+
+    private Scalar expandCoalesce(Call call, List<Scalar> outerGuards) {
+        List<Scalar> guards = new ArrayList<>(outerGuards);
+        List<Scalar> arguments = new ArrayList<>();
+        for (Scalar argument : call.arguments()) {
+            arguments.add(expand(argument, guards));
+            guards.add(Scalars.createPredicate(Function.IS_NULL, arguments.getLast()));
+        }
+        return new Call(Function.COALESCE, call.type(), arguments);
     }
 
     boolean canFail(@Nullable DeferredValue value) {

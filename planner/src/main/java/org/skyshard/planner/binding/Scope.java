@@ -10,7 +10,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlWindow;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +117,15 @@ final class Scope {
 
     boolean isAggregated() {
         return !aggregates.isEmpty() || !groupedColumns.isEmpty();
+    }
+
+    /** Runs {@code binding} in the clause of the operands of {@code call}, which decides whether a name is a column or an alias. */
+    <T> T bindInOperands(SqlCall call, Supplier<T> binding) {
+        if (call.getKind() == SqlKind.OVER) {
+            return bindInClause(Clause.WINDOW_ARGUMENT, binding);
+        }
+        boolean isAggregate = clause != Clause.WINDOW_ARGUMENT && AggregateBinder.isAggregate(call);
+        return bindInClause(isAggregate ? Clause.AGGREGATE_ARGUMENT : clause, binding);
     }
 
     <T> T bindInClause(Clause newClause, Supplier<T> binding) {

@@ -20,7 +20,7 @@ final class SelectList {
     record Item(
             String name, @Nullable SqlNode node, @Nullable Field field) {}
 
-    /** A bound item. {@code source} supplies the annotations of a plain column reference or of IN_UNIT. */
+    /** A bound item. {@code source} supplies the annotations of a column reference, or the derived ones of an expression. */
     record Output(
             String name,
             Scalar value,
@@ -74,7 +74,7 @@ final class SelectList {
                             expressions.getScope().getVisibleFields(),
                             items.stream().map(Item::name)));
         }
-        String unit = new UnitBinder(expressions).getResultUnit(node);
+        String unit = node.isA(SqlKind.QUERY) ? "" : new UnitBinder(expressions).deriveUnit(node);
         if (!unit.isEmpty()) {
             Field coordinate = expressions.findSource(node, value);
             return new Output(

@@ -108,7 +108,7 @@ final class SetOperationBinder {
                 ? first
                 : first.withAnnotations(
                         first.schema().unit(),
-                        firstUcd.isEmpty() ? secondUcd : FieldAnnotations.MIXED_UCD,
+                        CoordinateUcds.mergeAlternatives(List.of(firstUcd, secondUcd)),
                         first.schema().description(),
                         Field.Position.OTHER);
     }

@@ -11,6 +11,7 @@ import org.skyshard.plan.Function;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.InvalidCallException;
 import org.skyshard.planner.typing.Literals;
@@ -40,7 +41,7 @@ final class UnitBinder {
     }
 
     /** Returns the unit that a function gives whatever its arguments' units are; empty for any other node. */
-    String getResultUnit(SqlNode node) {
+    private String getResultUnit(SqlNode node) {
         return switch (ExpressionBinder.getFunctionName(node)) {
             case "DISTANCE",
                     "COORD1",
@@ -65,13 +66,15 @@ final class UnitBinder {
     }
 
     /** Returns an empty string if the unit is unknown. That includes any product: {@code ra * 3600} is hardly in degrees. */
-    private String deriveUnit(SqlNode node) {
+    String deriveUnit(SqlNode node) {
         if (node instanceof SqlIdentifier identifier) {
             String aliasedUnit = expressions.mapAlias(identifier, this::deriveUnit);
             Field field = expressions.findField(identifier);
             return aliasedUnit != null
                     ? aliasedUnit
-                    : field == null ? "" : field.schema().unit();
+                    : field == null || !Types.isNumeric(field.column().type())
+                            ? ""
+                            : field.schema().unit();
         }
         if (node.isA(SqlKind.QUERY)) {
             return new OperatorBinder(expressions)
@@ -79,9 +82,12 @@ final class UnitBinder {
                     .schema()
                     .unit();
         }
-        if (!(node instanceof SqlCall call)) {
-            return "";
-        }
+        return node instanceof SqlCall call
+                ? expressions.getScope().bindInOperands(call, () -> deriveCallUnit(call))
+                : "";
+    }
+
+    private String deriveCallUnit(SqlCall call) {
         String resultUnit = getResultUnit(call);
         if (!resultUnit.isEmpty()) {
             return resultUnit;

@@ -11,9 +11,11 @@ import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.logical.ChunkLocality;
 import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Estimator;
+import org.skyshard.planner.logical.Failures;
 import org.skyshard.planner.logical.JoinCondition;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
@@ -50,7 +52,7 @@ final class JoinOrdering {
     Relation rewrite(Relation relation) {
         List<Relation> components = new ArrayList<>();
         List<Scalar> conjuncts = new ArrayList<>();
-        flatten(relation, components, conjuncts);
+        flatten(relation, false, components, conjuncts);
         if (components.size() < 3 || components.size() > MAXIMUM_RELATIONS) {
             return Relations.mapInputs(relation, this::rewrite);
         }
@@ -64,14 +66,42 @@ final class JoinOrdering {
         return components.getFirst();
     }
 
-    private static void flatten(Relation relation, List<Relation> components, List<Scalar> conjuncts) {
-        if (relation instanceof Relation.Join join && join.type() == JoinType.INNER) {
-            flatten(join.left(), components, conjuncts);
-            flatten(join.right(), components, conjuncts);
+    /**
+     * @param guardsFailure true if an enclosing condition can fail for the rows of {@code relation}. Its joins then stay
+     *     together, since they may drop those rows, unless that would force a product
+     */
+    private static void flatten(
+            Relation relation, boolean guardsFailure, List<Relation> components, List<Scalar> conjuncts) {
+        if (relation instanceof Relation.Join join
+                && join.type() == JoinType.INNER
+                && (!guardsFailure || containsProduct(join))) {
+            for (Relation input : join.getInputs()) {
+                flatten(input, guardsFailure || canFailForInput(join, input), components, conjuncts);
+            }
             conjuncts.addAll(Scalars.getConjuncts(join.condition()));
         } else {
             components.add(relation);
         }
+    }
+
+    private static boolean canFailForInput(Relation.Join join, Relation input) {
+        return Scalars.contains(
+                join.condition(),
+                term -> term instanceof Call call
+                        && Scalars.isFallible(call)
+                        && Scalars.referencesAny(call, input.getColumns())
+                        && Failures.canFail(join, call));
+    }
+
+    private static boolean containsProduct(Relation relation) {
+        return relation instanceof Relation.Join join
+                && join.type() == JoinType.INNER
+                && (isProduct(JoinCondition.analyze(join))
+                        || join.getInputs().stream().anyMatch(JoinOrdering::containsProduct));
+    }
+
+    private static boolean isProduct(JoinCondition condition) {
+        return condition.distance() == null && condition.keys().isEmpty();
     }
 
     private Relation.Join chooseJoin(List<Relation> components, List<Scalar> conjuncts) {
@@ -97,7 +127,7 @@ final class JoinOrdering {
         if (ChunkLocality.isOverlapJoin(join, condition, chunkMaps)) {
             return Locality.OVERLAP;
         }
-        if (condition.distance() == null && condition.keys().isEmpty()) {
+        if (isProduct(condition)) {
             return Locality.PRODUCT;
         }
         return ChunkLocality.isParentKeyJoin(join, condition)

@@ -1,0 +1,114 @@
+package org.skyshard.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.planner.api.PlannerOptions;
+
+/** A position whose system cannot be derived is an error exactly if the result depends on that system. */
+class AmbiguousFrameTest {
+    private static final String TABLE = "(VALUES (10.0, 20.0, 11.0, 21.0, 5.0, 0.25, 0.5, 0.75, 0.125, 0.375))"
+            + " t (ra, dec, x, y, l, b, ra_x, dec_x, dx, dy)";
+
+    /** Each passes the coordinates p and q to the function in a different way. */
+    private static final List<String> SOURCES = List.of(
+            "(SELECT *, $p AS p, $q AS q FROM $t) s",
+            "(SELECT *, CAST($p AS DOUBLE) AS p, COALESCE($q, 0) AS q FROM $t) s",
+            "(SELECT *, $p AS p, $q AS q FROM $t UNION SELECT *, $p, $q FROM $t) s",
+            "(SELECT *, $p AS p, $q AS q FROM $t INTERSECT SELECT *, $p, $q FROM $t) s",
+            "$t, LATERAL (VALUES ($p, $q)) s (p, q)");
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        x | y + b | POINT(ra, dec)
+        x | y + b | POINT('GALACTIC', 1, 2)
+        x | y + 2 * b | POINT(ra, dec)
+        x + 0 | b | POINT(ra, dec)
+        10 | 20 + b | POINT(ra, dec)
+        x + l | y + b | POINT(ra, dec)
+        l * 1 + dx | b * 1 + dy | POINT(ra, dec)
+        (l + l) / 2 + dx | (b + b) / 2 + dy | POINT(ra, dec)
+        x + ra_x | y + dec_x | POINT(l, b)
+        x + ra_x | y + dec_x | POINT(l + dx, b + dy)
+        l + ra_x | b + dec_x | POINT(ra, dec)
+        ra | b | POINT(ra, dec)
+        DEGREES(ATAN2(SIN(RADIANS(l)), COS(RADIANS(l)))) | DEGREES(ASIN(SIN(RADIANS(b)))) | POINT(ra, dec)
+        COORD1(POINT(x, y + b)) | COORD2(POINT(x, y + b)) | POINT(ra, dec)
+        CASE WHEN x > 0 THEN l ELSE b END | CASE WHEN x > 0 THEN b ELSE l END | POINT(ra, dec)
+        """)
+    void rejectsAPositionWhoseSystemDecidesTheResult(String longitude, String latitude, String otherPoint) {
+        for (String sql : createQueries(longitude, latitude, otherPoint)) {
+            assertThatThrownBy(() -> computeNumber(sql), "%s", sql)
+                    .hasMessageContaining("declare the system, as in POINT('ICRS'");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        x | y + b | POINT(1, 2) | ICRS | POINT('ICRS', 1, 2)
+        l + dx | b + dy | POINT(l, b) | GALACTIC |
+        l + dx | b + dy | POINT(l - dx, b - dy) | GALACTIC | POINT('GALACTIC', l - dx, b - dy)
+        l | b + dy | POINT(ra, dec) | GALACTIC |
+        l + dx / 3600 | b - 0.001 * dy | POINT(ra, dec) | GALACTIC |
+        ABS(l) | ABS(b) | POINT(ra, dec) | GALACTIC |
+        ra | dec + b | POINT('GALACTIC', 1, 2) | ICRS |
+        ra | y + b | POINT(l, b) | ICRS |
+        ra + dx | dec + b | POINT(ra, dec) | ICRS |
+        ra + dx | dec + dy | POINT('GALACTIC', 1, 2) | ICRS |
+        x + ra_x | y + dec_x | POINT(ra, dec) | ICRS |
+        x | y + b * COS(dx) / 3600 | POINT(ra, dec) | ICRS |
+        GALACTIC_L(ra, dec) + dx | GALACTIC_B(ra, dec) + dy | POINT(ra, dec) | GALACTIC |
+        """)
+    void answersIfEveryPossibleSystemGivesOneResult(
+            String longitude, String latitude, String otherPoint, String expectedSystem, String declaredOtherPoint) {
+        double expected = computeNumber("SELECT DISTANCE(POINT('%s', %s, %s), %s) FROM %s"
+                .formatted(
+                        expectedSystem,
+                        longitude,
+                        latitude,
+                        declaredOtherPoint == null ? otherPoint : declaredOtherPoint,
+                        TABLE));
+        for (String sql : createQueries(longitude, latitude, otherPoint)) {
+            assertThat(computeNumber(sql)).as(sql).isCloseTo(expected, within(1e-9));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "COORDSYS(POINT(x, y + b))",
+                "CIRCLE('ICRS', POINT(x, y + b), 1)",
+                "POLYGON(x, y + b, ra, dec, 0, 0)",
+                "CASE WHEN x > 0 THEN POINT(x, y + b) ELSE POINT(ra, dec) END",
+                "DISTANCE(ra, dec, x, y + b)",
+                "CONTAINS(POINT(ra, dec), BOX(x, y + b, 1, 1))"
+            })
+    void rejectsAnAmbiguousPositionInEveryFunction(String expression) {
+        assertThatThrownBy(() -> computeNumber("SELECT " + expression + " FROM " + TABLE))
+                .hasMessageContaining("the coordinate system of a position is ambiguous");
+    }
+
+    private static List<String> createQueries(String longitude, String latitude, String otherPoint) {
+        return Stream.concat(
+                        Stream.of("POINT($p, $q), $o) FROM $t", "$o, POINT($p, $q)) FROM $t"),
+                        SOURCES.stream().map(source -> "POINT(p, q), $o) FROM " + source))
+                .map(text -> "SELECT DISTANCE("
+                        + text.replace("$p", longitude)
+                                .replace("$q", latitude)
+                                .replace("$o", otherPoint)
+                                .replace("$t", TABLE))
+                .toList();
+    }
+
+    private static double computeNumber(String sql) {
+        return (Double) PlanRunner.execute(TestCatalog.WITH_ORPHANS, PlannerOptions.DEFAULT, sql, 0)
+                .getFirst()
+                .getFirst();
+    }
+}
