@@ -12,9 +12,6 @@
 
 **Cost.** A download that has queued for 10 minutes goes to the end of the queue. POST requests, such as synchronous queries, still have no timeout, since they may run for any time.
 
-**Open.** `-o` does not copy a POSIX ACL, for which Java has no API. The group bits of such a file hold the ACL's mask, so the owning group gets the rights of the mask.
-`Files.copy` would carry the ACL over, but only with the old contents, which costs every replacement their time and space. The test is `KnownIssuesTest.keepsTheAclOfAReplacedOutputFile`.
-
 **Tests.** `TapClientTimeoutTest` and `ClientCommandTest`, in which `syncsEveryFileAndNewDirectoryOfAnExport` records the export's syncs.
 
-The loss of an ACL is the known issue SEC8.
+The first fix lost ACLs: see [SEC8](bug-sec8-output-drops-acl.md).

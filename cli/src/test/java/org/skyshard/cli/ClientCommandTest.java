@@ -133,6 +133,35 @@ class ClientCommandTest {
         assertThat(Files.getPosixFilePermissions(output)).isEqualTo(PosixFilePermissions.fromString(permissions));
     }
 
+    /** The ACL is what {@code setfacl -m u:1234:rw} makes of mode 600. A default ACL is inherited by new files. */
+    @ParameterizedTest
+    @CsvSource({"result.csv,system.posix_acl_access", ".,system.posix_acl_default"})
+    void keepsTheAclOfAReplacedFile(String aclFileName, String attribute) throws Exception {
+        startServer(ClientCommandTest::sendResult);
+        Path output = Files.writeString(directory.resolve("result.csv"), "old result");
+        Files.setPosixFilePermissions(output, PosixFilePermissions.fromString("rw-r-----"));
+        String acl = "0200000001000600ffffffff02000600d204000004000000ffffffff10000600ffffffff20000000ffffffff";
+        assumeThat(runPython(
+                        "os.setxattr(path, '" + attribute + "', bytes.fromhex('" + acl + "'))",
+                        directory.resolve(aclFileName)))
+                .as("requires python3 and a file system with ACLs")
+                .isEmpty();
+        String printRights = "print(os.stat(path).st_mode, [os.getxattr(path, name) for name in os.listxattr(path)])";
+        String expectedRights = runPython(printRights, output);
+        assertThat(runCommand("query", "-o", output.toString(), "SELECT 1")).isZero();
+        assertThat(output).hasContent("n\n1\n");
+        assertThat(runPython(printRights, output)).isEqualTo(expectedRights);
+    }
+
+    /** Returns the standard output and error. */
+    private static String runPython(String statement, Path path) throws IOException {
+        Process process = new ProcessBuilder(
+                        "env", "python3", "-c", "import os, sys; path = sys.argv[1]; " + statement, path.toString())
+                .redirectErrorStream(true)
+                .start();
+        return new String(process.getInputStream().readAllBytes(), UTF_8);
+    }
+
     @Test
     void writesNoCsvIntoAFileThatIsNamedForAnotherFormat() throws IOException {
         startServer(ClientCommandTest::sendResult);

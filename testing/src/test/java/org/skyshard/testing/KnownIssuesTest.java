@@ -2,7 +2,6 @@ package org.skyshard.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -21,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cli.release.ReleaseClient;
-import org.skyshard.cli.terminal.OutputFiles;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
@@ -105,29 +103,6 @@ class KnownIssuesTest {
             }
             fail("an edited file was refused", failure);
         }
-    }
-
-    /** The ACL is what {@code setfacl -m u:1234:rw} makes of mode 600. */
-    @Test
-    @ExpectedToFail(value = "SEC8", withExceptions = AssertionError.class)
-    void keepsTheAclOfAReplacedOutputFile() throws Exception {
-        Path source = Files.createFile(directory.resolve("result.csv"));
-        Path target = Files.createFile(directory.resolve("result.part"));
-        String acl = "0200000001000600ffffffff02000600d204000004000000ffffffff10000600ffffffff20000000ffffffff";
-        assumeTrue(
-                runPython("os.setxattr(path, 'system.posix_acl_access', bytes.fromhex('" + acl + "'))", source) == 0,
-                "requires python3 and a file system with ACLs");
-        OutputFiles.copyAccessRights(source, target);
-        assertThat(runPython("os.getxattr(path, 'system.posix_acl_access')", target))
-                .isZero();
-    }
-
-    /** Returns the exit status. Java has no API for POSIX ACLs. */
-    private static int runPython(String statement, Path path) throws IOException, InterruptedException {
-        return new ProcessBuilder(
-                        "env", "python3", "-c", "import os, sys; path = sys.argv[1]; " + statement, path.toString())
-                .start()
-                .waitFor();
     }
 
     private static String formatFitsHeader(String cards) {
