@@ -17,7 +17,7 @@ A second such test found faults on both sides:
 | A commented repetition of the header, or `# Observed 2MASS H band`, gave units, and the positions were refused. | A repetition is ignored, `H` is no unit, and a comment of over two fields needs two that look like units, or an angle's under `ra`. |
 | The first row `-,H` was lost. | A row that is no comment needs two of the ambiguous units `h`, `rad` and `arcmin`. |
 
-**Cost.** Prose such as `# all angles are in radians` is not interpreted, nor are unassignable units if the right ascension has a name such as `alpha`.
+**Cost.** [Prose](bug-hours-in-prose-load-as-degrees.md) has its own rules. Unassignable units are ignored if the right ascension has a name such as `alpha`.
 A comment such as `# (h)` that is meant for another column, but is not under it, needs `unit: deg` for `ra`.
 
 **Tests.** `CsvFormatTest.keepsAFirstRowWithOneWordThatMayBeAUnit`, `CsvFormatTest.readsTheUnitsUnderTheNames`.

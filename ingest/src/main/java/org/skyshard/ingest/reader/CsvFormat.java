@@ -1,5 +1,7 @@
 package org.skyshard.ingest.reader;
 
+import org.skyshard.ingest.reader.column.AbbreviatedIntegers;
+import org.skyshard.ingest.reader.csv.DescribedUnits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,9 +53,11 @@ final class CsvFormat implements TableFormat {
             List<String> names = rows.getNames();
             List<TypeInference> inferences =
                     Stream.generate(TypeInference::new).limit(names.size()).toList();
+            DescribedUnits describedUnits = new DescribedUnits(file, header);
             long rowCount = 0;
             for (CsvRow row; (row = rows.readRow()) != null; rowCount++) {
                 splitter.addRow(rowCount, rows.getLineNumber(row));
+                describedUnits.addRow(row);
                 for (int column = 0; column < names.size(); column++) {
                     inferences
                             .get(column)
@@ -88,7 +92,7 @@ final class CsvFormat implements TableFormat {
                 columns.add(new ColumnSchema(
                         names.get(column),
                         type == null ? inference.getFallbackType() : type,
-                        header.getUnit(column),
+                        header.getUnit(column).isEmpty() ? describedUnits.getUnit(column) : header.getUnit(column),
                         "",
                         ""));
             }
@@ -106,6 +110,9 @@ final class CsvFormat implements TableFormat {
             List<RoundedIntegerDetector> roundedIntegers = Stream.generate(RoundedIntegerDetector::new)
                     .limit(indexes.length)
                     .toList();
+            List<AbbreviatedIntegers> abbreviatedIntegers = Stream.generate(AbbreviatedIntegers::new)
+                    .limit(indexes.length)
+                    .toList();
             long fileRow = split.firstRow();
             for (CsvRow row; (row = rows.readRow()) != null; collector.finishRow(), fileRow++) {
                 for (int column = 0; column < indexes.length; column++) {
@@ -113,6 +120,7 @@ final class CsvFormat implements TableFormat {
                     DataType type = columns.get(column).type();
                     if (ColumnTypes.isInteger(type)) {
                         roundedIntegers.get(column).addValue(fileRow, field);
+                        field = abbreviatedIntegers.get(column).expandValue(fileRow, field);
                     }
                     if (field.isEmpty()
                             || type == DataType.VARCHAR
@@ -130,6 +138,9 @@ final class CsvFormat implements TableFormat {
             }
             for (int column = 0; column < indexes.length; column++) {
                 MalformedValue rounded = roundedIntegers.get(column).findRoundedValue();
+                if (rounded == null) {
+                    rounded = abbreviatedIntegers.get(column).findRoundedValue();
+                }
                 if (rounded != null) {
                     throw file.createError(rounded.row(), columns.get(column).name(), rounded.problem());
                 }

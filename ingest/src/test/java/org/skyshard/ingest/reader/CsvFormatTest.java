@@ -446,6 +446,56 @@ class CsvFormatTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            '# RA in hours, Dec in degrees~id,ra,dec~1,2.5,0.5' | [, h, ]
+            'id,ra,dec~# Positions are given in decimal hours and degrees.~1,2.5,0.5' | [, h, ]
+            '# id ra dec~# all angles are in radians~1 2.5 -0.5' | [, rad, rad]
+            '# Right ascension (J2000, hours)~id,RAJ2000,DEJ2000,ra_err~1,2.5,0.5,1' | [, h, , ]
+            '# R.A. and Dec. are in hours and degrees~id,ra,dec~1,2.5,0.5' | [, h, ]
+            '# alpha: right ascension [h]~# delta: declination [deg]~id,alpha,delta~1,2.5,0.5' | [, h, ]
+            '# x is in hours; y is in degrees~id,x,y~1,2.5,0.5' | [, h, ]
+            '# We use decimal hours for the RA~id,ra,dec~1,2.5,0.5' | [, h, ]
+            '# The right ascension is given~# in hours~id,ra,dec~1,2.5,0.5' | [, h, ]
+            '# Units: hours, degrees~id,ra,dec~1,2.5,0.5' | [, h, ]
+            'Targets with RA in hours~id,ra,dec~1,2.5,0.5' | [, h, ]
+            'id,RA (h),Dec (deg)~1,2.5,0.5' | [, h, ]
+            'id,ra_rad,dec_rad~1,2.5,0.5' | [, rad, rad]
+            '# RA in hours~id,ra,dec~1,30.5,0.5' | [, , ]
+            '# RA in hours~id,ra_deg,dec~1,2.5,0.5' | [, , ]
+            '# RA in degrees, not in hours~id,ra,dec~1,2.5,0.5' | [, , ]
+            '# RA converted from hours to degrees~id,ra,dec~1,2.5,0.5' | [, , ]
+            '# RA was given in hours and is converted to degrees here~id,ra,dec~1,2.5,0.5' | [, h, ]
+            '# Stars with RA between 0 and 1 hours~id,ra,dec~1,2.5,0.5' | [, , ]
+            '# RA and Dec of the stars, with the exposure time in hours~id,ra,dec,t~1,2.5,0.5,1' | [, , , ]
+            '# columns: id, ra, dec, t (hours)~id,ra,dec,t~1,2.5,0.5,1' | [, , , h]
+            '# RA, Dec (hour angle below 2)~id,ra,dec~1,2.5,0.5' | [, , ]
+            '# Positions in H band~id,ra,dec~1,2.5,0.5' | [, , ]
+            '# Positions from Gaia. Observed in hours of darkness~id,ra,dec~1,2.5,0.5' | [, , ]
+            '# ra, dec: position~# position angle in radians~id,ra,dec,pa~1,2.5,0.5,1' | [, , , ]
+            '# ra dec (rad is the radius)~id,ra,dec,rad~1,2.5,0.5,1' | [, , , ]
+            'id,ra_h,dec_h~1,2.5,0.5' | [, , ]
+            """)
+    void readsHoursAndRadiansFromProseAndColumnNames(String text, String units) throws IOException {
+        readsTheUnitsUnderTheNames(text, units);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            'signs~-+-~++-~+++' | [[-+-], [++-], [+++]]
+            'signs~-+-~Vega' | [[-+-], [Vega]]
+            'signs~---~++-~+-+' | [[---], [++-], [+-+]]
+            'signs~+++~--+-~+-+' | [[+++], [--+-], [+-+]]
+            'signs,n~-+-,-~abc,1' | [[-+-, null], [abc, 1]]
+            'name~Vega~---~Deneb' | [[Vega], [---], [Deneb]]
+            'name~----~Vega~Deneb' | [[Vega], [Deneb]]
+            'ra~hms~---~1.5' | [[1.5]]
+            """)
+    void keepsLeadingValuesThatResembleARule(String text, String rows) throws IOException {
+        assertThat(getRows(readTable(text.replace('~', '\n').getBytes(StandardCharsets.UTF_8))))
+                .hasToString(rows);
+    }
+
+    @ParameterizedTest
     @CsvSource({"H", "h", "rad"})
     void keepsAFirstRowWithOneWordThatMayBeAUnit(String value) throws IOException {
         assertThat(getRows(readTable(("name,band\n-," + value + "\nA,3\nB,4\n").getBytes(StandardCharsets.UTF_8))))
@@ -462,15 +512,31 @@ class CsvFormatTest {
 
     @Test
     void readsExactIntegersInExponentNotation() {
-        TableFile file =
-                TableFile.wrapBytes("x\n1e+05\n1.234567E7\n1.234570000000e+11\n".getBytes(StandardCharsets.UTF_8), "t");
+        assertThat(readIntegers("1e+05", "1.234567E7", "1.234570000000e+11"))
+                .hasToString("[[100000], [12345670], [123457000000]]");
+    }
+
+    /** R writes whichever notation is shorter, whereas C's %g abbreviates every integer of that length. */
+    @Test
+    void readsAnAbbreviatedIntegerIfAnotherOfItsLengthHasAllDigits() {
+        assertThat(readIntegers("1.2345e+10", "12344999999")).hasToString("[[12345000000], [12344999999]]");
+        assertThatThrownBy(() -> readIntegers("2147483647", "1.2345e+10"))
+                .hasMessageStartingWith("t, row 2, column x: '1.2345e+10' lacks its last digits");
+        assertThatThrownBy(() -> readIntegers("1.23457E+11", "123456789012"))
+                .hasMessageContaining("lacks its last digits");
+        assertThatThrownBy(() -> readIntegers("1.23457e+06", "123456789012"))
+                .hasMessageContaining("lacks its last digits");
+    }
+
+    private static List<List<Object>> readIntegers(String... values) {
+        TableFile file = TableFile.wrapBytes(("x\n" + String.join("\n", values)).getBytes(StandardCharsets.UTF_8), "t");
         List<List<Object>> rows = new ArrayList<>();
         TableFiles.read(
                 file,
-                FileSplit.createWholeFile(3),
+                FileSplit.createWholeFile(values.length),
                 List.of(new ColumnSchema("x", DataType.BIGINT)),
                 batch -> rows.addAll(Batches.toRows(batch)));
-        assertThat(rows).hasToString("[[100000], [12345670], [123457000000]]");
+        return rows;
     }
 
     @Test

@@ -14,6 +14,9 @@ import org.skyshard.ingest.reader.input.TableFile;
 
 /** Appends a file's values to one column. A value that the column's type cannot hold is an error, never a NULL. */
 public final class ValueConverter {
+    static final String MISSING_DIGITS =
+            " lacks its last digits, as when a spreadsheet saves a long integer; save the column with all digits";
+
     private static final BigDecimal DECIMAL_LIMIT = BigDecimal.TEN.pow(38);
     private static final double EXACT_DOUBLE_LIMIT = 1e15;
     private static final int MAXIMUM_INTEGER_TEXT_LENGTH = 100;
@@ -53,7 +56,7 @@ public final class ValueConverter {
                     + "; save the column as integers, in pandas with the type Int64";
         }
         if (ColumnTypes.isInteger(column.type()) && isAbbreviatedInteger(text)) {
-            return " lacks its last digits, as when a spreadsheet saves a long integer; save the column with all digits";
+return MISSING_DIGITS;
         }
         if (column.type() == DataType.DOUBLE && TextValues.isNumber(text) && TextValues.losesDigitsAsDouble(text)) {
             return " would lose digits in a DOUBLE column; declare the column as BIGINT, DECIMAL or VARCHAR";
@@ -140,7 +143,7 @@ public final class ValueConverter {
     }
 
     /** Returns whether the value is a floating-point number, or its text, to which several integers round. */
-    private static boolean isRoundedInteger(Object value) {
+    static boolean isRoundedInteger(Object value) {
         return switch (value) {
             case Float number -> Math.ulp(number) > 1;
             case Double number -> Math.ulp(number) > 1;

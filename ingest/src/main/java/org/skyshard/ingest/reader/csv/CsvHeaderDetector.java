@@ -139,7 +139,7 @@ public final class CsvHeaderDetector {
         CsvRow names = new CsvRow(lineOffset + row.lineNumber(), row.fields(), row.quoted());
         CsvRow lastRow = row;
         List<String> units = List.of();
-        if (hasRuleAt(index + 2) && rows.get(index + 1).fields().stream().noneMatch(TextValues::isNumber)) {
+        if (hasRuleAt(index + 2) && mayBeUnitRow(rows.get(index + 1))) {
             units = HeaderRows.parseUnits(rows.get(index + 1));
             lastRow = rows.get(index + 2);
         } else if (index + 1 < rows.size() && isDecoration(rows.get(index + 1))) {
@@ -270,8 +270,17 @@ public final class CsvHeaderDetector {
                 || delimiter.isSpace() && HeaderRows.isShortRule(row);
     }
 
+    /** Applies to a row between the names and a rule. In a single column of text, both may be values. */
+    private boolean mayBeUnitRow(CsvRow row) {
+        return row.fields().stream().noneMatch(TextValues::isNumber)
+                && (row.fields().size() > 1
+                        || sample.isTyped(0)
+                        || row.quoted().get(0) && row.getField(0).contains(":")
+                        || HeaderRows.hasOnlyUnits(row));
+    }
+
     private boolean hasRuleAt(int index) {
-        return index < rows.size() && HeaderRows.isRule(rows.get(index));
+        return index < rows.size() && HeaderRows.isHeaderRule(rows.get(index), sample);
     }
 
     /** Returns false if the spaces are more likely part of the values of one column, or padding of another delimiter. */

@@ -86,6 +86,17 @@ final class CsvSample {
                 });
     }
 
+    /** Returns whether most rows after {@code row} have no letter or digit, as in a column of signs. */
+    boolean hasMostlySymbolsAfter(CsvRow row) {
+        List<CsvRow> laterRows = rows.stream()
+                .filter(other -> other.lineNumber() > row.lineNumber())
+                .toList();
+        long symbolRowCount = laterRows.stream()
+                .filter(other -> String.join("", other.fields()).codePoints().noneMatch(Character::isLetterOrDigit))
+                .count();
+        return typedColumns.isEmpty() && 2 * symbolRowCount > laterRows.size();
+    }
+
     private static String maskNumbers(String field) {
         return field.replaceAll("[-+]?\\d+", "#");
     }

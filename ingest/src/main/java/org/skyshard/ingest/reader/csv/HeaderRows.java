@@ -14,7 +14,7 @@ final class HeaderRows {
             "[\\[(]?(deg(rees?)?|arcsec|mas(/yr)?|mag|[num]?Jy|km/s)[\\])]?|[\\[(](-+|\\p{L}.*/.*|[kM]?pc|[dshK]|days?|yr|rad|[MRL]_?(sun|earth|jup))[\\])]");
 
     /** The units of a right ascension other than degrees. A capital H is a photometric band. */
-    private static final String HOUR_OR_RADIAN = "(?i:rad(ian)?s?|hrs?|hours?|hourangle)|h";
+    static final String HOUR_OR_RADIAN = "(?i:rad(ian)?s?|hrs?|hours?|hourangle)|h";
 
     /** These are also common column names, so one of them does not make a row of units. */
     private static final Pattern ANGLE_UNIT = Pattern.compile("[\\[(]?(" + HOUR_OR_RADIAN + "|(?i:arcmin))[\\])]?");
@@ -83,6 +83,15 @@ final class HeaderRows {
     static boolean isRule(CsvRow row) {
         return row.fields().stream().allMatch(RULE.asMatchPredicate())
                 && row.fields().stream().anyMatch(field -> field.length() >= MINIMUM_RULE_LENGTH);
+    }
+
+    /** As {@link #isRule}, but false if the row may be data of {@code sample}. */
+    static boolean isHeaderRule(CsvRow row, CsvSample sample) {
+        // A plus sign in a rule stands for a delimiter, so that the row lacks a field.
+        return isRule(row)
+                && (row.fields().size() < sample.getFieldCount()
+                        || row.fields().stream().noneMatch(field -> field.contains("+")))
+                && !sample.hasMostlySymbolsAfter(row);
     }
 
     /** Returns whether the row has only hyphens, in fields of different lengths, which no spelling of NULL gives. */
