@@ -10,10 +10,4 @@
 
 **Cost.** One more pass over a FITS table that has a checksum or is gzipped.
 
-**Open: an edited file is refused.** An independent model-run test found that astropy's `open`, a change of cells and `writeto` give a file that 202bcee loaded.
-In astropy 8.0.1, `_update_checksum` leaves both cards as they are unless `checksum` is passed, so the header still matches `CHECKSUM`. Changing 1.5 to 1.75 gave a file
-that differs from the original in one bit, so no reader can tell the edit from damage. The refusal stays, because the old bug was worse: it put wrong values into a
-release unnoticed, whereas the error names both causes and the remedy, `checksum=True`. Files from `mode='update'`, which renews the checksums, and files whose header
-changed, as with `Table.write`, load. The test is `KnownIssuesTest.readsAFitsTableThatWasEditedWithoutNewChecksums`.
-
-The refusal of an edited file is the known issue INPUT11.
+An edited file is refused too: see [INPUT11](bug-input11-edited-fits-file-is-refused.md).

@@ -14,6 +14,3 @@
 **Cost.** A file that quotes every field, and has text in a column that is mostly numbers, needs a declared type. A column with pages above 9 MB and above its share of the heap is written once more, uncompressed.
 
 **Tests.** `CsvFormatTest` (K3: `losesTheFirstRowOfAHeaderlessListOfWords`), `TableFilesTest.readsMrtRowsInUtf8WithoutTrailingSpaces`, `LargeParquetPagesTest`, `LargePageLoadTest`.
-
-`LargePageLoadTest` once exhausted its heap of 256 MB after the file had been read, while writing chunks. Heap histograms showed 145 MB live there, in a few large arrays for the rows of
-one chunk, which is the documented limit on parent rows and unrelated to pages. The test now uses chunks of 8 MB, with the same file and heap. That limit remains.

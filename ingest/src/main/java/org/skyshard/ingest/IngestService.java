@@ -1,5 +1,6 @@
 package org.skyshard.ingest;
 
+import org.skyshard.ingest.partition.UnitMemory;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Collections;
@@ -52,9 +53,6 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     /** The share of the heap in which all running units together sort. */
     private static final double SORT_MEMORY_FRACTION = 0.3;
 
-    /** The heap for one running unit, which holds a Parquet row group of 48 MB and its growth beside its sort. */
-    private static final long MINIMUM_UNIT_BYTES = 192 << 20;
-
     private final NodeInfo localNode;
     private final RpcChannels channels;
     private final UnitStore store;
@@ -88,7 +86,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
         this.localNode = localNode;
         this.channels = channels;
         long memoryBytes = configuration.memoryBytes();
-        int threadCount = Math.clamp(memoryBytes / MINIMUM_UNIT_BYTES, 1, configuration.coreCount());
+        int threadCount = UnitMemory.getConcurrentUnitCount(memoryBytes, configuration.coreCount());
         store = new UnitStore(fileStore);
         runner = new UnitRunner(localNode, counters, fileStore, remoteFiles, store, threadCount, (long)
                 (SORT_MEMORY_FRACTION * memoryBytes / threadCount));

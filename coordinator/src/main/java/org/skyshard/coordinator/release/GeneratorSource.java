@@ -47,8 +47,9 @@ final class GeneratorSource implements LoadSource {
 
     @Override
     public WritePlan prepareRows(PhaseRunner runner, LoadSettings settings) {
-        long chunkBytes = options.getChunkBytes(
-                generator.estimateBytes(0, ChunkMap.INDEX_COUNT), generator.getTables(), settings);
+        double totalBytes = generator.estimateBytes(0, ChunkMap.INDEX_COUNT);
+        long objectBytes = (long) (totalBytes / Math.max(1, generatorOptions.getObjectCount()));
+        long chunkBytes = options.getChunkBytes(totalBytes, generator.getTables(), _ -> objectBytes, settings);
         ChunkMap chunks = options.createChunkMap(generator::estimateBytes, chunkBytes, HollisSchema.OVERLAP_DEGREES);
         PhaseContext.Builder context = PhaseContext.newBuilder()
                 .setGenerator(generatorOptions)

@@ -218,7 +218,7 @@ final class InputPlan {
     }
 
     /** The lengths of strings are not known yet, so a table that has any is also judged by the size of its files. */
-    private long estimateRowBytes(int table) {
+    long estimateRowBytes(int table) {
         List<DataType> types = ColumnTypes.getTypes(schemas.get(table).columns());
         InspectedTable input = inputs.get(table);
         long textBytes = types.contains(DataType.VARCHAR)

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.release;
 
+import org.skyshard.ingest.partition.UnitMemory;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -236,11 +237,11 @@ final class LoadJob {
                 if (!runner.getWorkers().isEmpty()
                         && failureCount > MAXIMUM_CRASH_COUNT
                         && attemptedWorkers.size() - runner.getWorkers().size() >= MAXIMUM_CRASH_COUNT) {
-                    // The same unit may be crashing one worker after another.
+                    // The same unit may be crashing or hanging one worker after another.
                     throw new SkyshardException(
                             e.getCode(),
                             "workers failed in " + failureCount
-                                    + " attempts without progress, perhaps for lack of memory: " + e.getMessage(),
+                                    + " attempts without progress; their logs have the causes, and the last error was: " + e.getMessage(),
                             e);
                 }
                 int limit = e.getCode() == ErrorCode.INTERNAL ? MAXIMUM_INTERNAL_FAILURE_COUNT : MAXIMUM_FAILURE_COUNT;
@@ -357,6 +358,11 @@ final class LoadJob {
                                 .build())
                         .toList())
                 .setCoreCount(workers.stream().mapToInt(NodeInfo::coreCount).sum())
+                .setUnitMemoryBytes(workers.stream()
+                        .mapToLong(worker -> worker.memoryBytes()
+                                / UnitMemory.getConcurrentUnitCount(worker.memoryBytes(), worker.coreCount()))
+                        .min()
+                        .orElseThrow())
                 .setSegmentBytes(configuration
                         .settings()
                         .findValue(NodeSettings.LOAD_SEGMENT_BYTES)

@@ -1,5 +1,9 @@
 package org.skyshard.coordinator.release;
 
+import org.skyshard.ingest.partition.UnitMemory;
+import org.skyshard.common.DataType;
+import java.util.stream.IntStream;
+import java.util.function.IntToLongFunction;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,18 +53,29 @@ public record LoadOptions(
         }
     }
 
-    long getChunkBytes(double totalBytes, List<TableSchema> tables, LoadSettings settings) {
+    /** {@code getParentBytes} returns the least that a row of the partitioned table with that index adds to a chunk's size. */
+    long getChunkBytes(double totalBytes, List<TableSchema> tables, IntToLongFunction getParentBytes, LoadSettings settings) {
         int columnCount = tables.stream()
                 .filter(table -> table.kind() != TableKind.REPLICATED)
                 .mapToInt(table -> table.columns().size())
                 .max()
                 .orElse(0);
+        long writableBytes = IntStream.range(0, tables.size())
+                .filter(table -> tables.get(table).kind() == TableKind.PARTITIONED && settings.getUnitMemoryBytes() > 0)
+                .mapToLong(table -> getParentBytes.applyAsLong(table)
+                        * UnitMemory.getMaximumParentCount(settings.getUnitMemoryBytes(), hasTextIds(tables.get(table))))
+                .min()
+                .orElse(Long.MAX_VALUE);
         long chunkBytes = chunkSize != null
                 ? chunkSize
                 : ChunkPlanner.getDefaultChunkBytes(
-                        totalBytes, columnCount, settings.getWorkersCount(), settings.getCoreCount());
+                        totalBytes, columnCount, settings.getWorkersCount(), settings.getCoreCount(), writableBytes);
         ChunkPlanner.checkChunkBytes(totalBytes, chunkBytes);
         return chunkBytes;
+    }
+
+    private static boolean hasTextIds(TableSchema table) {
+        return table.columns().get(table.idColumn()).type() == DataType.VARCHAR;
     }
 
     ChunkMap createChunkMap(ByteDistribution distribution, long chunkBytes, double overlapDegrees) {

@@ -1,5 +1,7 @@
 package org.skyshard.ingest.reader;
 
+import org.apache.commons.io.input.CloseShieldInputStream;
+import com.google.common.io.CountingInputStream;
 import com.google.common.io.ByteStreams;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -42,18 +44,23 @@ final class FitsAsciiFormat extends StilFormat {
 
     @Override
     void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException {
-        List<FitsTable> tables = FitsExtensions.listTables(file, true);
-        for (int index = 0; index < tables.size(); index++) {
-            streamExtension(file, tables.get(index), sink, index == 0);
+        List<FitsTable> tables = FitsExtensions.listTables(file);
+        try (CountingInputStream rows = new CountingInputStream(file.openStream());
+                CountingInputStream data = new CountingInputStream(file.openStream())) {
+            for (int index = 0; index < tables.size(); index++) {
+                FitsTable table = tables.get(index);
+                rows.skipNBytes(table.dataOffset() - rows.getCount());
+                data.skipNBytes(table.dataOffset() - data.getCount());
+                streamExtension(file, table, rows, data, sink, index == 0);
+            }
         }
     }
 
-    private static void streamExtension(TableFile file, FitsTable table, TableSink sink, boolean isFirst)
+    /** Both streams are at the first row; STIL reads {@code data}. */
+    private static void streamExtension(TableFile file, FitsTable table, InputStream rows, InputStream data, TableSink sink, boolean isFirst)
             throws IOException {
         List<Field> fields = describeFields(file, table);
         byte[] text = new byte[table.rowBytes()];
-        try (InputStream rows = file.openRange(table.dataOffset(), Long.MAX_VALUE);
-                InputStream data = file.openRange(table.dataOffset(), Long.MAX_VALUE)) {
             TableSink correctingSink = new TableSink() {
                 @Override
                 public void acceptMetadata(StarTable metadata) throws TableFormatException {
@@ -81,10 +88,9 @@ final class FitsAsciiFormat extends StilFormat {
             // After the last row, STIL skips the used length of the last block instead of its padding, which may pass
             // the end of the file.
             InputStream paddedData =
-                    new SequenceInputStream(data, new ByteArrayInputStream(new byte[FitsUtil.BLOCK_LENG]));
+                    new SequenceInputStream(CloseShieldInputStream.wrap(ByteStreams.limit(data, table.rowCount() * table.rowBytes())), new ByteArrayInputStream(new byte[FitsUtil.BLOCK_LENG]));
             AsciiTableStarTable.streamStarTable(
                     table.header(), InputFactory.createSequentialInput(paddedData), correctingSink);
-        }
     }
 
     private static List<Field> describeFields(TableFile file, FitsTable table) throws IOException {

@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.EOFException;
@@ -21,19 +22,31 @@ final class FitsExtensions {
     private FitsExtensions() {}
 
     static FitsTable findFirstTable(TableFile file) throws IOException {
-        return scanFile(file, true, false).getFirst();
+        return scanFile(file, null, 0, 0, false).getFirst();
     }
 
-    /** Reads every header, and with {@code verifiesChecksums} also the data of each returned table that has a checksum. */
-    static List<FitsTable> listTables(TableFile file, boolean verifiesChecksums) throws IOException {
-        return scanFile(file, false, verifiesChecksums);
+    /** Reads every header, and also the data of each returned table that has a checksum. */
+    static List<FitsTable> listTables(TableFile file) throws IOException {
+        return scanFile(file, null, 0, Long.MAX_VALUE, true);
     }
 
-    private static List<FitsTable> scanFile(TableFile file, boolean stopsAtFirst, boolean verifiesChecksums)
+    /**
+     * Returns the tables from the header at {@code startOffset} on, until they hold {@code rowCount} rows. Their extension indexes
+     * count from that header.
+     */
+    static List<FitsTable> listTables(TableFile file, FitsTable firstTable, long startOffset, long rowCount) throws IOException {
+        return scanFile(file, startOffset == 0 ? null : firstTable, startOffset, rowCount, false);
+    }
+
+    /** {@code firstTable} is null if the scan starts before it. */
+    private static List<FitsTable> scanFile(TableFile file, @Nullable FitsTable firstTable, long startOffset, long rowCount, boolean verifiesChecksums)
             throws IOException {
         List<FitsTable> tables = new ArrayList<>();
         try (InputStream stream = file.openStream()) {
-            long offset = 0;
+            stream.skipNBytes(startOffset);
+            long offset = startOffset;
+            long listedRowCount = 0;
+            FitsTable first = firstTable;
             for (int index = 0; tables.isEmpty() || hasExtension(stream); index++) {
                 stream.mark(Integer.MAX_VALUE);
                 FitsHeader header = FitsUtil.readHeader(stream);
@@ -43,11 +56,13 @@ final class FitsExtensions {
                         FitsChecksum.findDataSum(header, FitsChecksum.computeSum(stream, header.getHeaderByteCount()));
                 offset += header.getHeaderByteCount();
                 boolean isRead = isTable(header)
-                        && (tables.isEmpty() || continuesTable(file, tables.getFirst(), header, index, offset));
+                        && (first == null || continuesTable(file, first, header, index, offset));
                 if (isRead) {
                     tables.add(FitsTable.createTable(file, header, index, offset));
+                    first = first == null ? tables.getFirst() : first;
+                    listedRowCount += tables.getLast().rowCount();
                 }
-                if (isRead && stopsAtFirst) {
+                if (isRead && listedRowCount >= rowCount) {
                     break;
                 }
                 if (!isRead || !verifiesChecksums || dataSum == null) {

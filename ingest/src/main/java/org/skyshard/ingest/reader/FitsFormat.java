@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader;
 
+import com.google.common.io.CountingInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,7 +23,7 @@ import org.skyshard.ingest.reader.input.TableFile;
 final class FitsFormat implements TableFormat {
     private static final long SPLIT_BYTES = 32 << 20;
 
-    /** This reader finds a split by its rows. The offset makes a worker of an earlier version fail instead of misreading it. */
+    /** The offset makes a worker of an earlier version fail instead of misreading it. */
     private static final long LATER_TABLE_OFFSET = 1L << 60;
 
     private final FitsTable firstTable;
@@ -40,14 +41,12 @@ final class FitsFormat implements TableFormat {
     public FileLayout inspect(TableFile file) throws IOException {
         List<FileSplit> splits = new ArrayList<>();
         long firstRow = 0;
-        for (FitsTable table : FitsExtensions.listTables(file, true)) {
-            long splitRowCount =
-                    file.isCompressed() ? table.rowCount() : Math.ceilDiv(SPLIT_BYTES, table.rowBytes() + 1L);
+        for (FitsTable table : FitsExtensions.listTables(file)) {
+            boolean isFirst = table.extensionIndex() == firstTable.extensionIndex();
+            long splitRowCount = Math.ceilDiv(SPLIT_BYTES, table.rowBytes() + 1L);
             for (long row = 0; row < table.rowCount(); row += splitRowCount) {
                 long rowCount = Math.min(splitRowCount, table.rowCount() - row);
-                long startByte = (table.extensionIndex() == firstTable.extensionIndex() ? 0 : LATER_TABLE_OFFSET)
-                        + table.dataOffset()
-                        + row * table.rowBytes();
+                long startByte = (isFirst ? 0 : LATER_TABLE_OFFSET) + table.dataOffset() + row * table.rowBytes();
                 splits.add(new FileSplit(
                         firstRow + row,
                         rowCount,
@@ -55,36 +54,59 @@ final class FitsFormat implements TableFormat {
                         startByte + rowCount * table.rowBytes(),
                         false,
                         DateOrder.UNKNOWN,
-                        0));
+                        0,
+                        isFirst ? 0 : table.dataOffset() - table.header().getHeaderByteCount()));
             }
             firstRow += table.rowCount();
         }
         return new FileLayout(
-                findMasks(firstTable, firstTable.describeColumns()).getDataColumns(), Set.of(), splits);
+                findMasks(firstTable, firstTable.describeColumns()).getDataColumns(),
+                Set.of(),
+                file.isCompressed() && splits.size() > 1 ? List.of(createWholeSplit(firstRow)) : splits);
     }
 
-    /** A split that was joined from several may span tables. */
+    /** Each split of a gzipped file would decompress all of it. */
+    private FileSplit createWholeSplit(long rowCount) {
+        long startByte = (rowCount > firstTable.rowCount() ? LATER_TABLE_OFFSET : 0) + firstTable.dataOffset();
+        return new FileSplit(0, rowCount, startByte, startByte + rowCount * firstTable.rowBytes(), false, DateOrder.UNKNOWN, 0);
+    }
+
+    /** A split may span tables. */
     @Override
     public void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
             throws IOException {
         long endRow = split.firstRow() + split.rowCount();
-        long tableFirstRow = 0;
-        for (FitsTable table :
-                endRow <= firstTable.rowCount() ? List.of(firstTable) : FitsExtensions.listTables(file, false)) {
-            long firstRow = Math.max(split.firstRow(), tableFirstRow);
-            long rowCount = Math.min(endRow, tableFirstRow + table.rowCount()) - firstRow;
-            if (rowCount > 0) {
-                long startByte = table.dataOffset() + (firstRow - tableFirstRow) * table.rowBytes();
-                FileSplit part =
-                        new FileSplit(firstRow, rowCount, startByte, Long.MAX_VALUE, false, DateOrder.UNKNOWN, 0);
-                readRows(file, table, part, columns, consumer);
+        // The index of the split's first row among the rows of the listed tables.
+        long skippedRowCount = split.firstRow();
+        if (split.headerOffset() > 0) {
+            FitsTable table = FitsExtensions.listTables(file, firstTable, split.headerOffset(), 0).getFirst();
+            skippedRowCount = (split.startByte() - LATER_TABLE_OFFSET - table.dataOffset()) / table.rowBytes();
+        }
+        List<FitsTable> tables = endRow <= firstTable.rowCount()
+                ? List.of(firstTable)
+                : FitsExtensions.listTables(file, firstTable, split.headerOffset(), skippedRowCount + split.rowCount());
+        long tableFirstRow = split.firstRow() - skippedRowCount;
+        try (CountingInputStream stream = new CountingInputStream(file.openStream());
+                FitsHeap heap = new FitsHeap(file)) {
+            for (FitsTable table : tables) {
+                long firstRow = Math.max(split.firstRow(), tableFirstRow);
+                long rowCount = Math.min(endRow, tableFirstRow + table.rowCount()) - firstRow;
+                if (rowCount > 0) {
+                    long startByte = table.dataOffset() + (firstRow - tableFirstRow) * table.rowBytes();
+                    stream.skipNBytes(startByte - stream.getCount());
+                    table.selectHeap(heap);
+                    FileSplit part =
+                            new FileSplit(firstRow, rowCount, startByte, Long.MAX_VALUE, false, DateOrder.UNKNOWN, 0);
+                    readRows(file, table, part, new DataInputStream(stream), heap, columns, consumer);
+                }
+                tableFirstRow += table.rowCount();
             }
-            tableFirstRow += table.rowCount();
+            file.verifyChecksum(stream);
         }
     }
 
     private void readRows(
-            TableFile file, FitsTable table, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
+            TableFile file, FitsTable table, FileSplit split, DataInputStream rows, FitsHeap heap, List<ColumnSchema> columns, Consumer<Batch> consumer)
             throws IOException {
         List<FitsField> fields = table.describeColumns();
         AstropyMasks masks = findMasks(firstTable, fields);
@@ -94,9 +116,6 @@ final class FitsFormat implements TableFormat {
         RowCollector collector =
                 new RowCollector(file, split, storedColumns, masks.createMaskingConsumer(columns, consumer));
         ByteBuffer row = ByteBuffer.allocate(table.rowBytes());
-        try (DataInputStream rows = new DataInputStream(file.openRange(split.startByte(), Long.MAX_VALUE));
-                FitsHeap heap = table.openHeap(file)) {
-
             for (long rowCount = 1; rowCount <= split.rowCount(); rowCount++) {
                 rows.readFully(row.array());
                 for (int column = 0; column < indexes.length; column++) {
@@ -104,8 +123,6 @@ final class FitsFormat implements TableFormat {
                 }
                 collector.finishRow();
             }
-            file.verifyChecksum(rows);
-        }
         collector.flush();
     }
 

@@ -17,13 +17,18 @@ final class FitsHeap implements AutoCloseable {
     private static final int MAXIMUM_COMPRESSED_REWIND_COUNT = 100;
 
     private final TableFile file;
-    private final long startByte;
-    private final long sizeBytes;
     private final Map<String, CountingInputStream> streams = new HashMap<>();
+    private long startByte;
+    private long sizeBytes;
     private int rewindCount;
 
-    FitsHeap(TableFile file, long startByte, long sizeBytes) {
+    FitsHeap(TableFile file) {
         this.file = file;
+    }
+
+    /** Selects the heap of the next table. The streams continue, because opening one decompresses a gzipped file from its start. */
+    void setRange(long startByte, long sizeBytes) {
+        rewindCount = 0;
         this.startByte = startByte;
         this.sizeBytes = sizeBytes;
     }

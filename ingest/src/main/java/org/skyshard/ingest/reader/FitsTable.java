@@ -92,10 +92,10 @@ record FitsTable(FitsHeader header, int extensionIndex, long dataOffset, long ro
         }
     }
 
-    FitsHeap openHeap(TableFile file) {
+    void selectHeap(FitsHeap heap) {
         long tableBytes = rowCount * rowBytes;
         long heapOffset = Objects.requireNonNullElse(header.getLongValue("THEAP"), tableBytes);
         long dataBytes = tableBytes + Objects.requireNonNullElse(header.getLongValue("PCOUNT"), 0L);
-        return new FitsHeap(file, dataOffset + heapOffset, dataBytes - heapOffset);
+        heap.setRange(dataOffset + heapOffset, dataBytes - heapOffset);
     }
 }

@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.TableSchema;
@@ -31,6 +30,7 @@ final class ChunkAssembler {
     /** The number of a parent ID is its row. */
     private final IdTable parents = new IdTable();
 
+    private int parentCount;
     private final IdTable unknownParents = new IdTable();
     private final UnitFileWriter output;
     private final IndexEntryWriter index;
@@ -70,16 +70,21 @@ final class ChunkAssembler {
 
     private void writeParents(TableSchema schema) {
         try (StableSorter sorter = sortByPosition(chunk)) {
-            writer.writeTable(
-                    schema.name(),
-                    sorter.finish(rows -> addIds(
-                            parents,
-                            rows.getColumn(schema.idColumn()),
-                            IntStream.range(0, rows.rowCount()),
-                            parentRow -> parentRow)));
+            writer.writeTable(schema.name(), sorter.finish(rows -> addParents(rows.getColumn(schema.idColumn()), rows.rowCount())));
         }
         try (StableSorter sorter = sortByPosition(RowRouter.getOverlapPartition(phase.getChunks(), chunk))) {
             writer.writeOverlap(schema.name(), sorter.finish(_ -> {}));
+        }
+    }
+
+    /** CHECK_IDS has found the IDs distinct. Only children need them in memory. */
+    private void addParents(ColumnVector ids, int rowCount) {
+        boolean hasChildren = phase.findChildren(table).length > 0;
+        for (int row = 0; row < rowCount; row++) {
+            index.addEntry(IdKeys.getKey(ids, row), parentCount++);
+            if (hasChildren) {
+                parents.add(ids, row);
+            }
         }
     }
 
@@ -136,11 +141,7 @@ final class ChunkAssembler {
                         .toArray();
                 Batch unattached = Batches.gather(rows, orphanRows, 0, orphanRows.length);
                 orphans.add(unit, unattached, unattached.getColumn(schema.idColumn()));
-                addIds(
-                        unknownParents,
-                        ids,
-                        Arrays.stream(orphanRows).filter(row -> !ids.isNull(row)),
-                        _ -> RowLocation.ORPHANS);
+                addUnknownParents(ids, Arrays.stream(orphanRows).filter(row -> !ids.isNull(row)));
             });
             ownIndex.flushEntries();
             for (int parent = 0; parent < parents.getSize(); parent++) {
@@ -151,12 +152,11 @@ final class ChunkAssembler {
         }
     }
 
-    /** {@code toParentRow} maps the number of a new ID in {@code target} to the row of its index entry. */
-    private void addIds(IdTable target, ColumnVector ids, IntStream rows, IntUnaryOperator toParentRow) {
+    private void addUnknownParents(ColumnVector ids, IntStream rows) {
         rows.forEach(row -> {
-            int size = target.getSize();
-            if (target.add(ids, row) == size) {
-                index.addEntry(IdKeys.getKey(ids, row), toParentRow.applyAsInt(size));
+            int size = unknownParents.getSize();
+            if (unknownParents.add(ids, row) == size) {
+                index.addEntry(IdKeys.getKey(ids, row), RowLocation.ORPHANS);
             }
         });
     }

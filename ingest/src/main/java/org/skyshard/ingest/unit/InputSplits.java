@@ -93,7 +93,7 @@ public final class InputSplits {
                 split.getEndByte(),
                 split.getDecimalComma(),
                 DateOrder.values()[split.getDateOrder()],
-                split.getRowGroupRowCount());
+                split.getRowGroupRowCount(), split.getHeaderOffset());
     }
 
     /** See {@link TableFiles#read}. */
@@ -195,7 +195,7 @@ public final class InputSplits {
             if (joined.isEmpty() || split.startByte() - joined.getLast().getStartByte() >= splitBytes) {
                 joined.add(InputSplit.newBuilder()
                         .setFirstRow(split.firstRow())
-                        .setStartByte(split.startByte())
+                        .setStartByte(split.startByte()).setHeaderOffset(split.headerOffset())
                         .setDecimalComma(split.decimalComma())
                         .setDateOrder(split.dateOrder().ordinal()));
             }

@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -212,6 +213,58 @@ class FitsFormatTest {
                 .isGreaterThan(file.contents().size());
     }
 
+    @Test
+    void readsASplitFromTheMiddleOfALaterExtension() {
+        String cards = "XTENSION='BINTABLE' NAXIS1=1 NAXIS2=2 TFIELDS=1 TFORM1='A' TTYPE1='x' EXTNAME='OBJECTS'";
+        TableFile file = TableFile.wrapBytes(
+                createFile(formatExtension(cards, "ab"), formatExtension(cards, "cd"), formatExtension(cards, "ef")), "t");
+        FileSplit second = TableFiles.inspect(file).splits().get(1);
+        List<List<Object>> rows = new ArrayList<>();
+        TableFiles.read(
+                file,
+                new FileSplit(3, 2, second.startByte() + 1, 0, false, DateOrder.UNKNOWN, 0, second.headerOffset()),
+                TableFiles.inspect(file).columns(),
+                batch -> rows.addAll(Batches.toRows(batch)));
+        assertThat(rows).hasToString("[[d], [e]]");
+    }
+
+    /** The random padding keeps gzip from shrinking the file to less than one buffer. */
+    @ParameterizedTest
+    @CsvSource({"BINTABLE,A,false", "BINTABLE,A,true", "BINTABLE,PA,true", "TABLE,A8,true"})
+    void readsManyExtensionsInLinearTime(String extensionType, String form, boolean isCompressed) throws IOException {
+        int extensionCount = 400;
+        boolean hasHeap = form.equals("PA");
+        Random random = new Random(1);
+        Path path = directory.resolve("t");
+        try (OutputStream output =
+                isCompressed ? new GZIPOutputStream(Files.newOutputStream(path)) : Files.newOutputStream(path)) {
+            output.write(createFile());
+            for (int index = 0; index < extensionCount; index++) {
+                byte[] data = new byte[20 * 2880];
+                random.nextBytes(data);
+                ByteBuffer.wrap(data)
+                        .put(hasHeap ? new byte[] {0, 0, 0, 8, 0, 0, 0, 0} : new byte[0])
+                        .put("%08d".formatted(index).getBytes(StandardCharsets.US_ASCII));
+                output.write(formatHeader(
+                        "XTENSION='%s' BITPIX=8 NAXIS=2 NAXIS1=8 NAXIS2=1 PCOUNT=%d GCOUNT=1 TFIELDS=1 TTYPE1='x' TBCOL1=1 TFORM1='%s' EXTNAME='T'"
+                                .formatted(extensionType, data.length - 8, form.equals("A") ? "8A" : form)));
+                output.write(data);
+            }
+        }
+        long startByteCount = getThreadReadByteCount();
+        List<List<Object>> rows = CsvFormatTest.getRows(TableFiles.readTable(path, "t", Long.MAX_VALUE));
+        assertThat(getThreadReadByteCount() - startByteCount).isLessThan(20 * Files.size(path));
+        assertThat(rows)
+                .isEqualTo(IntStream.range(0, extensionCount)
+                        .mapToObj(index -> List.of("%08d".formatted(index)))
+                        .toList());
+    }
+
+    private static long getThreadReadByteCount() throws IOException {
+        return Long.parseLong(
+                Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst().replace("rchar: ", ""));
+    }
+
     /** Astropy computed the checksums. */
     @Test
     void verifiesADataSumUnlessTheHeaderHasChangedSince() throws IOException {
@@ -219,7 +272,8 @@ class FitsFormatTest {
         assertThat(CsvFormatTest.getRows(readTable(createFile(cards, 1, new byte[] {0, 0, 0, 7}, new byte[0]))))
                 .hasToString("[[7]]");
         assertThatThrownBy(() -> readTable(createFile(cards, 1, new byte[] {0, 0, 0, 6}, new byte[0])))
-                .hasMessageStartingWith("t: the data of FITS extension 1 does not match its DATASUM");
+                .hasMessageStartingWith("t: the data of FITS extension 1 does not match its DATASUM")
+.hasMessageContainingAll("is damaged", "was edited", "checksum=True");
         assertThat(CsvFormatTest.getRows(readTable(createFile(cards, 2, new byte[8], new byte[0]))))
                 .hasSize(2);
     }

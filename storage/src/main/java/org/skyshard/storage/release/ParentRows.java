@@ -14,20 +14,23 @@ final class ParentRows {
     private final TableSchema table;
     private final SkyPosition center;
     private final double cellRadius;
+    private final boolean hasChildren;
     private long[] keys = new long[0];
     private double[] ras = new double[0];
     private double[] decs = new double[0];
     private double[] decCosines = new double[0];
     private int rowCount;
 
-    ParentRows(TableSchema table, int order, long cell) {
+    /** Without {@code hasChildren}, the rows are only checked and counted. */
+    ParentRows(TableSchema table, int order, long cell, boolean hasChildren) {
+        this.hasChildren = hasChildren;
         this.table = table;
         center = Healpix.getCenter(order, cell);
         cellRadius = Healpix.getCellRadius(order);
     }
 
     void addRows(Batch batch) {
-        if (rowCount + batch.rowCount() > keys.length) {
+        if (hasChildren && rowCount + batch.rowCount() > keys.length) {
             int capacity = Math.max(rowCount + batch.rowCount(), 2 * rowCount);
             keys = Arrays.copyOf(keys, capacity);
             ras = Arrays.copyOf(ras, capacity);
@@ -42,6 +45,9 @@ final class ParentRows {
                     "row %s of table %s is outside its chunk",
                     rowCount,
                     table.name());
+            if (!hasChildren) {
+                continue;
+            }
             keys[rowCount] = IdKeys.getKey(batch.getColumn(table.idColumn()), row);
             ras[rowCount] = ra[row];
             decs[rowCount] = dec[row];

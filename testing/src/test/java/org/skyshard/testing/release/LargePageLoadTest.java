@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
@@ -15,18 +16,44 @@ import org.skyshard.common.client.TapClient;
 import org.skyshard.testing.ProcessCluster;
 
 class LargePageLoadTest {
+    private static final String PARENT_TABLE =
+            "{name: t, kind: partitioned, files: [t.parquet], id_column: id, ra_column: ra, dec_column: dec}";
+
+    /** Every row is in one base cell, whose IDs and positions exceed the heap. */
+    @Test
+    void loadsNarrowParentsWithDefaultChunksOnASmallWorker(@TempDir Path directory) throws Exception {
+        executeInDuckDb("""
+                COPY (SELECT i AS id, (40 + i %% 1009 / 100)::FLOAT AS ra, (40 + i %% 1013 / 100)::FLOAT AS dec FROM range(16000000) AS t(i))
+                TO '%s'""".formatted(directory.resolve("t.parquet")));
+        Files.writeString(directory.resolve("c.csv"), "id,flux\n7,1.5\n");
+        assertLoadedRows(
+                directory,
+                PARENT_TABLE + ", {name: c, kind: child, parent: t, files: [c.csv], parent_id_column: id}",
+                "SELECT COUNT(*), SUM(flux) FROM dr1.t LEFT JOIN dr1.c USING (id)",
+                List.of("16000000", "1.5"));
+    }
+
     @Test
     void loadsAParquetFileWithVeryLargePages(@TempDir Path directory) throws Exception {
+        executeInDuckDb("""
+                COPY (SELECT i AS id, (i %% 360)::DOUBLE AS ra, (i %% 89)::DOUBLE AS dec FROM range(20000000) AS t(i))
+                TO '%s' (ROW_GROUP_SIZE 20000000, DICTIONARY_SIZE_LIMIT 0)""".formatted(directory.resolve("t.parquet")));
+        assertLoadedRows(
+                directory,
+                PARENT_TABLE,
+                "SELECT COUNT(*), SUM(id) FROM dr1.t WHERE ra = MOD(id, 360) AND dec = MOD(id, 89)",
+                List.of("20000000", "199999990000000"));
+    }
+
+    private static void executeInDuckDb(String sql) throws SQLException {
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = connection.createStatement()) {
-            statement.execute("""
-                    COPY (SELECT i AS id, (i %% 360)::DOUBLE AS ra, (i %% 89)::DOUBLE AS dec FROM range(20000000) AS t(i))
-                    TO '%s' (ROW_GROUP_SIZE 20000000, DICTIONARY_SIZE_LIMIT 0)""".formatted(directory.resolve("t.parquet")));
+            statement.execute(sql);
         }
-        Path manifest = Files.writeString(directory.resolve("release.yaml"), """
-                release: dr1
-                tables: [{name: t, kind: partitioned, files: [t.parquet], id_column: id, ra_column: ra, dec_column: dec}]
-                """);
+    }
+
+    private static void assertLoadedRows(Path directory, String tables, String sql, List<String> expectedRow) throws Exception {
+        Path manifest = Files.writeString(directory.resolve("release.yaml"), "release: dr1\ntables: [" + tables + "]");
         try (ProcessCluster cluster = ProcessCluster.startCluster(
                         directory.resolve("cluster"),
                         1,
@@ -37,14 +64,10 @@ class LargePageLoadTest {
                         "-XX:InitialHeapSize=64m",
                         "-XX:NewSize=32m");
                 TapClient client = new TapClient(cluster.getUrl(0))) {
-            // The memory for writing a chunk grows with its rows, and a default chunk of these narrow rows needs over
-            // half of this heap.
             ProcessCluster.CommandResult load = ProcessCluster.runCommand(
-                    "release", "load", manifest.toString(), "--url", client.getBaseUrl(), "--chunk-size=8MB");
+                    "release", "load", manifest.toString(), "--url", client.getBaseUrl());
             assertThat(load.exitStatus()).as(load.errorOutput()).isZero();
-            assertThat(client.fetchRows(
-                            "SELECT COUNT(*), SUM(id) FROM dr1.t WHERE ra = MOD(id, 360) AND dec = MOD(id, 89)"))
-                    .containsExactly(List.of("20000000", "199999990000000"));
+            assertThat(client.fetchRows(sql)).containsExactly(expectedRow);
         }
     }
 }

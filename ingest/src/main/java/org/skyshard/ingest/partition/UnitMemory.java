@@ -1,0 +1,27 @@
+package org.skyshard.ingest.partition;
+
+/** How a worker divides its heap among the units of loads. */
+public final class UnitMemory {
+    /** The heap for one running unit, which holds a Parquet row group of 48 MB and its growth beside its sort. */
+    private static final long MINIMUM_UNIT_BYTES = 192 << 20;
+
+    /** The share of a unit's heap for the parent rows of the chunk that it writes. */
+    private static final double PARENT_MEMORY_FRACTION = 0.25;
+
+    /** A parent's key, position and child offset, and its entry in a hash table, just after each has doubled its capacity. */
+    private static final int PARENT_BYTES = 128;
+
+    private UnitMemory() {}
+
+    public static int getConcurrentUnitCount(long memoryBytes, int coreCount) {
+        return Math.clamp(memoryBytes / MINIMUM_UNIT_BYTES, 1, coreCount);
+    }
+
+    /**
+     * Returns how many parent rows a chunk may have for a unit to write it in {@code unitMemoryBytes}. A VARCHAR ID counts twice,
+     * because it is kept as a string.
+     */
+    public static long getMaximumParentCount(long unitMemoryBytes, boolean hasTextIds) {
+        return (long) (PARENT_MEMORY_FRACTION * unitMemoryBytes / (hasTextIds ? 2 * PARENT_BYTES : PARENT_BYTES));
+    }
+}
