@@ -1,6 +1,5 @@
 package org.skyshard.ingest;
 
-import org.skyshard.ingest.partition.UnitMemory;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Collections;
@@ -27,6 +26,7 @@ import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.task.ExecutionThreads;
+import org.skyshard.ingest.partition.UnitMemory;
 import org.skyshard.ingest.proto.Acknowledgment;
 import org.skyshard.ingest.proto.FetchRequest;
 import org.skyshard.ingest.proto.FetchResponse;

@@ -1,16 +1,15 @@
 package org.skyshard.cli.terminal;
 
-
-import java.nio.file.attribute.GroupPrincipal;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Arrays;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.GroupPrincipal;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import org.skyshard.cluster.file.LocalFileStore;
 
 /** Operations on the files that client commands write, in directories that the user may not own. */
@@ -38,7 +37,8 @@ public final class OutputFiles {
     public static void copyAccessRights(Path source, Path target) throws IOException {
         PosixFileAttributes attributes = Files.readAttributes(source, PosixFileAttributes.class);
         PosixFileAttributeView view = Files.getFileAttributeView(target, PosixFileAttributeView.class);
-        char[] permissions = PosixFilePermissions.toString(attributes.permissions()).toCharArray();
+        char[] permissions =
+                PosixFilePermissions.toString(attributes.permissions()).toCharArray();
         try {
             byte[] acl = PosixAcls.readAcl(source);
             if (trySetGroup(view, attributes.group())) {

@@ -1,6 +1,5 @@
 package org.skyshard.cli.terminal;
 
-import java.lang.foreign.MemoryLayout.PathElement;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout.PathElement;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
@@ -44,7 +44,8 @@ final class PosixAcls {
         try (Arena arena = Arena.ofConfined()) {
             FunctionDescriptor descriptor =
                     FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT);
-            if (callFunction("setxattr", descriptor, file, arena.allocateFrom(JAVA_BYTE, acl), (long) acl.length, 0) < 0) {
+            if (callFunction("setxattr", descriptor, file, arena.allocateFrom(JAVA_BYTE, acl), (long) acl.length, 0)
+                    < 0) {
                 throw new IOException("cannot set the ACL of " + file);
             }
         }
@@ -72,7 +73,8 @@ final class PosixAcls {
                                     Linker.Option.captureCallState("errno"))
                             .invokeWithArguments(allArguments))
                     .longValue();
-            errno = state.get(JAVA_INT, Linker.Option.captureStateLayout().byteOffset(PathElement.groupElement("errno")));
+            errno = state.get(
+                    JAVA_INT, Linker.Option.captureStateLayout().byteOffset(PathElement.groupElement("errno")));
         } catch (Throwable e) {
             throw new IOException("cannot call " + name + " for " + file, e);
         }

@@ -123,7 +123,8 @@ final class FileSource implements LoadSource {
         InputPlan input =
                 new InputPlan(manifest, inspectFiles(runner, settings), settings, parent, runner.getWorkers());
         ChunkMap parentChunks = parent == null ? null : ChunkMap.fromManifest(parent.getManifest());
-        long chunkBytes = options.getChunkBytes(input.estimatePartitionedBytes(), input.getSchemas(), input::estimateRowBytes, settings);
+        long chunkBytes = options.getChunkBytes(
+                input.estimatePartitionedBytes(), input.getSchemas(), input::estimateRowBytes, settings);
         PhaseContext context = PhaseContext.newBuilder()
                 .addAllTables(input.getTables())
                 .setOverlapDegrees(manifest.overlapDegrees())

@@ -1,6 +1,5 @@
 package org.skyshard.coordinator.release;
 
-import org.skyshard.ingest.partition.UnitMemory;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -34,6 +33,7 @@ import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.ingest.partition.UnitMemory;
 import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.ingest.proto.Peer;
 import org.skyshard.ingest.proto.Retention;
@@ -241,7 +241,8 @@ final class LoadJob {
                     throw new SkyshardException(
                             e.getCode(),
                             "workers failed in " + failureCount
-                                    + " attempts without progress; their logs have the causes, and the last error was: " + e.getMessage(),
+                                    + " attempts without progress; their logs have the causes, and the last error was: "
+                                    + e.getMessage(),
                             e);
                 }
                 int limit = e.getCode() == ErrorCode.INTERNAL ? MAXIMUM_INTERNAL_FAILURE_COUNT : MAXIMUM_FAILURE_COUNT;

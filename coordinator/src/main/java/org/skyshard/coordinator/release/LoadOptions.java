@@ -1,12 +1,11 @@
 package org.skyshard.coordinator.release;
 
-import org.skyshard.ingest.partition.UnitMemory;
-import org.skyshard.common.DataType;
-import java.util.stream.IntStream;
-import java.util.function.IntToLongFunction;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.TableKind;
@@ -14,6 +13,7 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.partition.ByteDistribution;
 import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.partition.ChunkPlanner;
+import org.skyshard.ingest.partition.UnitMemory;
 import org.skyshard.ingest.proto.LoadSettings;
 
 /**
@@ -54,7 +54,8 @@ public record LoadOptions(
     }
 
     /** {@code getParentBytes} returns the least that a row of the partitioned table with that index adds to a chunk's size. */
-    long getChunkBytes(double totalBytes, List<TableSchema> tables, IntToLongFunction getParentBytes, LoadSettings settings) {
+    long getChunkBytes(
+            double totalBytes, List<TableSchema> tables, IntToLongFunction getParentBytes, LoadSettings settings) {
         int columnCount = tables.stream()
                 .filter(table -> table.kind() != TableKind.REPLICATED)
                 .mapToInt(table -> table.columns().size())
@@ -63,7 +64,8 @@ public record LoadOptions(
         long writableBytes = IntStream.range(0, tables.size())
                 .filter(table -> tables.get(table).kind() == TableKind.PARTITIONED && settings.getUnitMemoryBytes() > 0)
                 .mapToLong(table -> getParentBytes.applyAsLong(table)
-                        * UnitMemory.getMaximumParentCount(settings.getUnitMemoryBytes(), hasTextIds(tables.get(table))))
+                        * UnitMemory.getMaximumParentCount(
+                                settings.getUnitMemoryBytes(), hasTextIds(tables.get(table))))
                 .min()
                 .orElse(Long.MAX_VALUE);
         long chunkBytes = chunkSize != null

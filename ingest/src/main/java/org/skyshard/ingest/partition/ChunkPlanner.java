@@ -37,7 +37,8 @@ public final class ChunkPlanner {
      *
      * @param writableBytes the size of the largest chunk that every worker has the heap to write
      */
-    public static long getDefaultChunkBytes(double totalBytes, int maximumColumnCount, int workerCount, int coreCount, long writableBytes) {
+    public static long getDefaultChunkBytes(
+            double totalBytes, int maximumColumnCount, int workerCount, int coreCount, long writableBytes) {
         long wideBytes = Math.min(maximumColumnCount * BYTES_PER_COLUMN, (long)
                 (totalBytes / (MEAN_FILL * WIDE_CHUNKS_PER_WORKER * workerCount)));
         long coreBytes = (long) (totalBytes / (MEAN_FILL * coreCount));
@@ -45,8 +46,9 @@ public final class ChunkPlanner {
                 Math.max(USUAL_DEFAULT_BYTES, wideBytes),
                 coreBytes / MAXIMUM_CHUNKS_PER_CORE,
                 coreBytes / MINIMUM_CHUNKS_PER_CORE);
-        long bytes = Math.max(Math.clamp(Math.min(balancedBytes, writableBytes), MINIMUM_DEFAULT_BYTES, MAXIMUM_DEFAULT_BYTES), (long)
-                (totalBytes / MAXIMUM_DEFAULT_CHUNK_COUNT));
+        long bytes = Math.max(
+                Math.clamp(Math.min(balancedBytes, writableBytes), MINIMUM_DEFAULT_BYTES, MAXIMUM_DEFAULT_BYTES),
+                (long) (totalBytes / MAXIMUM_DEFAULT_CHUNK_COUNT));
         return bytes - bytes % (Long.highestOneBit(bytes) / SIZE_STEP_COUNT);
     }
 

@@ -1,7 +1,5 @@
 package org.skyshard.ingest.reader;
 
-import org.skyshard.ingest.reader.column.AbbreviatedIntegers;
-import org.skyshard.ingest.reader.csv.DescribedUnits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +12,7 @@ import java.util.stream.Stream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.ingest.reader.column.AbbreviatedIntegers;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.column.ColumnTypes;
 import org.skyshard.ingest.reader.column.MalformedValueDetector.MalformedValue;
@@ -26,6 +25,7 @@ import org.skyshard.ingest.reader.csv.CsvHeaderDetector;
 import org.skyshard.ingest.reader.csv.CsvRow;
 import org.skyshard.ingest.reader.csv.CsvRows;
 import org.skyshard.ingest.reader.csv.CsvSplitter;
+import org.skyshard.ingest.reader.csv.DescribedUnits;
 import org.skyshard.ingest.reader.input.DateOrder;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;

@@ -1,8 +1,7 @@
 package org.skyshard.ingest.reader;
 
-import org.apache.commons.io.input.CloseShieldInputStream;
-import com.google.common.io.CountingInputStream;
 import com.google.common.io.ByteStreams;
+import com.google.common.io.CountingInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.ingest.reader.column.TextValues;
@@ -57,40 +57,42 @@ final class FitsAsciiFormat extends StilFormat {
     }
 
     /** Both streams are at the first row; STIL reads {@code data}. */
-    private static void streamExtension(TableFile file, FitsTable table, InputStream rows, InputStream data, TableSink sink, boolean isFirst)
+    private static void streamExtension(
+            TableFile file, FitsTable table, InputStream rows, InputStream data, TableSink sink, boolean isFirst)
             throws IOException {
         List<Field> fields = describeFields(file, table);
         byte[] text = new byte[table.rowBytes()];
-            TableSink correctingSink = new TableSink() {
-                @Override
-                public void acceptMetadata(StarTable metadata) throws TableFormatException {
-                    if (isFirst) {
-                        sink.acceptMetadata(metadata);
+        TableSink correctingSink = new TableSink() {
+            @Override
+            public void acceptMetadata(StarTable metadata) throws TableFormatException {
+                if (isFirst) {
+                    sink.acceptMetadata(metadata);
+                }
+            }
+
+            @Override
+            public void acceptRow(@Nullable Object[] row) throws IOException {
+                ByteStreams.readFully(rows, text);
+                for (int column = 0; column < row.length; column++) {
+                    if (row[column] == null) {
+                        row[column] = fields.get(column).parseCell(text);
                     }
                 }
+                sink.acceptRow(row);
+            }
 
-                @Override
-                public void acceptRow(@Nullable Object[] row) throws IOException {
-                    ByteStreams.readFully(rows, text);
-                    for (int column = 0; column < row.length; column++) {
-                        if (row[column] == null) {
-                            row[column] = fields.get(column).parseCell(text);
-                        }
-                    }
-                    sink.acceptRow(row);
-                }
-
-                @Override
-                public void endRows() throws IOException {
-                    sink.endRows();
-                }
-            };
-            // After the last row, STIL skips the used length of the last block instead of its padding, which may pass
-            // the end of the file.
-            InputStream paddedData =
-                    new SequenceInputStream(CloseShieldInputStream.wrap(ByteStreams.limit(data, table.rowCount() * table.rowBytes())), new ByteArrayInputStream(new byte[FitsUtil.BLOCK_LENG]));
-            AsciiTableStarTable.streamStarTable(
-                    table.header(), InputFactory.createSequentialInput(paddedData), correctingSink);
+            @Override
+            public void endRows() throws IOException {
+                sink.endRows();
+            }
+        };
+        // After the last row, STIL skips the used length of the last block instead of its padding, which may pass
+        // the end of the file.
+        InputStream paddedData = new SequenceInputStream(
+                CloseShieldInputStream.wrap(ByteStreams.limit(data, table.rowCount() * table.rowBytes())),
+                new ByteArrayInputStream(new byte[FitsUtil.BLOCK_LENG]));
+        AsciiTableStarTable.streamStarTable(
+                table.header(), InputFactory.createSequentialInput(paddedData), correctingSink);
     }
 
     private static List<Field> describeFields(TableFile file, FitsTable table) throws IOException {

@@ -1,6 +1,5 @@
 package org.skyshard.ingest.reader;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.EOFException;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.ingest.reader.input.TableFile;
 import uk.ac.starlink.fits.FitsHeader;
@@ -34,12 +34,14 @@ final class FitsExtensions {
      * Returns the tables from the header at {@code startOffset} on, until they hold {@code rowCount} rows. Their extension indexes
      * count from that header.
      */
-    static List<FitsTable> listTables(TableFile file, FitsTable firstTable, long startOffset, long rowCount) throws IOException {
+    static List<FitsTable> listTables(TableFile file, FitsTable firstTable, long startOffset, long rowCount)
+            throws IOException {
         return scanFile(file, startOffset == 0 ? null : firstTable, startOffset, rowCount, false);
     }
 
     /** {@code firstTable} is null if the scan starts before it. */
-    private static List<FitsTable> scanFile(TableFile file, @Nullable FitsTable firstTable, long startOffset, long rowCount, boolean verifiesChecksums)
+    private static List<FitsTable> scanFile(
+            TableFile file, @Nullable FitsTable firstTable, long startOffset, long rowCount, boolean verifiesChecksums)
             throws IOException {
         List<FitsTable> tables = new ArrayList<>();
         try (InputStream stream = file.openStream()) {
@@ -55,8 +57,8 @@ final class FitsExtensions {
                 Long dataSum =
                         FitsChecksum.findDataSum(header, FitsChecksum.computeSum(stream, header.getHeaderByteCount()));
                 offset += header.getHeaderByteCount();
-                boolean isRead = isTable(header)
-                        && (first == null || continuesTable(file, first, header, index, offset));
+                boolean isRead =
+                        isTable(header) && (first == null || continuesTable(file, first, header, index, offset));
                 if (isRead) {
                     tables.add(FitsTable.createTable(file, header, index, offset));
                     first = first == null ? tables.getFirst() : first;

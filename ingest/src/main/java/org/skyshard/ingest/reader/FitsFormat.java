@@ -68,7 +68,8 @@ final class FitsFormat implements TableFormat {
     /** Each split of a gzipped file would decompress all of it. */
     private FileSplit createWholeSplit(long rowCount) {
         long startByte = (rowCount > firstTable.rowCount() ? LATER_TABLE_OFFSET : 0) + firstTable.dataOffset();
-        return new FileSplit(0, rowCount, startByte, startByte + rowCount * firstTable.rowBytes(), false, DateOrder.UNKNOWN, 0);
+        return new FileSplit(
+                0, rowCount, startByte, startByte + rowCount * firstTable.rowBytes(), false, DateOrder.UNKNOWN, 0);
     }
 
     /** A split may span tables. */
@@ -79,7 +80,8 @@ final class FitsFormat implements TableFormat {
         // The index of the split's first row among the rows of the listed tables.
         long skippedRowCount = split.firstRow();
         if (split.headerOffset() > 0) {
-            FitsTable table = FitsExtensions.listTables(file, firstTable, split.headerOffset(), 0).getFirst();
+            FitsTable table = FitsExtensions.listTables(file, firstTable, split.headerOffset(), 0)
+                    .getFirst();
             skippedRowCount = (split.startByte() - LATER_TABLE_OFFSET - table.dataOffset()) / table.rowBytes();
         }
         List<FitsTable> tables = endRow <= firstTable.rowCount()
@@ -106,7 +108,13 @@ final class FitsFormat implements TableFormat {
     }
 
     private void readRows(
-            TableFile file, FitsTable table, FileSplit split, DataInputStream rows, FitsHeap heap, List<ColumnSchema> columns, Consumer<Batch> consumer)
+            TableFile file,
+            FitsTable table,
+            FileSplit split,
+            DataInputStream rows,
+            FitsHeap heap,
+            List<ColumnSchema> columns,
+            Consumer<Batch> consumer)
             throws IOException {
         List<FitsField> fields = table.describeColumns();
         AstropyMasks masks = findMasks(firstTable, fields);
@@ -116,13 +124,13 @@ final class FitsFormat implements TableFormat {
         RowCollector collector =
                 new RowCollector(file, split, storedColumns, masks.createMaskingConsumer(columns, consumer));
         ByteBuffer row = ByteBuffer.allocate(table.rowBytes());
-            for (long rowCount = 1; rowCount <= split.rowCount(); rowCount++) {
-                rows.readFully(row.array());
-                for (int column = 0; column < indexes.length; column++) {
-                    collector.append(column, fields.get(indexes[column]).readCell(row, heap));
-                }
-                collector.finishRow();
+        for (long rowCount = 1; rowCount <= split.rowCount(); rowCount++) {
+            rows.readFully(row.array());
+            for (int column = 0; column < indexes.length; column++) {
+                collector.append(column, fields.get(indexes[column]).readCell(row, heap));
             }
+            collector.finishRow();
+        }
         collector.flush();
     }
 

@@ -70,7 +70,9 @@ final class ChunkAssembler {
 
     private void writeParents(TableSchema schema) {
         try (StableSorter sorter = sortByPosition(chunk)) {
-            writer.writeTable(schema.name(), sorter.finish(rows -> addParents(rows.getColumn(schema.idColumn()), rows.rowCount())));
+            writer.writeTable(
+                    schema.name(),
+                    sorter.finish(rows -> addParents(rows.getColumn(schema.idColumn()), rows.rowCount())));
         }
         try (StableSorter sorter = sortByPosition(RowRouter.getOverlapPartition(phase.getChunks(), chunk))) {
             writer.writeOverlap(schema.name(), sorter.finish(_ -> {}));

@@ -93,7 +93,8 @@ public final class InputSplits {
                 split.getEndByte(),
                 split.getDecimalComma(),
                 DateOrder.values()[split.getDateOrder()],
-                split.getRowGroupRowCount(), split.getHeaderOffset());
+                split.getRowGroupRowCount(),
+                split.getHeaderOffset());
     }
 
     /** See {@link TableFiles#read}. */
@@ -195,7 +196,8 @@ public final class InputSplits {
             if (joined.isEmpty() || split.startByte() - joined.getLast().getStartByte() >= splitBytes) {
                 joined.add(InputSplit.newBuilder()
                         .setFirstRow(split.firstRow())
-                        .setStartByte(split.startByte()).setHeaderOffset(split.headerOffset())
+                        .setStartByte(split.startByte())
+                        .setHeaderOffset(split.headerOffset())
                         .setDecimalComma(split.decimalComma())
                         .setDateOrder(split.dateOrder().ordinal()));
             }

@@ -1,6 +1,5 @@
 package org.skyshard.ingest.reader;
 
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -217,7 +217,8 @@ class FitsFormatTest {
     void readsASplitFromTheMiddleOfALaterExtension() {
         String cards = "XTENSION='BINTABLE' NAXIS1=1 NAXIS2=2 TFIELDS=1 TFORM1='A' TTYPE1='x' EXTNAME='OBJECTS'";
         TableFile file = TableFile.wrapBytes(
-                createFile(formatExtension(cards, "ab"), formatExtension(cards, "cd"), formatExtension(cards, "ef")), "t");
+                createFile(formatExtension(cards, "ab"), formatExtension(cards, "cd"), formatExtension(cards, "ef")),
+                "t");
         FileSplit second = TableFiles.inspect(file).splits().get(1);
         List<List<Object>> rows = new ArrayList<>();
         TableFiles.read(
@@ -273,7 +274,7 @@ class FitsFormatTest {
                 .hasToString("[[7]]");
         assertThatThrownBy(() -> readTable(createFile(cards, 1, new byte[] {0, 0, 0, 6}, new byte[0])))
                 .hasMessageStartingWith("t: the data of FITS extension 1 does not match its DATASUM")
-.hasMessageContainingAll("is damaged", "was edited", "checksum=True");
+                .hasMessageContainingAll("is damaged", "was edited", "checksum=True");
         assertThat(CsvFormatTest.getRows(readTable(createFile(cards, 2, new byte[8], new byte[0]))))
                 .hasSize(2);
     }

@@ -155,7 +155,13 @@ public final class ChunkWriter {
     }
 
     private ParentRows getParents(String table) {
-        return parents.computeIfAbsent(table, _ -> new ParentRows(getSchema(table), chunk.getOrder(), chunk.getCell(), tables.stream().anyMatch(child -> child.parent().equals(table))));
+        return parents.computeIfAbsent(
+                table,
+                _ -> new ParentRows(
+                        getSchema(table),
+                        chunk.getOrder(),
+                        chunk.getCell(),
+                        tables.stream().anyMatch(child -> child.parent().equals(table))));
     }
 
     private ChunkTableEntry.Builder getPart(String table) {

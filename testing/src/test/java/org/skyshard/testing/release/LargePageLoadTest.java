@@ -52,7 +52,8 @@ class LargePageLoadTest {
         }
     }
 
-    private static void assertLoadedRows(Path directory, String tables, String sql, List<String> expectedRow) throws Exception {
+    private static void assertLoadedRows(Path directory, String tables, String sql, List<String> expectedRow)
+            throws Exception {
         Path manifest = Files.writeString(directory.resolve("release.yaml"), "release: dr1\ntables: [" + tables + "]");
         try (ProcessCluster cluster = ProcessCluster.startCluster(
                         directory.resolve("cluster"),
@@ -64,8 +65,8 @@ class LargePageLoadTest {
                         "-XX:InitialHeapSize=64m",
                         "-XX:NewSize=32m");
                 TapClient client = new TapClient(cluster.getUrl(0))) {
-            ProcessCluster.CommandResult load = ProcessCluster.runCommand(
-                    "release", "load", manifest.toString(), "--url", client.getBaseUrl());
+            ProcessCluster.CommandResult load =
+                    ProcessCluster.runCommand("release", "load", manifest.toString(), "--url", client.getBaseUrl());
             assertThat(load.exitStatus()).as(load.errorOutput()).isZero();
             assertThat(client.fetchRows(sql)).containsExactly(expectedRow);
         }

@@ -56,7 +56,7 @@ public final class ValueConverter {
                     + "; save the column as integers, in pandas with the type Int64";
         }
         if (ColumnTypes.isInteger(column.type()) && isAbbreviatedInteger(text)) {
-return MISSING_DIGITS;
+            return MISSING_DIGITS;
         }
         if (column.type() == DataType.DOUBLE && TextValues.isNumber(text) && TextValues.losesDigitsAsDouble(text)) {
             return " would lose digits in a DOUBLE column; declare the column as BIGINT, DECIMAL or VARCHAR";

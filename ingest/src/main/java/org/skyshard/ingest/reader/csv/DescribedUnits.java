@@ -97,7 +97,9 @@ public final class DescribedUnits {
         StringBuilder prose = new StringBuilder();
         try (BufferedReader text = new BufferedReader(file.openText())) {
             String line;
-            for (long number = 1; prose.length() < MAXIMUM_PROSE_CHARACTERS && (line = text.readLine()) != null; number++) {
+            for (long number = 1;
+                    prose.length() < MAXIMUM_PROSE_CHARACTERS && (line = text.readLine()) != null;
+                    number++) {
                 boolean isComment = line.isBlank() || line.stripLeading().startsWith("#");
                 if (number > header.lastLineNumber() && !isComment) {
                     break;
@@ -105,7 +107,8 @@ public final class DescribedUnits {
                 long namesLineNumber = header.names().lineNumber();
                 if (number < namesLineNumber || isComment && number > namesLineNumber) {
                     // Only a line that starts with a lowercase word continues a sentence.
-                    prose.append(line.matches("[\\s#]*\\p{Ll}+( .*)?") ? " " : " ; ").append(line);
+                    prose.append(line.matches("[\\s#]*\\p{Ll}+( .*)?") ? " " : " ; ")
+                            .append(line);
                 }
             }
         }
@@ -117,10 +120,13 @@ public final class DescribedUnits {
         boolean followsSubject = false;
         String pendingUnit = "";
         String previous = ";";
-        for (String token : TOKEN.matcher(prose).results().map(MatchResult::group).toList()) {
+        for (String token :
+                TOKEN.matcher(prose).results().map(MatchResult::group).toList()) {
             boolean startsSentence = SENTENCE_END.matcher(previous).matches();
             boolean isUnit = isAngleUnit(token)
-                    && (followsSubject || startsSentence || UNIT_PREFIX.matcher(previous).matches());
+                    && (followsSubject
+                            || startsSentence
+                            || UNIT_PREFIX.matcher(previous).matches());
             List<Integer> columns = startsSentence && token.matches("(?i)units?")
                     ? List.of(raColumn, decColumn)
                     : findSubjectColumns(token);
@@ -161,7 +167,8 @@ public final class DescribedUnits {
     }
 
     private static boolean isAngleUnit(String token) {
-        return token.matches(HeaderRows.HOUR_OR_RADIAN) || DEGREES.matcher(token).matches();
+        return token.matches(HeaderRows.HOUR_OR_RADIAN)
+                || DEGREES.matcher(token).matches();
     }
 
     /** Does nothing unless {@code word} means hours or radians. */

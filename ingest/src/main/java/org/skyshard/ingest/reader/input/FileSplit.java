@@ -15,13 +15,21 @@ public record FileSplit(
         long endByte,
         boolean decimalComma,
         DateOrder dateOrder,
-        long rowGroupRowCount, long headerOffset) {
+        long rowGroupRowCount,
+        long headerOffset) {
     /** A dictionary, two decoded pages of the usual size, which is at most 1 MB, and two ranges of the file. */
     private static final long COLUMN_BUFFER_BYTES = 5 << 20;
 
     private static final int DECODED_VALUE_BYTES = 24;
 
-    public FileSplit(long firstRow, long rowCount, long startByte, long endByte, boolean decimalComma, DateOrder dateOrder, long rowGroupRowCount) {
+    public FileSplit(
+            long firstRow,
+            long rowCount,
+            long startByte,
+            long endByte,
+            boolean decimalComma,
+            DateOrder dateOrder,
+            long rowGroupRowCount) {
         this(firstRow, rowCount, startByte, endByte, decimalComma, dateOrder, rowGroupRowCount, 0);
     }
 
