@@ -25,6 +25,9 @@ import uk.ac.starlink.table.TableSink;
 
 /** A format that the STIL library streams row by row. */
 abstract sealed class StilFormat implements TableFormat permits FitsAsciiFormat, VoTableFormat {
+    /** The cell of an empty string that the file distinguishes from NULL. */
+    static final Object EMPTY_TEXT = new Object();
+
     /** Passes the file's table to the sink. */
     abstract void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException;
 
@@ -72,7 +75,10 @@ abstract sealed class StilFormat implements TableFormat permits FitsAsciiFormat,
             collectors.add(collector);
             return row -> {
                 for (int column = 0; column < indexes.length; column++) {
-                    collector.append(column, convertCell(row[indexes[column]]));
+                    collector.append(
+                            column,
+                            convertCell(
+                                    row[indexes[column]], columns.get(column).type()));
                 }
                 collector.finishRow();
             };
@@ -139,8 +145,11 @@ abstract sealed class StilFormat implements TableFormat permits FitsAsciiFormat,
         return text == null ? "" : text.strip();
     }
 
-    /** These formats do not distinguish an empty string from NULL. */
-    private static @Nullable Object convertCell(@Nullable Object cell) {
+    /** Except for {@link #EMPTY_TEXT}, these formats do not distinguish an empty string from NULL. */
+    private static @Nullable Object convertCell(@Nullable Object cell, DataType type) {
+        if (EMPTY_TEXT.equals(cell)) {
+            return type == DataType.VARCHAR ? "" : null;
+        }
         return "".equals(cell) || cell instanceof Character character && character == 0 ? null : cell;
     }
 }

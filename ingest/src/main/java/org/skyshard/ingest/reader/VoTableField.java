@@ -17,8 +17,9 @@ import org.skyshard.ingest.reader.column.TextValues;
  *
  * @param datatype as the file declares it
  * @param nullText the attribute {@code null} of VALUES, or empty
+ * @param isUnpaddedText whether STIL reads the FIELD's text as an array of UTF-16 code units, for {@link #decodeText}
  */
-record VoTableField(String datatype, String nullText, boolean isArray) {
+record VoTableField(String datatype, String nullText, boolean isArray, boolean isUnpaddedText) {
     private static final Splitter WORD_SPLITTER =
             Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
 
@@ -43,6 +44,25 @@ record VoTableField(String datatype, String nullText, boolean isArray) {
             return null;
         }
         return datatype.equals("bit") && cell instanceof Short bits ? Boolean.valueOf(bits != 0) : cell;
+    }
+
+    /** As {@link #correctCell}, for unpadded text. A binary table without null flags has no empty strings and no trailing spaces. */
+    @Nullable
+    Object decodeText(@Nullable Object cell, @Nullable String text, boolean hasNullFlags) {
+        if (text != null) {
+            return text;
+        }
+        if (!(cell instanceof short[] codeUnits)) {
+            return null;
+        }
+        StringBuilder value = new StringBuilder(codeUnits.length);
+        for (int index = 0; index < codeUnits.length && codeUnits[index] != 0; index++) {
+            value.append((char) codeUnits[index]);
+        }
+        if (!hasNullFlags) {
+            return CharMatcher.is(' ').trimTrailingFrom(value);
+        }
+        return value.isEmpty() ? StilFormat.EMPTY_TEXT : value.toString();
     }
 
     private @Nullable ArrayText parseArray(String text) {

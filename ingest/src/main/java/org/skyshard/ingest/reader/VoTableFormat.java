@@ -138,6 +138,7 @@ final class VoTableFormat extends StilFormat {
 
         private boolean isInCell;
         private boolean isTextTable;
+        private boolean hasNullFlags;
         private int tableCount;
         private long rowCount;
 
@@ -166,10 +167,10 @@ final class VoTableFormat extends StilFormat {
                     declaration.fields().add(new AttributesImpl(attributes));
                 }
                 case "VALUES" -> addNullText(attributes);
-                case "BINARY", "BINARY2" ->
-                    rowCounter = isSelected
-                            ? new VoTableRowCounter(declaration.fields(), localName.equals("BINARY2"))
-                            : null;
+                case "BINARY", "BINARY2" -> {
+                    hasNullFlags = localName.equals("BINARY2");
+                    rowCounter = isSelected ? new VoTableRowCounter(declaration.fields(), hasNullFlags) : null;
+                }
                 case "STREAM" -> streamUri = uri;
                 default -> {}
             }
@@ -177,7 +178,7 @@ final class VoTableFormat extends StilFormat {
             isInCell = isSelected && localName.equals("TD");
             cell.setLength(0);
             super.startElement(
-                    uri, localName, name, localName.equals("FIELD") ? replaceBitType(attributes) : attributes);
+                    uri, localName, name, localName.equals("FIELD") ? replaceDatatype(attributes) : attributes);
         }
 
         /** A service whose query fails during the transfer closes the table, and then reports the failure (DALI 1.1, 4.4). */
@@ -233,21 +234,35 @@ final class VoTableFormat extends StilFormat {
             }
         }
 
-        /** Astropy writes a scalar bit as 0x08, and STIL tests only 0x80, so the whole byte is read instead. */
-        private static Attributes replaceBitType(Attributes field) {
-            if (!"bit".equals(field.getValue("datatype"))
-                    || !Objects.toString(field.getValue("arraysize"), "1").equals("1")) {
+        /**
+         * Astropy writes a scalar bit as 0x08, and STIL tests only 0x80, so the whole byte is read instead. STIL also removes
+         * the trailing spaces of text, so its UTF-16 code units are read instead.
+         */
+        private static Attributes replaceDatatype(Attributes field) {
+            boolean isBit = "bit".equals(field.getValue("datatype"))
+                    && Objects.toString(field.getValue("arraysize"), "1").equals("1");
+            if (!isBit && !isUnpaddedText(field)) {
                 return field;
             }
             AttributesImpl replacement = new AttributesImpl(field);
-            replacement.setValue(field.getIndex("datatype"), "unsignedByte");
+            replacement.setValue(field.getIndex("datatype"), isBit ? "unsignedByte" : "short");
             return replacement;
+        }
+
+        /** Returns true for the type in which Skyshard writes VARCHAR. */
+        private static boolean isUnpaddedText(Attributes field) {
+            return "unicodeChar".equals(field.getValue("datatype"))
+                    && "*".equals(field.getValue("arraysize"))
+                    && !"timestamp".equals(field.getValue("xtype"));
         }
 
         @Override
         public void characters(char[] text, int start, int length) throws SAXException {
             if (isInCell) {
                 cell.append(text, start, length);
+                if (cells.size() < fields.size() && fields.get(cells.size()).isUnpaddedText()) {
+                    return;
+                }
             } else if (rowCounter != null && streamUri != null) {
                 rowCounter.addText(text, start, length);
             }
@@ -308,8 +323,15 @@ final class VoTableFormat extends StilFormat {
                     if (datatype.equals("bit") && column.getContentClass() == Short.class) {
                         column.setContentClass(Boolean.class);
                     }
+                    boolean isText = isUnpaddedText(declaration.fields().get(index));
+                    if (isText) {
+                        column.setContentClass(String.class);
+                    }
                     fields.add(new VoTableField(
-                            datatype, declaration.nullTextsByColumn().getOrDefault(index, ""), column.isArray()));
+                            datatype,
+                            declaration.nullTextsByColumn().getOrDefault(index, ""),
+                            column.isArray(),
+                            isText));
                 }
                 declaredRowCount = table.getRowCount();
                 if (!hasTable) {
@@ -328,7 +350,11 @@ final class VoTableFormat extends StilFormat {
                         + row.length + " fields");
             }
             for (int column = 0; column < row.length; column++) {
-                row[column] = fields.get(column).correctCell(row[column], isTextTable ? cells.get(column) : null);
+                VoTableField field = fields.get(column);
+                String text = isTextTable ? cells.get(column) : null;
+                row[column] = field.isUnpaddedText()
+                        ? field.decodeText(row[column], text, hasNullFlags)
+                        : field.correctCell(row[column], text);
             }
         }
 

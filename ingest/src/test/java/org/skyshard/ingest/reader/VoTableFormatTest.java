@@ -154,4 +154,28 @@ class VoTableFormatTest {
                     .hasMessageContaining("entity");
         }
     }
+
+    @Test
+    void keepsEmptyStringsAndTrailingSpacesOfBinary2() {
+        String field = "<FIELD name='s' datatype='unicodeChar' arraysize='*'/>";
+        List<String> cells = List.of("00000000", "0000000200610020", "00000002d83ddd2d", "000000030061" + "00000000");
+        assertThat(readRows(formatBinaryTable(
+                        field, "BINARY2", HexFormat.of().parseHex("00" + String.join("00", cells) + "8000000000"))))
+                .map(List::getFirst)
+                .containsExactly("", "a ", Character.toString(0x1f52d), "a", null);
+        assertThat(readRows(formatBinaryTable(field, "BINARY", HexFormat.of().parseHex(String.join("", cells)))))
+                .map(List::getFirst)
+                .containsExactly(null, "a", Character.toString(0x1f52d), "a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " ", " a b ", "?", "NaN", "12", "\n a\n"})
+    void readsUnicodeCellsOfTabledataAsCharCells(String text) {
+        String table = "<TABLE><FIELD name='c' datatype='char' arraysize='*'/>"
+                + "<FIELD name='u' datatype='unicodeChar' arraysize='*'><VALUES null='x'/></FIELD>" + ID_FIELD
+                + "<DATA><TABLEDATA><TR><TD>" + text + "</TD><TD>" + text + "</TD><TD>7</TD></TR></TABLEDATA></DATA>"
+                + "</TABLE>";
+        List<Object> row = readRows(table).getFirst();
+        assertThat(row).containsExactly(row.getFirst(), row.getFirst(), 7);
+    }
 }
