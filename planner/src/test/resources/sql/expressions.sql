@@ -141,3 +141,20 @@ SELECT object_id FROM object WHERE flags = '2.0' OR flags = ' 3 '
 =SELECT object_id FROM object WHERE flags IN (2, 3)
 SELECT ROUND(MAX(IN_UNIT(x, 'deg'))) FROM (SELECT CAST(IN_UNIT(ra, 'rad') AS REAL) AS x FROM object) s
 =SELECT ROUND(MAX(ra)) FROM object
+-- A block comment ends at the first "*/", whatever it contains.
+SELECT COUNT(*) FROM object /*+-----+ north +-----+*/ WHERE dec > 0
+SELECT COUNT(*) FROM object /*+ o'k // " */ WHERE dec > 0 /*+ ' */
+SELECT COUNT(*), '/* text */' AS "/*" FROM object /***/ WHERE dec > 0 /**//* */ AND ra/**/>/** **/10
+-- Comparisons that are no chain.
+SELECT (dec > 0) = (ra > 100), dec > 0 = TRUE, CASE WHEN dec > 0 THEN ra > 1 ELSE ra < 1 END = (flags > 1) FROM object WHERE dec > -50 OR NOT ra < 1
+=SELECT (dec > 0) = (ra > 100), dec > 0, CASE WHEN dec > 0 THEN ra > 1 ELSE ra < 1 END = (flags > 1) FROM object WHERE dec > -50 OR NOT ra < 1
+-- After a set operation, a qualified name in ORDER BY denotes the column that selects it.
+SELECT o.ra, v.ra AS match_ra FROM object o JOIN visit v ON v.visit_id = o.flags UNION ALL SELECT 1, 2 ORDER BY v.ra DESC, o.ra LIMIT 5
+=SELECT o.ra, v.ra AS match_ra FROM object o JOIN visit v ON v.visit_id = o.flags UNION ALL SELECT 1, 2 ORDER BY 2 DESC, 1 LIMIT 5
+SELECT 1, 2 UNION SELECT dec AS ra, ra AS dec FROM object o ORDER BY o.ra, o.dec LIMIT 5
+=SELECT 1, 2 UNION SELECT dec, ra FROM object ORDER BY 2, 1 LIMIT 5
+(SELECT v.* FROM visit v LIMIT 1000) ORDER BY v.visit_id DESC
+=SELECT * FROM visit ORDER BY visit_id DESC
+-- A name that only WITH defines does not select the current release.
+WITH t AS (SELECT COUNT(*) * 0 AS n FROM previous.object) SELECT n FROM t ORDER BY (SELECT MAX(n) FROM t)
+=SELECT 0

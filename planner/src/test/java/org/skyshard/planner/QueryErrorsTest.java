@@ -60,6 +60,17 @@ class QueryErrorsTest {
             SELECT 1 FROM dr9.object | unknown release dr9
             SELECT 1 FROM TAP_UPLOAD.x | unknown table TAP_UPLOAD.x; available: TAP_UPLOAD.targets
             SELECT 1 FROM previous.object, visit | cannot mix releases dr1 and previous
+            WITH p AS (SELECT 1 FROM previous.object), object AS (SELECT ra FROM object) SELECT * FROM object | cannot mix releases dr1 and previous
+            SELECT 1 FROM previous.object, (WITH visit AS (SELECT 1) SELECT * FROM visit) v, visit | cannot mix releases dr1 and previous
+            WITH RECURSIVE a AS (SELECT * FROM visit), visit AS (SELECT 1) SELECT * FROM a | nor one that refers to a later one
+            SELECT o.ra FROM object o, visit v UNION SELECT 1 ORDER BY v.ra | v.ra is not one column of the result
+            SELECT ra FROM object UNION SELECT 1 ORDER BY nosuch.ra | nosuch.ra is not one column of the result
+            SELECT o.ra, o.dec FROM object o UNION SELECT o.dec, o.ra FROM object o ORDER BY o.ra | o.ra is not one column of the result
+            SELECT 1 FROM object WHERE -10 <= dec <= 10 | line 1, column 39: comparisons cannot be chained; use BETWEEN
+            SELECT 1 FROM object WHERE flags = tract + 1 = 1 | comparisons cannot be chained
+            SELECT 1 FROM object WHERE ra > 1 AND 1 < ABS(CASE WHEN ra > 0 THEN dec END) < 2 | comparisons cannot be chained
+            SELECT 1 FROM object /*+ unterminated WHERE ra > 1 | line 1, column 22: syntax error: unterminated comment
+            SELECT 1 FROM object /*/ WHERE ra > 1 | unterminated comment
             SELECT 1 FROM previous.object, dr1.visit | cannot mix releases previous and dr1
             SELECT 1 FROM object, object | the table name object is used twice
             SELECT 1 FROM object JOIN visit | a join needs ON or USING

@@ -18,13 +18,13 @@ public final class TableChanges {
 
     private static final Pattern SCHEMA_NAME = Pattern.compile(SchemaNames.MYDB, Pattern.CASE_INSENSITIVE);
 
-    private static final Pattern CREATION = Pattern.compile(
-            "\\s*+(?:(?:--[^\\r\\n]*+|/\\*.*?\\*/)\\s*+)*+CREATE\\b", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+    private static final String SPACE_AND_COMMENTS = "\\s*+(?:(?:--[^\\r\\n]*+|/\\*.*?\\*/)\\s*+)*+";
 
-    /** As in the lexer, the character after a second star cannot end a comment. Hints are left to the lexer. */
+    private static final Pattern CREATION =
+            Pattern.compile(SPACE_AND_COMMENTS + "CREATE\\b", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
     private static final Pattern QUERY = Pattern.compile(
-            "\\s*+(?:(?:--[^\\r\\n]*+|/\\*(?:\\*[^/]|(?!\\+|\\*[^/])).*?\\*/)\\s*+)*+(?:SELECT|WITH|VALUES|EXPLAIN|\\()",
-            Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+            SPACE_AND_COMMENTS + "(?:SELECT|WITH|VALUES|EXPLAIN|\\()", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
     /** Lexing takes memory outside any budget. */
     private static final int MAXIMUM_LEXED_LENGTH = 64 << 10;

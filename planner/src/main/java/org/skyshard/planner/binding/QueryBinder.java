@@ -37,6 +37,7 @@ public final class QueryBinder {
     private final PlanningContext context;
     private final TableResolver tables;
     private final IdentityHashMap<SqlCall, Integer> randomCallIndexes = new IdentityHashMap<>(2);
+    private final SelectedColumns selectedColumns = new SelectedColumns();
     private int depth;
 
     public QueryBinder(QueryText text, ParsedStatement statement, PlanningContext context) {
@@ -65,6 +66,10 @@ public final class QueryBinder {
         return text;
     }
 
+    SelectedColumns getSelectedColumns() {
+        return selectedColumns;
+    }
+
     TableResolver getTables() {
         return tables;
     }
@@ -89,7 +94,7 @@ public final class QueryBinder {
         } else if (node instanceof SqlSelect select && !(hasSuffix && ParsedStatement.isParenthesizedTop(select))) {
             query = SelectBinder.bindSelect(this, select, suffix, scope);
         } else if (hasSuffix) {
-            query = SelectBinder.bindSuffix(this, bindQuery(node, scope), suffix, scope);
+            query = SelectBinder.bindSuffix(this, node, bindQuery(node, scope), suffix, scope);
         } else if (node instanceof SqlOrderBy ordered) {
             long limit = Literals.bindRowCount(text, ordered.fetch, Relation.Sort.NO_LIMIT);
             long offset = Literals.bindRowCount(text, ordered.offset, 0);
@@ -109,13 +114,17 @@ public final class QueryBinder {
 
     private Scope bindCommonTables(SqlWith with, Scope parent) {
         Scope scope = new Scope(parent, List.of());
+        Set<String> unboundNames = new HashSet<>();
+        with.withList.forEach(node -> unboundNames.add(Scope.normalizeName(((SqlWithItem) node).name.getSimple())));
         for (SqlNode node : with.withList) {
             SqlWithItem item = (SqlWithItem) node;
             if (item.recursive.booleanValue()
-                    && TableResolver.findUnqualifiedTables(item.query)
-                            .contains(Scope.normalizeName(item.name.getSimple()))) {
-                throw SqlErrors.create(with, "a WITH query that refers to itself is not supported");
+                    && TableResolver.findUnqualifiedTables(item.query).stream().anyMatch(unboundNames::contains)) {
+                throw SqlErrors.create(
+                        with,
+                        "a WITH query that refers to itself is not supported, nor one that refers to a later one");
             }
+            unboundNames.remove(Scope.normalizeName(item.name.getSimple()));
             BoundQuery query =
                     bindQuery(item.query, scope).renameFields(item.columnList == null ? List.of() : item.columnList);
             BoundQuery table =

@@ -56,13 +56,14 @@ final class SelectBinder {
                 .bindClauses(select, new Suffix(suffix.order(), limit, suffix.offset(), suffix.atRoot()));
     }
 
-    /** Applies the suffix to a set operation, VALUES or a query that already has one. */
-    static BoundQuery bindSuffix(QueryBinder queries, BoundQuery query, Suffix suffix, Scope parent) {
+    /** Applies the suffix to a set operation, VALUES or a query that already has one. {@code query} is the bound {@code node}. */
+    static BoundQuery bindSuffix(QueryBinder queries, SqlNode node, BoundQuery query, Suffix suffix, Scope parent) {
         SelectBinder binder = new SelectBinder(queries, query, parent);
         SelectList selectList = new SelectList(binder.expressions, List.of(SqlIdentifier.STAR));
         List<SelectList.Output> outputs =
                 selectList.getItems().stream().map(selectList::bindItem).toList();
-        List<WindowBinder.SortExpression> order = binder.bindOrder(Clause.SET_ORDER_BY, suffix, selectList, outputs);
+        List<WindowBinder.SortExpression> order =
+                binder.bindOrder(Clause.SET_ORDER_BY, node, suffix, selectList, outputs);
         return buildOutput(binder.input, outputs, null, order.isEmpty() ? binder.inheritedOrder : order, suffix);
     }
 
@@ -81,9 +82,10 @@ final class SelectBinder {
         List<SelectList.Output> outputs = scope.bindInClause(
                 Clause.SELECT,
                 () -> selectList.getItems().stream().map(selectList::bindItem).toList());
+        expressions.getQueries().getSelectedColumns().addSelect(select, scope, outputs);
         Scalar having = expressions.bindCondition(Clause.HAVING, select.getHaving());
         Scalar qualify = expressions.bindCondition(Clause.ORDER_BY, select.getQualify());
-        List<WindowBinder.SortExpression> order = bindOrder(Clause.ORDER_BY, suffix, selectList, outputs);
+        List<WindowBinder.SortExpression> order = bindOrder(Clause.ORDER_BY, select, suffix, selectList, outputs);
 
         boolean aggregated =
                 groupBy != null || select.getHaving() != null || scope.isAggregated() || !scope.groupingCalls.isEmpty();
@@ -97,20 +99,21 @@ final class SelectBinder {
     }
 
     private List<WindowBinder.SortExpression> bindOrder(
-            Clause clause, Suffix suffix, SelectList selectList, List<SelectList.Output> outputs) {
+            Clause clause, SqlNode query, Suffix suffix, SelectList selectList, List<SelectList.Output> outputs) {
         List<WindowBinder.SortExpression> order = new ArrayList<>();
         for (SqlNode node : suffix.order()) {
             OrderItem key = OrderItem.parse(node);
             SelectList.Item item = selectList.findByOrdinal(key.expression());
-            if (item == null) {
-                // The table aliases inside a set operation are not visible, so a qualified name stands for its last
-                // part.
-                SqlNode name = clause == Clause.SET_ORDER_BY
-                                && key.expression() instanceof SqlIdentifier identifier
-                                && !identifier.isStar()
-                        ? identifier.getComponent(identifier.names.size() - 1)
-                        : key.expression();
-                item = scope.bindInClause(Clause.SELECT, () -> Optional.ofNullable(selectList.findByName(name)))
+            if (clause == Clause.SET_ORDER_BY
+                    && key.expression() instanceof SqlIdentifier name
+                    && !name.isSimple()
+                    && !name.isStar()) {
+                item = selectList
+                        .getItems()
+                        .get(expressions.getQueries().getSelectedColumns().findOutputIndex(query, name));
+            } else if (item == null) {
+                item = scope.bindInClause(
+                                Clause.SELECT, () -> Optional.ofNullable(selectList.findByName(key.expression())))
                         .orElse(null);
             }
             Scalar value = item == null

@@ -11,13 +11,16 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AttachedTable;
@@ -38,6 +41,15 @@ import org.skyshard.planner.syntax.SqlErrors;
 final class TableResolver {
     private static final Set<String> ATTACHED_SCHEMAS = Set.of(SchemaNames.TAP_SCHEMA, SchemaNames.TAP_UPLOAD);
     private static final Set<String> USER_SCHEMAS = Set.of(SchemaNames.MYDB, SchemaNames.MYJOBS);
+
+    /** A linked list of the WITH queries that are in scope. */
+    private record CommonTableName(String name, @Nullable CommonTableName previous) {
+        CommonTableName(SqlWithItem item, @Nullable CommonTableName previous) {
+            this(Scope.normalizeName(item.name.getSimple()), previous);
+        }
+    }
+
+    private record ScopedNode(SqlNode node, @Nullable CommonTableName visible) {}
 
     private final PlanningContext context;
     private final SqlNode statement;
@@ -118,35 +130,63 @@ final class TableResolver {
         return pinned;
     }
 
-    /** Returns the unqualified table names in the query, except those that its own WITH clauses define. */
+    /** Returns the unqualified table names in {@code query}, except those that denote one of its WITH queries. */
     static Set<String> findUnqualifiedTables(SqlNode query) {
         Set<String> tableNames = new HashSet<>();
-        Set<String> commonTableNames = new HashSet<>();
-        Deque<SqlNode> pending = new ArrayDeque<>(List.of(query));
+        Deque<ScopedNode> pending = new ArrayDeque<>(List.of(new ScopedNode(query, null)));
         while (!pending.isEmpty()) {
-            SqlNode node = pending.pop();
-            switch (node) {
-                case SqlWithItem item -> commonTableNames.add(Scope.normalizeName(item.name.getSimple()));
-                case SqlSelect select -> collectUnqualifiedTables(select.getFrom(), tableNames);
+            ScopedNode current = pending.pop();
+            CommonTableName visible = current.visible();
+            List<? extends @Nullable SqlNode> children = List.of();
+            switch (current.node()) {
+                case SqlWith with -> {
+                    for (SqlNode item : with.withList) {
+                        pending.push(new ScopedNode(((SqlWithItem) item).query, visible));
+                        visible = new CommonTableName((SqlWithItem) item, visible);
+                    }
+                    children = List.of(with.body);
+                }
+                case SqlOrderBy ordered -> {
+                    // The tree has ORDER BY outside WITH, but it sees the WITH queries.
+                    pending.push(new ScopedNode(ordered.query, visible));
+                    for (SqlNode body = ordered.query; body instanceof SqlWith with; body = with.body) {
+                        for (SqlNode item : with.withList) {
+                            visible = new CommonTableName((SqlWithItem) item, visible);
+                        }
+                    }
+                    children = ordered.orderList;
+                }
+                case SqlCall call -> {
+                    if (call instanceof SqlSelect select) {
+                        collectUnqualifiedTables(select.getFrom(), visible, tableNames);
+                    }
+                    children = call.getOperandList();
+                }
+                case SqlNodeList list -> children = list;
                 default -> {}
             }
-            List<? extends @Nullable SqlNode> children = node instanceof SqlCall call
-                    ? call.getOperandList()
-                    : node instanceof SqlNodeList list ? list : List.of();
-            children.stream().filter(Objects::nonNull).forEach(pending::push);
+            for (SqlNode child : children) {
+                if (child != null) {
+                    pending.push(new ScopedNode(child, visible));
+                }
+            }
         }
-        tableNames.removeAll(commonTableNames);
         return tableNames;
     }
 
-    private static void collectUnqualifiedTables(@Nullable SqlNode from, Set<String> names) {
-        if (from instanceof SqlIdentifier name && name.isSimple()) {
-            names.add(Scope.normalizeName(name.getSimple()));
+    private static void collectUnqualifiedTables(
+            @Nullable SqlNode from, @Nullable CommonTableName visible, Set<String> names) {
+        if (from instanceof SqlIdentifier identifier && identifier.isSimple()) {
+            String name = Scope.normalizeName(identifier.getSimple());
+            if (Stream.iterate(visible, Objects::nonNull, CommonTableName::previous)
+                    .noneMatch(table -> table.name().equals(name))) {
+                names.add(name);
+            }
         } else if (from instanceof SqlJoin join) {
-            collectUnqualifiedTables(join.getLeft(), names);
-            collectUnqualifiedTables(join.getRight(), names);
+            collectUnqualifiedTables(join.getLeft(), visible, names);
+            collectUnqualifiedTables(join.getRight(), visible, names);
         } else if (from != null && (from.getKind() == SqlKind.AS || from.getKind() == SqlKind.TABLE_REF)) {
-            collectUnqualifiedTables(((SqlCall) from).operand(0), names);
+            collectUnqualifiedTables(((SqlCall) from).operand(0), visible, names);
         }
     }
 

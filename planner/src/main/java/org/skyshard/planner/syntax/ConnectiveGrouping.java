@@ -72,15 +72,24 @@ final class ConnectiveGrouping {
                     level.conjunction.count = 0;
                     addConnective(level.disjunction, token, output);
                 }
-                case COMMA, SELECT, FROM, ON, WHERE, BY, HAVING, QUALIFY, VALUES, WHEN, THEN, ELSE, FOR -> {
-                    level.conjunction.count = 0;
-                    level.disjunction.count = 0;
+                default -> {
+                    if (startsExpression(token.kind)) {
+                        level.conjunction.count = 0;
+                        level.disjunction.count = 0;
+                    }
                 }
-                default -> {}
             }
             output.add(token);
         }
         return output;
+    }
+
+    /** Returns true for the kinds of token that separate two expressions inside one pair of parentheses. */
+    static boolean startsExpression(int kind) {
+        return switch (kind) {
+            case COMMA, SELECT, FROM, ON, WHERE, BY, HAVING, QUALIFY, VALUES, WHEN, THEN, ELSE, FOR -> true;
+            default -> false;
+        };
     }
 
     private static void addConnective(Chain chain, Token connective, List<Token> output) {

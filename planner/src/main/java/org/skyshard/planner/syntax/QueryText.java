@@ -1,12 +1,10 @@
 package org.skyshard.planner.syntax;
 
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.APPROX_NUMERIC_LITERAL;
-import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COMMENT_END;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DECIMAL_NUMERIC_LITERAL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DQID;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.EOF;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.GT;
-import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.HINT_BEG;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IDENTIFIER;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LEFTSHIFT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LPAREN;
@@ -52,11 +50,9 @@ public final class QueryText {
             readTokens(new SqlParserImplTokenManager(characters, DQID));
         } catch (TokenMgrError _) {
             throw SqlErrors.createAt(
-                    characters.getBeginLine(),
-                    characters.getBeginColumn(),
-                    "syntax error: invalid character or unterminated comment");
+                    characters.getBeginLine(), characters.getBeginColumn(), "syntax error: invalid character");
         }
-        characters.checkNoDoubleSlash();
+        characters.checkSyntax();
     }
 
     /** Returns the value of a numeric literal of the syntax tree. */
@@ -124,13 +120,8 @@ public final class QueryText {
 
     private void readTokens(SqlParserImplTokenManager lexer) {
         Token token = lexer.getNextToken();
-        // The lexer reads a comment that starts with a plus sign as a hint.
-        for (boolean inHint = false; token.kind != EOF; token = lexer.getNextToken()) {
-            inHint |= token.kind == HINT_BEG;
-            if (!inHint) {
-                addToken(token);
-            }
-            inHint &= token.kind != COMMENT_END;
+        for (; token.kind != EOF; token = lexer.getNextToken()) {
+            addToken(token);
         }
         while (!tokens.isEmpty() && tokens.getLast().kind == SEMICOLON) {
             tokens.removeLast();

@@ -6,7 +6,10 @@ import org.apache.calcite.sql.parser.impl.SimpleCharStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 
-/** The lexer's input. It detects {@code //}, which Calcite skips as a comment, but which is a division in Python and DuckDB. */
+/**
+ * The lexer's input. It detects {@code //}, which Calcite skips as a comment, but which is a division in Python and DuckDB. It also
+ * skips block comments, because Calcite reads some as hints or documentation, and can then miss their end.
+ */
 final class SlashDetector extends SimpleCharStream {
     private @Nullable SkyshardException error;
 
@@ -19,19 +22,41 @@ final class SlashDetector extends SimpleCharStream {
     @Override
     public char BeginToken() throws IOException {
         char first = super.BeginToken();
-        if (first == '/') {
-            if (readChar() == '/' && error == null) {
-                error = SqlErrors.createAt(
-                        getBeginLine(),
-                        getBeginColumn(),
-                        "the operator // is not supported; use / to divide, which truncates integers, or -- for a comment");
+        while (first == '/') {
+            char second = readChar();
+            if (second != '*') {
+                if (second == '/') {
+                    recordError(
+                            "the operator // is not supported; use / to divide, which truncates integers, or -- for a comment");
+                }
+                backup(1);
+                break;
             }
-            backup(1);
+            skipComment();
+            first = super.BeginToken();
         }
         return first;
     }
 
-    void checkNoDoubleSlash() {
+    private void skipComment() throws IOException {
+        try {
+            char previous = readChar();
+            for (char current = readChar(); previous != '*' || current != '/'; current = readChar()) {
+                previous = current;
+            }
+        } catch (IOException endOfText) {
+            recordError("syntax error: unterminated comment");
+            throw endOfText;
+        }
+    }
+
+    private void recordError(String message) {
+        if (error == null) {
+            error = SqlErrors.createAt(getBeginLine(), getBeginColumn(), message);
+        }
+    }
+
+    void checkSyntax() {
         if (error != null) {
             throw error;
         }

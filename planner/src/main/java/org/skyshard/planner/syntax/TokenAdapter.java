@@ -72,6 +72,7 @@ final class TokenAdapter {
         while (index < input.size()) {
             index += adaptToken(index);
         }
+        ForeignSyntax.checkComparisons(output);
         return ConnectiveGrouping.groupOperands(
                 ClauseCompletion.completeClauses(OperandGrouping.groupOperands(output)));
     }
