@@ -37,7 +37,7 @@ final class ConsistencyGenerator {
     }
 
     static GeneratedQuery generate(FuzzCatalog catalog, Choices choices) {
-        QueryGenerator generator = new QueryGenerator(catalog);
+        QueryGenerator generator = new QueryGenerator(catalog, false);
         ConsistencyGenerator shapes = new ConsistencyGenerator(generator);
         String sql = generator.subqueries.runWithoutSubqueries(() -> switch (choices.pickIndex(8)) {
             case 0, 1, 2 -> shapes.generateComparison(choices.fork(), null);

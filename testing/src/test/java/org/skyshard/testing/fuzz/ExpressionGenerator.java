@@ -70,6 +70,12 @@ final class ExpressionGenerator {
         if (alternative == 7 && generator.subqueries.isAllowed()) {
             return generator.subqueries.generateScalar(choices, scope, kind);
         }
+        if (generator.usesExtendedFunctions
+                && kind != Kind.STRING
+                && kind != Kind.BOOLEAN
+                && (kind == Kind.TIMESTAMP || choices.pickChance(50))) {
+            return generateExtendedFunction(choices, scope, kind, depth - 1);
+        }
         return switch (kind) {
             case INTEGER -> generateInteger(choices, scope, depth - 1);
             case DOUBLE ->
@@ -109,6 +115,18 @@ final class ExpressionGenerator {
         return term.domain().isEmpty() || choices.pickChance(8)
                 ? generateLiteral(choices, term.kind()).sql()
                 : createLiteral(choices.pickElement(generator.catalog.getValues(term.domain())));
+    }
+
+    private Term generateExtendedFunction(Choices choices, Scope scope, Kind kind, int depth) {
+        List<Scope.Position> positions = scope.findPositions();
+        return switch (kind) {
+            case TIMESTAMP -> generator.timestamps.generateTimestamp(choices, scope, depth);
+            case INTEGER -> generator.timestamps.generateInteger(choices, scope, depth);
+            default ->
+                positions.isEmpty() || choices.pickChance(20)
+                        ? generator.timestamps.generateDays(choices, scope, depth)
+                        : generator.geometries.generateNumber(choices, choices.pickElement(positions));
+        };
     }
 
     private Term generateConditional(Choices choices, Scope scope, Kind kind, int depth) {

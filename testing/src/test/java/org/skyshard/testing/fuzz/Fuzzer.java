@@ -3,6 +3,7 @@ package org.skyshard.testing.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Streams;
 import java.io.PrintStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -88,7 +89,8 @@ final class Fuzzer {
         assertThat(counts)
                 .as("outcomes; the output has the minimized queries")
                 .doesNotContainKeys(Outcome.WRONG_ANSWER, Outcome.ENGINE_FAILED);
-        assertThat(counts.get(Outcome.PASSED)).isGreaterThan(options.roundCount() * options.queriesPerRound() / 2);
+        assertThat(counts.get(Outcome.PASSED))
+                .isGreaterThan(options.roundCount() * (options.queriesPerRound() + getExtendedQueryCount()) / 2);
         assertThat(counts.get(Outcome.PASSED_CONSISTENT))
                 .isGreaterThan(options.roundCount() * getConsistencyQueryCount() / 2);
     }
@@ -96,6 +98,11 @@ final class Fuzzer {
     /** Returns the number of queries of {@link ConsistencyGenerator} that follow the others in each round. */
     private int getConsistencyQueryCount() {
         return Math.ceilDiv(options.queriesPerRound(), 4);
+    }
+
+    /** Returns the number of further queries in each round that use {@link GeometryGenerator} and {@link TimestampGenerator}. */
+    private int getExtendedQueryCount() {
+        return Math.ceilDiv(options.queriesPerRound(), 2);
     }
 
     private final class Round {
@@ -121,10 +128,12 @@ final class Fuzzer {
         void runQueries() throws InterruptedException, ExecutionException {
             try (ExecutorService executor =
                     Executors.newFixedThreadPool(engine.getClientCount(options.threadCount()))) {
-                List<Callable<Object>> tasks = IntStream.concat(
+                List<Callable<Object>> tasks = Streams.concat(
                                 IntStream.range(0, options.queriesPerRound()),
                                 IntStream.range(0, getConsistencyQueryCount())
-                                        .map(index -> 2 * options.queriesPerRound() + index))
+                                        .map(index -> 2 * options.queriesPerRound() + index),
+                                IntStream.range(0, getExtendedQueryCount())
+                                        .map(index -> 4 * options.queriesPerRound() + index))
                         .mapToObj(index -> Executors.callable(() -> runQuery(index)))
                         .toList();
                 for (Future<Object> result : executor.invokeAll(tasks)) {
@@ -173,12 +182,16 @@ final class Fuzzer {
             Choices choices = new Choices(seed << 32 | index, simplifiedIds, visitedIds);
             return isConsistencyQuery(index)
                     ? ConsistencyGenerator.generate(catalog, choices)
-                    : QueryGenerator.generate(catalog, choices);
+                    : QueryGenerator.generate(catalog, choices, isExtendedQuery(index));
         }
 
         /** The lower indexes are those of the other queries and their replacements. */
         private boolean isConsistencyQuery(int index) {
-            return index >= 2 * options.queriesPerRound();
+            return index >= 2 * options.queriesPerRound() && !isExtendedQuery(index);
+        }
+
+        private boolean isExtendedQuery(int index) {
+            return index >= 4 * options.queriesPerRound();
         }
 
         /** Simplifies one decision after another, and keeps each simplification under which the failure remains. */

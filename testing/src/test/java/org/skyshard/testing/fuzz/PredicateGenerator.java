@@ -34,6 +34,8 @@ final class PredicateGenerator {
             condition = generate(choices, scope, depth - 1)
                     + choices.pickText(" AND ", " OR ")
                     + generate(choices, scope, depth - 1);
+        } else if (alternative >= 5 && generator.usesExtendedFunctions && !positions.isEmpty()) {
+            condition = generator.geometries.generateCondition(choices, choices.pickElement(positions));
         } else if (alternative >= 10 && !positions.isEmpty()) {
             condition = generator.regions.generateRegion(choices, choices.pickElement(positions));
         } else if (alternative == 9 && !ids.isEmpty()) {

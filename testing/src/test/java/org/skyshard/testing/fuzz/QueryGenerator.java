@@ -15,6 +15,10 @@ final class QueryGenerator {
     final RelationGenerator relations = new RelationGenerator(this);
     final AggregateGenerator aggregates = new AggregateGenerator(this);
     final RegionGenerator regions;
+    final GeometryGenerator geometries = new GeometryGenerator(this);
+    final TimestampGenerator timestamps = new TimestampGenerator(expressions);
+    /** Enables {@link #geometries} and {@link #timestamps}. Without it, they consume no choices, so a seed's queries do not depend on them. */
+    final boolean usesExtendedFunctions;
     /** The tables of the WITH clause, each with its name as its text. */
     final List<Query> commonTables = new ArrayList<>();
 
@@ -36,13 +40,14 @@ final class QueryGenerator {
         }
     }
 
-    QueryGenerator(FuzzCatalog catalog) {
+    QueryGenerator(FuzzCatalog catalog, boolean usesExtendedFunctions) {
+        this.usesExtendedFunctions = usesExtendedFunctions;
         this.catalog = catalog;
         regions = new RegionGenerator(catalog);
     }
 
-    static GeneratedQuery generate(FuzzCatalog catalog, Choices choices) {
-        return new QueryGenerator(catalog).generateStatement(choices);
+    static GeneratedQuery generate(FuzzCatalog catalog, Choices choices, boolean usesExtendedFunctions) {
+        return new QueryGenerator(catalog, usesExtendedFunctions).generateStatement(choices);
     }
 
     static String joinTerms(List<Term> terms) {

@@ -45,6 +45,14 @@ public final class ReferenceDatabase implements AutoCloseable {
                     "within(a, b, c, d, r)",
                     "BOOLEAN",
                     "CASE WHEN abs(b - d) > r + 1e-6 AND a + c IS NOT NULL THEN FALSE ELSE ref_distance(a, b, c, d) <= r END"),
+            // The longitude of a position at the distances a and b from the equator's points at 0 and 90 degrees.
+            List.of("longitude(a, b)", "FLOAT8", "180 - degrees(atan2(cos(radians(b)), -cos(radians(a))))"),
+            // A box of width x and height y around (c, d) is a rectangle in the gnomonic projection.
+            List.of("in_box(a, b, c, d, x, y)", "BOOLEAN", """
+                    greatest(abs(cos(radians(b)) * sin(radians(a - c))) / tan(radians(x / 2)),
+                        abs(sin(radians(b)) * cos(radians(d)) - cos(radians(b)) * sin(radians(d)) * cos(radians(a - c)))
+                            / tan(radians(y / 2)))
+                    <= sin(radians(b)) * sin(radians(d)) + cos(radians(b)) * cos(radians(d)) * cos(radians(a - c))"""),
             // The triple product of three unit vectors.
             List.of("side(a, b, c, d, e, f)", "FLOAT8", """
                     sin(radians(b)) * cos(radians(d)) * cos(radians(f)) * sin(radians(e - c))

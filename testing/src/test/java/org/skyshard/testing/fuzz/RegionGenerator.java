@@ -64,19 +64,24 @@ final class RegionGenerator {
                 spelling.formatted(first, second, radius), "ref_within(" + first + ", " + second + ", " + radius + ")");
     }
 
-    private static String generatePolygon(Choices choices, Position position, SkyPosition center, double radius) {
+    /** Returns the "ra, dec" pairs of a convex polygon around {@code center}. */
+    static List<String> generateVertices(Choices choices, SkyPosition center, double radius) {
         int vertexCount = 3 + choices.pickIndex(4);
         int direction = choices.pickChance(50) ? -1 : 1;
-        List<SkyPosition> vertices = IntStream.range(0, vertexCount)
-                .mapToObj(index -> FuzzCatalog.movePosition(
-                        center, radius, direction * (index + choices.pickFraction() * 0.4) * 360 / vertexCount))
+        return IntStream.range(0, vertexCount)
+                .mapToObj(index -> formatPosition(FuzzCatalog.movePosition(
+                        center, radius, direction * (index + choices.pickFraction() * 0.4) * 360 / vertexCount)))
                 .toList();
-        String polygon = vertices.stream().map(RegionGenerator::formatPosition).collect(Collectors.joining(", "));
+    }
+
+    private static String generatePolygon(Choices choices, Position position, SkyPosition center, double radius) {
+        List<String> vertices = generateVertices(choices, center, radius);
+        int vertexCount = vertices.size();
+        String polygon = String.join(", ", vertices);
         // The interior is on the center's side of every edge.
         String sides = IntStream.range(0, vertexCount)
                 .mapToObj(index -> {
-                    String edge = formatPosition(vertices.get(index)) + ", "
-                            + formatPosition(vertices.get((index + 1) % vertexCount));
+                    String edge = vertices.get(index) + ", " + vertices.get((index + 1) % vertexCount);
                     return "ref_side(" + edge + ", " + position + ") * ref_side(" + edge + ", " + formatPosition(center)
                             + ") > 0";
                 })
@@ -87,7 +92,7 @@ final class RegionGenerator {
                 (inside ? "(" : "NOT (") + sides + ")");
     }
 
-    private static String formatPosition(SkyPosition position) {
+    static String formatPosition(SkyPosition position) {
         return createLiteral(position.ra()) + ", " + createLiteral(position.dec());
     }
 }

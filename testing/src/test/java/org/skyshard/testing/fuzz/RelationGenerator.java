@@ -177,6 +177,16 @@ final class RelationGenerator {
             condition = new JoinCondition(generatePlainPredicate(choices, both), pairCount);
         }
         String sql = condition.sql();
+        List<Term> leftTimes = left.findTerms(term -> term.kind() == Term.Kind.TIMESTAMP);
+        List<Term> rightTimes = right.findTerms(term -> term.kind() == Term.Kind.TIMESTAMP);
+        if (generator.usesExtendedFunctions
+                && !leftTimes.isEmpty()
+                && !rightTimes.isEmpty()
+                && choices.pickChance(50)) {
+            sql += " AND "
+                    + generator.timestamps.generateCondition(
+                            choices, choices.pickElement(leftTimes), choices.pickElement(rightTimes));
+        }
         if (pairCount < MAXIMUM_ROW_COUNT && !pairs.isEmpty() && choices.pickChance(15)) {
             List<Term> pair = choices.pickElement(pairs);
             sql = "(" + sql + " OR " + pair.get(0) + " = " + pair.get(1) + ")";
@@ -221,7 +231,10 @@ final class RelationGenerator {
                 : createLiteral(radius);
         double selectivity = radius > 20 ? 1 : radius > 0.02 ? 0.06 : 0.015;
         return new JoinCondition(
-                generator.regions.generateWithin(choices, positions.get(0), positions.get(1), radiusSql),
+                generator.usesExtendedFunctions
+                        ? generator.geometries.generateJoinCondition(
+                                choices, positions.get(0), positions.get(1), radiusSql)
+                        : generator.regions.generateWithin(choices, positions.get(0), positions.get(1), radiusSql),
                 both.rowCount() * selectivity);
     }
 
