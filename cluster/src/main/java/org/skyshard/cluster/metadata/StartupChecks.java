@@ -108,6 +108,23 @@ final class StartupChecks {
                             + " was last used at the addresses in its file skyshard-members, so it may be a copy from another cluster;"
                             + " correct its --dir or empty it, or, if only the addresses have changed, delete that file and restart the member");
         }
+        // The epoch of a forced start comes from a clock, so that of a later one can be lower.
+        Predicate<MemberState> followsOtherForcedStart =
+                state -> hasChanges(state) && state.getForceId() != 0 && state.getForceId() != newest.getForceId();
+        if (newest.getForceId() != 0
+                && reachable.stream()
+                        .filter(followsOtherForcedStart)
+                        .collect(Collectors.groupingBy(MemberState::getForceId, Collectors.counting()))
+                        .values()
+                        .stream()
+                        .anyMatch(count -> count >= quorumSize)) {
+            String omittedNames =
+                    listMembers(states, state -> isReachable(state) && state.getForceId() == newest.getForceId());
+            return Optional.of("the log of " + omittedNames + " has the highest epoch, but missed the forced start of "
+                    + listMembers(states, followsOtherForcedStart)
+                    + ", whose clocks may have been wrong; to keep their writes, stop "
+                    + omittedNames + " until " + FORCE_COMMAND + " has returned");
+        }
         if (!hasChanges(newest) && reachable.stream().anyMatch(MemberState::getDamaged)) {
             return Optional.of("the data of " + listMembers(states, MemberState::getDamaged)
                     + " is unreadable, and no member has any other; restore a backup");

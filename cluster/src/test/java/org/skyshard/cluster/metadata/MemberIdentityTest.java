@@ -151,6 +151,33 @@ class MemberIdentityTest extends MemberFixture {
     }
 
     @Test
+    void waitsIfLaterForcedStartHasLowerEpoch() throws IOException {
+        createStore("old");
+        stopAllMembers();
+        // The first forced start gets the epoch of a clock that is far ahead of that of the second.
+        for (int index = 0; index < 2; index++) {
+            new MemberStorage(configureMember(index).dataDirectory()).raiseAcceptedEpoch(1L << 30);
+        }
+        startMembers(0, 1);
+        forceStart();
+        unmountDirectories("own", 0, 1);
+        startMembers(1, 2);
+        forceStart();
+        createEntry(2, "/jobs/new");
+        stopAllMembers();
+        mountDirectories("own", 0);
+
+        startMembers(0, 1, 2);
+
+        awaitWaitReason(0, "missed the forced start of metadata-1 and metadata-2");
+        stopMember(0);
+        forceStart();
+        startMembers(0);
+        awaitQuorum();
+        assertRestartRecovers("new", "old");
+    }
+
+    @Test
     void waitsIfItsLogIsAheadOfTheLeaders() throws IOException {
         createStore("old");
         stopAllMembers();
