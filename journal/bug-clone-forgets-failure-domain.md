@@ -5,7 +5,5 @@
 - **Cause.** The former ID of an empty directory was always forgotten, although the worker of that ID may have stored files since the copy.
 - **Fix.** It is forgotten only while the cluster has no release. Afterwards every worker stores a manifest, so a renamed worker is not empty.
 - **Cost.** If an empty worker is renamed while down and a release is loaded meanwhile, writes can wait for its former domain until its ID is drained. The error names it.
-- **Remaining.** In a cluster without any release, such a copy still removes the entry of a worker that is down, until that worker starts again.
+- **Remainder.** A cluster without any release: [LOSS23](bug-loss23-copy-of-empty-directory.md).
 - **Test.** `ReplicaRepairTest.keepsFailureDomainOfWorkerWhoseEmptyDirectoryWasCopied`.
-
-What remains is the known issue LOSS23.

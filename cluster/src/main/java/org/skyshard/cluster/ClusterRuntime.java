@@ -26,7 +26,6 @@ import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
-import org.skyshard.cluster.registry.KnownWorkers;
 import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.registry.OnDemandMembership;
 import org.skyshard.cluster.registry.PlannedShutdowns;
@@ -125,17 +124,13 @@ public class ClusterRuntime implements AutoCloseable {
             disks.joinCluster(
                     retryUntilAvailable(() -> NodeRegistration.readClusterId(metadata)),
                     retryUntilAvailable(() -> new CatalogStore(metadata).hasLocalRelease(files)));
-            // Once a release exists, every worker stores its manifest, so an empty directory may be a copy of
-            // an earlier state of a worker that is merely down.
-            disks.findFormerWorkerId()
-                    .filter(_ -> retryUntilAvailable(() -> new CatalogStore(metadata).readLatestCatalog())
-                            .catalog()
-                            .getReleasesList()
-                            .isEmpty())
-                    .ifPresent(id -> retryUntilAvailable(() -> {
-                        KnownWorkers.forgetAbsentWorker(metadata, id);
-                        return id;
-                    }));
+            if (configuration.role() == NodeRole.WORKER) {
+                RenameDetector renames = new RenameDetector(metadata, configuration.dataDirectory());
+                var _ = retryUntilAvailable(() -> {
+                    renames.recordStart(configuration.id(), disks.findFormerWorkerId());
+                    return renames;
+                });
+            }
             if (configuration.role() == NodeRole.COORDINATOR) {
                 VersionCheck.checkWorkers(
                         retryUntilAvailable(() -> NodeRegistration.listWorkersWithoutIdentity(metadata)), channels);

@@ -99,16 +99,11 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
     }
 
     /** Returns this identity with {@code newClusterId}, stored in {@code directory}. Refuses the replicas of another cluster. */
-    DirectoryIdentity joinCluster(Path directory, long newClusterId, boolean knowsLocalRelease) {
+    DirectoryIdentity joinCluster(Path directory, long newClusterId) {
         if (clusterId == newClusterId) {
             return this;
         }
-        boolean hasReplicas = findWorkerId(directory).isPresent();
-        if (hasReplicas && clusterId == 0 && !knowsLocalRelease) {
-            // The replicas are from an earlier version, and nothing shows that they belong to this store.
-            return this;
-        }
-        if (hasReplicas && clusterId != 0) {
+        if (clusterId != 0 && findWorkerId(directory).isPresent()) {
             throw new SkyshardException(
                     ErrorCode.CONFLICT,
                     directory + " holds replicas of the cluster created at " + Instant.ofEpochMilli(clusterId)
@@ -136,7 +131,7 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
     }
 
     /** A worker with a full disk still starts, and serves what it has. */
-    private static void writeFile(Path file, String contents) {
+    static void writeFile(Path file, String contents) {
         try {
             DurableFiles.writeString(file, contents);
         } catch (IOException failure) {
@@ -158,7 +153,7 @@ public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId
                 .findFirst();
     }
 
-    private static String readFile(Path file) {
+    static String readFile(Path file) {
         try {
             return Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
         } catch (IOException failure) {

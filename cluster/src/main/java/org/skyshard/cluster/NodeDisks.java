@@ -66,7 +66,15 @@ final class NodeDisks implements Subscription {
      * @param knowsLocalRelease whether the metadata store lists a release of which this node has files
      */
     void joinCluster(long clusterId, boolean knowsLocalRelease) {
-        identities.replaceAll((path, identity) -> identity.joinCluster(path, clusterId, knowsLocalRelease));
+        // Nothing shows that the replicas of an earlier version belong to this store, so none of the node's disks
+        // adopts it.
+        boolean isUnconfirmed = !knowsLocalRelease
+                && identities.entrySet().stream()
+                        .anyMatch(entry -> entry.getValue().clusterId() == 0
+                                && DirectoryIdentity.findWorkerId(entry.getKey())
+                                        .isPresent());
+        identities.replaceAll((path, identity) ->
+                isUnconfirmed && identity.clusterId() == 0 ? identity : identity.joinCluster(path, clusterId));
     }
 
     /** Returns the other worker ID under which {@code --dir} was last used; it had no replica. */

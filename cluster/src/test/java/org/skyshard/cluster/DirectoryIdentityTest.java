@@ -1,6 +1,7 @@
 package org.skyshard.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -8,8 +9,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -232,5 +235,72 @@ class DirectoryIdentityTest {
 
         assertThat(coordinator.getReleaseCatalog().createReplicaPolicy().listMissingWorkers())
                 .isEmpty();
+    }
+
+    @Test
+    void keepsFailureDomainOfWorkerWhoseEmptyDirectoryWasCopied() throws IOException {
+        ClusterRuntime coordinator = cluster.startNode("coordinator-0");
+        cluster.startWorkers(2);
+        cluster.stopNode("worker-1");
+        for (Path file : listTopLevelFiles("worker-1")) {
+            Files.copy(
+                    file, Files.createDirectories(directory.resolve("worker-2")).resolve(file.getFileName()));
+        }
+
+        cluster.startNode("worker-2", "worker-0", Map.of());
+
+        assertThat(coordinator.getReleaseCatalog().createReplicaPolicy().listMissingWorkers())
+                .containsExactly("worker-1");
+    }
+
+    /** A disk image keeps the inode numbers, so this test restores the earlier contents of the same directory. */
+    @Test
+    void keepsFailureDomainOfWorkerThatHasRunSinceItsDiskImage() throws IOException {
+        ClusterRuntime coordinator = cluster.startNode("coordinator-0");
+        cluster.startWorkers(2);
+        cluster.stopNode("worker-1");
+        Map<Path, byte[]> image = new HashMap<>();
+        for (Path file : listTopLevelFiles("worker-1")) {
+            image.put(file, Files.readAllBytes(file));
+        }
+        cluster.startNode("worker-1");
+        cluster.stopNode("worker-1");
+        for (Path file : image.keySet()) {
+            Files.write(file, image.get(file));
+        }
+        Files.move(directory.resolve("worker-1"), directory.resolve("worker-2"));
+
+        cluster.startNode("worker-2", "worker-0", Map.of());
+
+        assertThat(coordinator.getReleaseCatalog().createReplicaPolicy().listMissingWorkers())
+                .containsExactly("worker-1");
+    }
+
+    private List<Path> listTopLevelFiles(String nodeId) throws IOException {
+        try (Stream<Path> paths = Files.list(directory.resolve(nodeId))) {
+            return paths.filter(path -> path.getFileName().toString().startsWith("skyshard-"))
+                    .toList();
+        }
+    }
+
+    @Test
+    void recordsNoClusterOnEmptyExtraDiskBesideUnknownReplicasOfAnEarlierVersion() throws IOException {
+        Path extraDisk = Files.createDirectory(directory.resolve("extra"));
+        Map<String, String> settings = Map.of("disk.extra_directories", extraDisk.toString());
+        cluster.startNode("coordinator-0");
+        cluster.startNode("worker-1");
+        TestReleases.loadRelease(cluster, "dr1", 1, 1, 10);
+        cluster.stopNode("coordinator-0");
+        cluster.stopNode("worker-1");
+        Files.delete(directory.resolve("worker-1/skyshard-node"));
+        Files.createDirectory(directory.resolve("empty"));
+        swapMetadataDirectory("empty", "volume");
+        cluster.startNode("worker-1", settings);
+        Path result = createFile("extra/worker-1/files/jobs/result");
+        cluster.stopNode("worker-1");
+        swapMetadataDirectory("volume", "empty");
+
+        assertThatCode(() -> cluster.startNode("worker-1", settings)).doesNotThrowAnyException();
+        assertThat(result).exists();
     }
 }

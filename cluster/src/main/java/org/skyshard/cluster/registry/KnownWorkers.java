@@ -22,6 +22,8 @@ public final class KnownWorkers {
     /** The failure domains that earlier versions recorded, without their workers. */
     private static final String DOMAINS_PATH = "/cluster/failure-domains";
 
+    private static final String START_TOKENS_PATH = "/cluster/start-tokens";
+
     private KnownWorkers() {}
 
     static void recordWorker(MetadataStore store, NodeInfo worker) {
@@ -65,7 +67,26 @@ public final class KnownWorkers {
         if (!NodeRegistration.listNodeIds(store).contains(workerId)) {
             commitIfApplicable(
                     store, new MetadataOperation.Delete(WORKERS_PATH + "/" + workerId, MetadataOperation.ANY_VERSION));
+            commitIfApplicable(
+                    store,
+                    new MetadataOperation.Delete(START_TOKENS_PATH + "/" + workerId, MetadataOperation.ANY_VERSION));
         }
+    }
+
+    /** Replaces the token that identifies the worker's latest start. */
+    public static void recordStartToken(MetadataStore store, String workerId, String token) {
+        String path = START_TOKENS_PATH + "/" + workerId;
+        byte[] data = token.getBytes(StandardCharsets.UTF_8);
+        commitIfApplicable(
+                store,
+                store.getValue(path).isEmpty()
+                        ? new MetadataOperation.Create(path, data)
+                        : new MetadataOperation.Update(path, data, MetadataOperation.ANY_VERSION));
+    }
+
+    public static Optional<String> findStartToken(MetadataStore store, String workerId) {
+        return store.getValue(START_TOKENS_PATH + "/" + workerId)
+                .map(value -> new String(value.data(), StandardCharsets.UTF_8));
     }
 
     /** Returns the IDs of the known workers that are not among {@code liveWorkers}. */
