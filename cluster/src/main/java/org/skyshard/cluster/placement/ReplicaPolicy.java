@@ -1,6 +1,7 @@
 package org.skyshard.cluster.placement;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,15 @@ public final class ReplicaPolicy {
     /** Returns the workers that are down, are not drained, and are the cluster's only other failure domains. */
     public List<String> listMissingWorkers() {
         return hasSeveralLiveDomains ? List.of() : missingWorkerIds.get();
+    }
+
+    /** Returns the suffix of an error message that names the remedy for {@link #listMissingWorkers}, or an empty string. */
+    public String describeMissingWorkers() {
+        List<String> missingIds = listMissingWorkers();
+        return missingIds.isEmpty()
+                ? ""
+                : "; start or drain these workers or failure domains: "
+                        + String.join(", ", Iterables.limit(missingIds, 10));
     }
 
     public boolean isSafe(Collection<String> intactHolderIds, int replicationFactor) {

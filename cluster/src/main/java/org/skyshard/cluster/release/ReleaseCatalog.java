@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
@@ -76,10 +77,12 @@ public interface ReleaseCatalog {
      * Changes a LOADING release to STAGED. Every unit's files must be durable on its replicas, and replicated tables
      * on at least one worker; this call verifies the sizes and copies whatever is missing. Idempotent.
      *
+     * @param usableWorkers the workers on which the load could store replicas at the time of the call
      * @throws SkyshardException CONFLICT if the name does not belong to the load that wrote this manifest;
-     *     CORRUPT_DATA if a missing or damaged file has no intact source; UNAVAILABLE if a worker is down
+     *     CORRUPT_DATA if a missing or damaged file has no intact source; UNAVAILABLE if a worker is down, or if
+     *     {@code placement} is not safe by the {@link ReplicaPolicy} of {@code usableWorkers}
      */
-    void stageRelease(ReleaseManifest manifest, Placement placement);
+    void stageRelease(ReleaseManifest manifest, Placement placement, Supplier<List<NodeInfo>> usableWorkers);
 
     /** Makes a release current, or an external catalog visible. On return, no coordinator uses the previous state. Idempotent. */
     void publishRelease(String name);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -90,7 +91,7 @@ final class ReleaseStager {
                 .map(value -> new LoadRecord(release.getDirectory(), value.data()));
     }
 
-    void stageRelease(ReleaseManifest manifest, Placement placement) {
+    void stageRelease(ReleaseManifest manifest, Placement placement, Supplier<List<NodeInfo>> usableWorkers) {
         if (placement.getUnitCount() != manifest.getUnitCount()) {
             throw new IllegalArgumentException("placement has " + placement.getUnitCount()
                     + " units, but the manifest has " + manifest.getUnitCount());
@@ -98,16 +99,10 @@ final class ReleaseStager {
         if (isStaged(store.readLatestCatalog(), manifest)) {
             return;
         }
-        boolean lacksSecondDomain = manifest.getParentHash().isEmpty()
-                && placement.getReplicaCount() == 1
-                && placement.getReplicationFactor() > 1
-                && !createPolicy(store.readCatalog()).listMissingWorkers().isEmpty();
+        // The write waits for a second failure domain that is starting, so that the load's next attempt can use it.
         FileReferenceMessage manifestReference = catalogFiles.writeManifest(manifest);
-        if (lacksSecondDomain) {
-            // writeManifest has waited for that failure domain, so the next attempt of the load can use it.
-            throw new SkyshardException(
-                    ErrorCode.UNAVAILABLE,
-                    "release " + manifest.getName() + " is stored in only one of several failure domains");
+        if (manifest.getParentHash().isEmpty()) {
+            checkPlacement(store.readCatalog(), placement, usableWorkers.get());
         }
         ReleaseRecord release = ReleaseRecord.newBuilder()
                 .setName(manifest.getName())
@@ -147,7 +142,7 @@ final class ReleaseStager {
                     .flatMap(response -> response.getUnrepairedList().stream())
                     .toList();
             if (problems.isEmpty()) {
-                commitRelease(release, manifest, placement);
+                commitRelease(release, manifest, placement, usableWorkers);
                 return;
             }
             Concurrency.sleepFor(Duration.ofMillis(500));
@@ -161,7 +156,11 @@ final class ReleaseStager {
     }
 
     /** The placement is checked against the catalog version that the commit replaces, so no drain or move can intervene. */
-    private void commitRelease(ReleaseRecord release, ReleaseManifest manifest, Placement placement) {
+    private void commitRelease(
+            ReleaseRecord release,
+            ReleaseManifest manifest,
+            Placement placement,
+            Supplier<List<NodeInfo>> usableWorkers) {
         DependentReplicas dependentReplicas = new DependentReplicas(services, manifest, placement);
         store.updateCatalog(snapshot -> {
             if (isStaged(snapshot, manifest)) {
@@ -170,7 +169,7 @@ final class ReleaseStager {
             snapshot.findByHash(manifest.getParentHash())
                     .ifPresentOrElse(
                             parent -> dependentReplicas.followMoves(catalogFiles.loadMoves(parent)),
-                            () -> checkPlacement(snapshot, placement));
+                            () -> checkPlacement(snapshot, placement, usableWorkers.get()));
             return List.of(
                     snapshot.createUpdate(snapshot.putRelease(release)),
                     new MetadataOperation.Delete(
@@ -179,21 +178,24 @@ final class ReleaseStager {
         });
     }
 
-    private ReplicaPolicy createPolicy(CatalogSnapshot snapshot) {
-        return new ReplicaPolicy(
-                services.membership().getWorkers(),
-                Set.copyOf(snapshot.catalog().getDrainingWorkerIdsList())::contains,
-                services.metadata());
-    }
-
-    private void checkPlacement(CatalogSnapshot snapshot, Placement placement) {
-        ReplicaPolicy policy = createPolicy(snapshot);
+    /** A known worker that is not among {@code usableWorkers} counts as down, so its failure domain is still one of several. */
+    private void checkPlacement(CatalogSnapshot snapshot, Placement placement, List<NodeInfo> usableWorkers) {
+        Set<String> drainingIds = Set.copyOf(snapshot.catalog().getDrainingWorkerIdsList());
+        ReplicaPolicy policy = new ReplicaPolicy(usableWorkers, drainingIds::contains, services.metadata());
         for (int unit = 0; unit < placement.getUnitCount(); unit++) {
-            if (policy.countDomains(placement.getReplicas(unit)) < placement.getReplicaCount()) {
+            List<String> holderIds = placement.getReplicas(unit);
+            if (policy.countDomains(holderIds) < placement.getReplicaCount()) {
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE,
-                        "the workers " + placement.getReplicas(unit) + " of unit " + unit
+                        "the workers " + holderIds + " of unit " + unit
                                 + " include one that is draining or down, or two in one failure domain");
+            }
+            if (!policy.isSafe(holderIds, placement.getReplicationFactor())) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        "unit " + unit + " is stored in only " + holderIds.size() + " of "
+                                + placement.getReplicationFactor() + " failure domains, although the cluster has more"
+                                + policy.describeMissingWorkers());
             }
         }
     }

@@ -2,7 +2,6 @@ package org.skyshard.cluster.transfer;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.InputStream;
@@ -443,11 +442,7 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         if (policy.countAttainableDomains(1) == 0) {
             return "; every worker is down or draining";
         }
-        List<String> missingIds = policy.listMissingWorkers();
-        return missingIds.isEmpty()
-                ? ""
-                : "; start or drain these workers or failure domains: "
-                        + String.join(", ", Iterables.limit(missingIds, 10));
+        return policy.describeMissingWorkers();
     }
 
     private static List<NodeInfo> chooseTargets(List<NodeInfo> candidates, Set<String> failedIds, int targetCount) {

@@ -79,7 +79,7 @@ class LargeClusterTest {
                     .toArray();
             Placement placement = PlacementPlanner.createPlacement(unitBytes, catalog.getPlacementWorkers(), 3);
             ReleaseManifest manifest = writeRelease(cluster, placement);
-            measureStep("stage", () -> catalog.stageRelease(manifest, placement));
+            measureStep("stage", () -> catalog.stageRelease(manifest, placement, catalog::getPlacementWorkers));
             measureStep("publish", () -> catalog.publishRelease("dr1"));
 
             measureStep(

@@ -26,9 +26,11 @@ import org.skyshard.cluster.InProcessCluster;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.placement.PlacementPlanner;
 import org.skyshard.cluster.proto.DegradedUnit;
 import org.skyshard.cluster.proto.LeaseRecord;
 import org.skyshard.cluster.proto.ReleaseReplication;
@@ -157,9 +159,25 @@ class ReplicaRepairTest {
         Placement placement = getPlacement();
         ReleaseManifest loaded = TestReleases.writeRelease(cluster, "dr2", placement, 10, "");
         administration.setDraining("worker-2", true);
-        assertThatThrownBy(() ->
-                        cluster.getNode("coordinator-0").getReleaseCatalog().stageRelease(loaded, placement))
+        ReleaseCatalog catalog = cluster.getNode("coordinator-0").getReleaseCatalog();
+        assertThatThrownBy(() -> catalog.stageRelease(loaded, placement, catalog::getPlacementWorkers))
                 .hasMessageContainingAll("worker-2", "draining");
+    }
+
+    @Test
+    void stagesInOneOfTwoFailureDomainsOnlyIfTheOtherIsDrained() throws IOException {
+        startCluster(2, 2, Map.of());
+        ReleaseCatalog catalog = cluster.getNode("coordinator-0").getReleaseCatalog();
+        List<NodeInfo> usableWorkers = List.of(cluster.getNode("worker-1").getLocalNode());
+        Placement placement = PlacementPlanner.createPlacement(new long[4], usableWorkers, 3);
+        ReleaseManifest loaded = TestReleases.writeRelease(cluster, "dr2", placement, 10, "");
+
+        assertThatThrownBy(() -> catalog.stageRelease(loaded, placement, () -> usableWorkers))
+                .hasMessageContainingAll("only 1 of 3 failure domains", "start or drain", "worker-0");
+
+        administration.setDraining("worker-0", true);
+        catalog.stageRelease(loaded, placement, () -> usableWorkers);
+        assertThat(catalog.listReleases()).noneMatch(release -> release.state() == ReleaseState.LOADING);
     }
 
     @Test
@@ -173,7 +191,8 @@ class ReplicaRepairTest {
         cluster.stopNode("worker-2");
         cluster.startNode("worker-2", SLOW_COPIES);
 
-        cluster.getNode("coordinator-0").getReleaseCatalog().stageRelease(dependent, written);
+        ReleaseCatalog catalog = cluster.getNode("coordinator-0").getReleaseCatalog();
+        catalog.stageRelease(dependent, written, catalog::getPlacementWorkers);
         for (int unit : getPlacement().findUnits("worker-2")) {
             assertThat(directory
                             .resolve("worker-2/files")
@@ -308,7 +327,7 @@ class ReplicaRepairTest {
         Thread drop = Thread.startVirtualThread(new FutureTask<>(() -> catalog.dropRelease("dr1", Duration.ZERO)));
         try {
             waitUntil(() -> new CatalogStore(metadata).readCatalog().catalog().hasPendingSwitch());
-            assertThatThrownBy(() -> catalog.stageRelease(dependent, placement))
+            assertThatThrownBy(() -> catalog.stageRelease(dependent, placement, catalog::getPlacementWorkers))
                     .hasMessageContaining("was dropped during the load");
         } finally {
             drop.interrupt();

@@ -36,7 +36,7 @@ public final class TestReleases {
         Placement placement =
                 PlacementPlanner.createPlacement(new long[unitCount], catalog.getPlacementWorkers(), replicationFactor);
         ReleaseManifest manifest = writeRelease(cluster, name, placement, fileBytes, "");
-        catalog.stageRelease(manifest, placement);
+        catalog.stageRelease(manifest, placement, catalog::getPlacementWorkers);
         return manifest;
     }
 

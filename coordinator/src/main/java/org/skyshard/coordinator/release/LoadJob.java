@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -310,28 +311,27 @@ final class LoadJob {
                     ErrorCode.CORRUPT_DATA,
                     "the contents or attributes of " + changedName + " changed during the load");
         }
-        if (source.getParent() == null
-                && writer.getPlacement().getReplicationFactor() > 1
-                && countDomains(runner.getWorkers()) == 1
-                && countDomains(runner.listReachableWorkers(listCandidates())) > 1) {
-            // The next attempt begins with several failure domains, so this causes one retry.
-            throw new SkyshardException(
-                    ErrorCode.UNAVAILABLE,
-                    "release " + name + " is stored in one failure domain, but workers of others are now reachable");
-        }
         progress.reportTotals(writer.getTotals());
         progress.startPhase("staging", 0);
 
         long startNanos = System.nanoTime();
-        catalog.stageRelease(manifest, writer.getPlacement());
+        catalog.stageRelease(manifest, writer.getPlacement(), () -> listUsableWorkers(runner));
         LOG.info(
                 "{}: staging took {} ms",
                 directory,
                 Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
     }
 
-    private static long countDomains(List<NodeInfo> workers) {
-        return workers.stream().map(NodeInfo::failureDomain).distinct().count();
+    /** Returns the candidates that the attempt has used, and the others that answer now. */
+    private List<NodeInfo> listUsableWorkers(PhaseRunner runner) {
+        Set<String> usedIds = runner.getWorkers().stream().map(NodeInfo::id).collect(Collectors.toSet());
+        List<NodeInfo> workers = new ArrayList<>(listCandidates());
+        List<NodeInfo> unusedWorkers = workers.stream()
+                .filter(worker -> !usedIds.contains(worker.id()))
+                .toList();
+        workers.removeAll(unusedWorkers);
+        workers.addAll(runner.listReachableWorkers(unusedWorkers));
+        return workers;
     }
 
     /** The catalog's cache may not show a new load at once, so absence counts only after presence. */

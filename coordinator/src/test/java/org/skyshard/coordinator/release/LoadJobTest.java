@@ -20,6 +20,7 @@ import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.release.LoadRecord;
+import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.coordinator.protocol.StoredLoad;
 
@@ -105,6 +106,42 @@ class LoadJobTest {
 
             assertThat(job.getStatus().state()).as(job.getStatus().message()).isEqualTo(LoadStatus.State.STAGED);
             assertThat(stagedReplicaCount).hasValueGreaterThan(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void stagesInAllFailureDomainsIfWorkersBecomeUsableDuringStaging(int initialWorkerCount, @TempDir Path directory)
+            throws IOException {
+        try (LoadCluster cluster = new LoadCluster(directory)) {
+            ClusterRuntime runtime = cluster.getCoordinator();
+            AtomicInteger workerCount = new AtomicInteger(LoadCluster.WORKER_IDS.size());
+            ReleaseCatalog catalog = Reflection.newProxy(ReleaseCatalog.class, (_, method, arguments) -> {
+                if (method.getName().equals("getPlacementWorkers")) {
+                    return runtime.getReleaseCatalog().getPlacementWorkers().subList(0, workerCount.get());
+                }
+                if (method.getName().equals("stageRelease")) {
+                    workerCount.set(LoadCluster.WORKER_IDS.size());
+                }
+                try {
+                    return method.invoke(runtime.getReleaseCatalog(), arguments);
+                } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                }
+            });
+            String manifestPath = new SampleCatalog(Files.createDirectory(directory.resolve("input")))
+                    .createRequest("dr1")
+                    .manifest();
+            LoadJob job = createJob(runtime, catalog, manifestPath);
+            LoadRecord record = job.reserveName();
+            workerCount.set(initialWorkerCount);
+
+            job.runLoad(record);
+
+            assertThat(job.getStatus().state()).as(job.getStatus().message()).isEqualTo(LoadStatus.State.STAGED);
+            try (PinnedRelease release = catalog.pinStagedRelease("dr1")) {
+                assertThat(release.getPlacement().getReplicaCount()).isEqualTo(3);
+            }
         }
     }
 }

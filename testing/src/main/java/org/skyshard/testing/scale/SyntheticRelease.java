@@ -33,7 +33,10 @@ final class SyntheticRelease {
                 .mapToLong(manifest::getUnitBytes)
                 .toArray();
         catalog.beginLoad(NAME, new LoadRecord(DIRECTORY, new byte[0]));
-        catalog.stageRelease(manifest, PlacementPlanner.createPlacement(unitBytes, catalog.getPlacementWorkers(), 3));
+        catalog.stageRelease(
+                manifest,
+                PlacementPlanner.createPlacement(unitBytes, catalog.getPlacementWorkers(), 3),
+                catalog::getPlacementWorkers);
         catalog.publishRelease(NAME);
         return manifest;
     }
