@@ -16,6 +16,7 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.job.store.ResultPins;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -142,7 +143,7 @@ final class ResultScrubber implements AutoCloseable {
         }
 
         private Optional<JobRecord> findLiveRecord(String id) {
-            return context.store().findRecord(id).filter(record -> !record.getDeleted());
+            return context.store().findRecord(id).filter(new ResultPins(context.metadataStore())::needsFiles);
         }
 
         private boolean verifyReplica(FileInfo file) {

@@ -391,6 +391,30 @@ class ReplicaSafetyTest {
     }
 
     @Test
+    void auditAndScrubCoverDroppedTableThatIsPinned() throws IOException {
+        startCluster(2, 2);
+        String jobId = completeJob("CREATE TABLE mydb.names AS " + SMALL_QUERY);
+        Path part = NodeDisks.listFiles(getJobDirectory("worker-1", jobId).resolve("result-1"))
+                .getFirst();
+        byte[] contents = Files.readAllBytes(part);
+        try (ClusterAdministration administration = new ClusterAdministration(cluster.getMetadataAddresses(), null);
+                Subscription _ = new ResultPins(administration.getMetadataStore()).addEphemeralPin(jobId)) {
+            var _ = completeJob("DROP TABLE mydb.names");
+            cluster.stopNodes("coordinator-0");
+            NodeDisks.flipMiddleBit(part);
+            assertThat(new JobReplicaAudit(administration, true).checkAllJobs().getUnsafeJobCount())
+                    .isEqualTo(1);
+
+            Files.write(part, contents);
+            cluster.restartNode("coordinator-0", Map.of("job.verification_interval", "1s"));
+            await().atMost(TIMEOUT)
+                    .until(() -> runClusterCommand("health", "--checksums").exitStatus() == 0);
+            NodeDisks.flipMiddleBit(part);
+            await().atMost(TIMEOUT).untilAsserted(() -> assertThat(part).hasBinaryContent(contents));
+        }
+    }
+
+    @Test
     void healthFindsMissingFileOfJobWithManyFiles() throws IOException {
         startCluster(2, 2);
         String jobId = completeJob(SMALL_QUERY);
@@ -557,6 +581,36 @@ class ReplicaSafetyTest {
 
             assertThat(jobCount.get()).isZero();
         }
+    }
+
+    @Test
+    void drainOfDeadWorkerWaitsForUnreadableListOfParts() throws IOException {
+        startCluster(4, 2);
+        String jobId = completeJob("CREATE TABLE mydb.wide AS SELECT 1 AS x"
+                + IntStream.range(0, 50).mapToObj(", 1 AS column_%d"::formatted).collect(Collectors.joining()));
+        Map<Boolean, List<String>> workerIdsByList = cluster.listNodeIds(NodeRole.WORKER).stream()
+                .collect(Collectors.partitioningBy(
+                        id -> Files.exists(getJobDirectory(id, jobId).resolve("payload"))));
+        String[] listHolderIds = workerIdsByList.get(true).toArray(String[]::new);
+        String drainedId = workerIdsByList.get(false).getFirst();
+        cluster.stopNodes("coordinator-0", drainedId);
+        cluster.stopNodes(listHolderIds);
+        cluster.restartNodes("coordinator-0");
+        try (ClusterAdministration administration = new ClusterAdministration(cluster.getMetadataAddresses(), null)) {
+            administration.setDraining(drainedId, true);
+            assertThat(await().atMost(TIMEOUT)
+                            .until(
+                                    () -> administration.fetchDrainProgress(drainedId),
+                                    progress -> progress.getCoordinatorCount() > 0)
+                            .getJobCount())
+                    .isEqualTo(1);
+        }
+
+        cluster.restartNodes(listHolderIds);
+        drainWorker(drainedId);
+
+        assertThat(listHolders(jobId)).filteredOn(id -> !id.equals(drainedId)).hasSizeGreaterThanOrEqualTo(2);
+        assertThat(client.fetchRows("SELECT SUM(x) FROM mydb.wide")).containsExactly(List.of("1"));
     }
 
     @Test

@@ -87,7 +87,7 @@ public final class JobReplicaAudit {
     private Optional<JobRecord> readRecord(String jobId) {
         return metadata.getValue(JobIds.getRecordPath(jobId))
                 .map(value -> JobStore.parseRecord(jobId, value.data()))
-                .filter(record -> !record.getDeleted());
+                .filter(new ResultPins(metadata)::needsFiles);
     }
 
     private Optional<ReplicaState> checkRecord(JobRecord record) {

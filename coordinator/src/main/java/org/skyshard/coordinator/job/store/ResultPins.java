@@ -4,6 +4,7 @@ import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.coordinator.protocol.JobRecord;
 
 /**
  * The queries that read each job's result. A reader adds its pin before it checks for a tombstone, and the sweeper checks for
@@ -25,6 +26,12 @@ public record ResultPins(MetadataStore metadata) {
     /** Adds a pin that lasts until it is closed, or until this coordinator stops. */
     public Subscription addEphemeralPin(String jobId) {
         return metadata.holdEphemeralChild(getDirectoryPath(jobId));
+    }
+
+    /** Returns whether the job's files are still needed: it is not deleted, or a query reads its result. */
+    public boolean needsFiles(JobRecord record) {
+        return !record.getDeleted()
+                || !metadata.listChildren(getDirectoryPath(record.getId())).isEmpty();
     }
 
     /** Returns false if the result is pinned. Call it only for a job that is deleted. */
