@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.InProcessCluster;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
+import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
@@ -37,6 +39,7 @@ import org.skyshard.cluster.proto.ReleaseReplication;
 import org.skyshard.cluster.proto.WorkerReplication;
 import org.skyshard.cluster.rpc.GrpcChannels;
 import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.StoredFile;
 
 class ReplicaRepairTest {
     private static final int UNIT_COUNT = 48;
@@ -254,6 +257,36 @@ class ReplicaRepairTest {
         cluster.corruptFile("worker-1", name);
         waitUntil(() -> Arrays.equals(
                 Files.readAllBytes(directory.resolve("worker-1/files").resolve(name)), manifest.toBytes()));
+    }
+
+    @Test
+    void scrubsEveryFileAlthoughRestartsInterruptEachPass() throws IOException {
+        startCluster(2, 2, Map.of());
+        ReleaseManifest loaded = TestReleases.loadRelease(cluster, "dr2", 40, 2, FILE_BYTES);
+        cluster.getNode("coordinator-0").getReleaseCatalog().dropRelease("dr1", Duration.ofMinutes(1));
+        List<StoredFile> files = IntStream.range(0, loaded.getUnitCount())
+                .boxed()
+                .flatMap(unit -> loaded.getUnitFiles(unit).stream())
+                .toList();
+        for (StoredFile file : files) {
+            cluster.corruptFile("worker-0", file.name());
+        }
+        long totalBytes = files.stream().mapToLong(StoredFile::size).sum();
+        Map<String, String> settings =
+                Map.of("scrub.interval", "100ms", "scrub.bytes_per_second", Long.toString(totalBytes / 8));
+
+        cluster.stopNode("worker-0");
+        for (long scrubbedBytes = 0; scrubbedBytes <= totalBytes; ) {
+            LongAdder counter =
+                    cluster.startNode("worker-0", settings).getCounters().getCounter("scrubbed_bytes");
+            waitUntil(() -> counter.sum() > totalBytes / 4);
+            cluster.stopNode("worker-0");
+            scrubbedBytes += counter.sum();
+        }
+
+        FileStore store = cluster.startNode("worker-0").getFileStore();
+        waitUntil(() -> files.stream()
+                .allMatch(file -> store.computeFileInfo(file.name()).equals(CatalogFiles.describeFile(file))));
     }
 
     @Test
