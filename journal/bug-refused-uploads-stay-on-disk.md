@@ -5,7 +5,5 @@
 - **Cause.** Only a record led to a deletion, and a failed write has none.
 - **Fix.** If a request's files cannot be written, the coordinator deletes them on all live workers. This precedes any commit that could refer to them.
 - **Cost.** A call to every worker for each such file and submission.
-- **Remaining.** The deletion is tried once. A file stays if its worker is unreachable then, if the coordinator crashes, or if the commit of the record fails.
+- **Remainder.** The deletion was tried only once: [FAIL23](bug-fail23-upload-of-failed-submission-stays.md).
 - **Test.** `JobFilesTest.deletesOnlyTheReplicasOfRefusedUpload`.
-
-What remains is the known issue FAIL23.

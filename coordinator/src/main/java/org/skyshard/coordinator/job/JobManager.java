@@ -217,20 +217,27 @@ public final class JobManager implements JobService, AutoCloseable {
         if (start) {
             enqueueJob(builder, parameters);
         }
+        SubmissionPlaceholder placeholder = new SubmissionPlaceholder(context, sweeper, id);
+        boolean needsFiles = JobFiles.needsRequestFiles(Payload.getDefaultInstance(), parameters, uploads);
+        if (needsFiles) {
+            placeholder.createRecord(builder.build());
+        }
+        Consumer<JobRecord> commit = needsFiles ? placeholder::replaceRecord : store::createRecord;
         try (Subscription _ = registerWrite()) {
-            try {
-                builder.setRequest(files.writePayload(id, JobRequests.createRequest(files, id, parameters, uploads)));
-            } catch (SkyshardException failure) {
-                files.deleteUncommittedFiles(JobFiles.getDirectory(id));
-                throw failure;
-            }
-            JobRecord record = builder.build();
+            JobRecord record = builder.setRequest(
+                            files.writePayload(id, JobRequests.createRequest(files, id, parameters, uploads)))
+                    .build();
             if (start) {
-                supervisor.createAndStartJob(record);
+                supervisor.createAndStartJob(record, commit);
             } else {
-                store.createRecord(record);
+                commit.accept(record);
             }
             return views.createStatus(record);
+        } catch (RuntimeException failure) {
+            if (needsFiles) {
+                Thread.startVirtualThread(placeholder::deleteRecord);
+            }
+            throw failure;
         }
     }
 
@@ -306,7 +313,12 @@ public final class JobManager implements JobService, AutoCloseable {
 
     @Override
     public void updateJob(String jobId, Map<String, String> parameters, List<AttachedTable> uploads) {
-        checkPending(store.getCurrentRecord(jobId).toBuilder(), UPDATE_ACTION);
+        store.updateCurrentRecord(jobId, record -> {
+            checkPending(record, UPDATE_ACTION);
+            if (JobFiles.needsRequestFiles(record.getRequest(), parameters, uploads)) {
+                record.setMayHaveUnlistedFiles(true);
+            }
+        });
         try (Subscription _ = registerWrite()) {
             mergeRequest(jobId, JobRequests.createRequest(files, jobId, parameters, uploads));
         }
@@ -337,7 +349,7 @@ public final class JobManager implements JobService, AutoCloseable {
                         .addAllFormerHolderIds(holderIds);
             });
         } catch (SkyshardException e) {
-            if (e.getCode() == ErrorCode.LIMIT_EXCEEDED) {
+            if (e.getCode() == ErrorCode.LIMIT_EXCEEDED || e.getCode() == ErrorCode.NOT_FOUND) {
                 update.getUploadsList().forEach(files::deleteFile);
             }
             throw e;

@@ -27,13 +27,14 @@ final class JobRemover {
         this.context = context;
     }
 
-    /** Returns whether an attempt that did not complete may have left files on any worker. */
+    /** Returns whether a request or an attempt that did not complete may have left files on any worker. */
     static boolean mayHaveUnlistedFiles(JobRecord record) {
-        return record.getStartTime() != 0
-                && (record.getPhase() != JobRecord.Phase.COMPLETED
-                        || record.getEpoch() != 1
-                        || record.containsCounters("abandoned_tasks")
-                        || record.containsCounters("revoked_chunks"));
+        return record.getMayHaveUnlistedFiles()
+                || (record.getStartTime() != 0
+                        && (record.getPhase() != JobRecord.Phase.COMPLETED
+                                || record.getEpoch() != 1
+                                || record.containsCounters("abandoned_tasks")
+                                || record.containsCounters("revoked_chunks")));
     }
 
     /** Returns the workers that are down and not drained. */
@@ -75,8 +76,12 @@ final class JobRemover {
                 ? context.files().getReplicatedFiles().deleteByPrefix(directory, holderIds)
                 : context.files().getReplicatedFiles().deleteByPrefix(directory);
         if (deleted && !absentIds.isEmpty()) {
-            // Without a start time, the next removal asks only the recorded holders, and not all workers again.
-            addFormerHolders(context, tombstone.getId(), absentIds, JobRecord.Builder::clearStartTime);
+            // Without these fields, the next removal asks only the recorded holders, and not all workers again.
+            addFormerHolders(
+                    context,
+                    tombstone.getId(),
+                    absentIds,
+                    record -> record.clearStartTime().clearMayHaveUnlistedFiles());
         }
         deleted &= absentIds.isEmpty()
                 && holderIds.stream()

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -75,12 +76,12 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
         startRun(record, CompletableFuture.completedFuture(record));
     }
 
-    /** Returns once a quorum has the record. The query is meanwhile planned, but it starts no task before that. */
-    void createAndStartJob(JobRecord record) {
+    /** Returns once {@code commit} has stored the record. The query is meanwhile planned, but it starts no task before that. */
+    void createAndStartJob(JobRecord record, Consumer<JobRecord> commit) {
         CompletableFuture<JobRecord> creation = new CompletableFuture<>();
         try {
             startRun(record, creation);
-            context.store().createRecord(record);
+            commit.accept(record);
             creation.complete(record);
         } catch (RuntimeException | Error e) {
             creation.completeExceptionally(

@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -23,6 +24,7 @@ import org.skyshard.cluster.file.WholeFileAccess;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
 import org.skyshard.coordinator.protocol.JobResult;
@@ -125,6 +127,16 @@ public final class JobFiles {
         return parseMessage(files.readFile(FileReference.fromMessage(file)), parser);
     }
 
+    /** Returns whether adding {@code parameters} and {@code uploads} to the request {@code earlier} may write a file. */
+    public static boolean needsRequestFiles(
+            Payload earlier, Map<String, String> parameters, List<AttachedTable> uploads) {
+        int parameterBytes =
+                JobRequest.newBuilder().putAllParameters(parameters).build().getSerializedSize();
+        return !uploads.isEmpty()
+                || earlier.hasFile()
+                || earlier.getInline().size() + parameterBytes > MAXIMUM_INLINE_BYTES;
+    }
+
     public Payload writePayload(String jobId, JobRequest request) {
         return request.getSerializedSize() <= MAXIMUM_INLINE_BYTES
                 ? Payload.newBuilder().setInline(request.toByteString()).build()
@@ -148,7 +160,7 @@ public final class JobFiles {
      * Deletes {@code prefix} on all live workers in the background. No commit of a record that refers to a file under
      * {@code prefix} may have been attempted.
      */
-    public void deleteUncommittedFiles(String prefix) {
+    void deleteUncommittedFiles(String prefix) {
         Thread.startVirtualThread(() -> {
             try {
                 files.deleteByPrefix(prefix);

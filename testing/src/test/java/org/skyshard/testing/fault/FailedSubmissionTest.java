@@ -1,0 +1,170 @@
+package org.skyshard.testing.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cluster.metadata.ZooKeeperStore;
+import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.coordinator.job.store.JobStore;
+import org.skyshard.testing.NodeDebugger;
+import org.skyshard.testing.ProcessCluster;
+
+/** Interrupts requests between the write of their files and the commit that refers to them. */
+class FailedSubmissionTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final String AFTER_UPLOADS = "coordinator.job.store.JobFiles.writePayload";
+
+    @TempDir
+    Path directory;
+
+    private ProcessCluster cluster;
+    private TapClient client;
+    private TapQuery query;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = ProcessCluster.startCluster(
+                directory.resolve("cluster"),
+                1,
+                1,
+                2,
+                Map.of("job.sweep_interval", "200ms"),
+                NodeDebugger.AGENT_OPTION,
+                "-Djdk.virtualThreadScheduler.parallelism=16");
+        client = new TapClient(cluster.getUrl(0));
+        query = new TapQuery("SELECT * FROM TAP_UPLOAD.t", "csv")
+                .withUpload("t", Files.writeString(directory.resolve("t.csv"), "id\n1\n"));
+    }
+
+    @AfterEach
+    void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    private List<Path> listJobFiles() {
+        return cluster.listNodeIds(NodeRole.WORKER).stream()
+                .flatMap(id ->
+                        NodeDisks.listFiles(
+                                cluster.getNode(id).getDataDirectory().resolve("files/jobs"))
+                                .stream())
+                .toList();
+    }
+
+    private void awaitNoJobFiles() {
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() -> assertThat(listJobFiles()).isEmpty());
+    }
+
+    /** Returns once {@code request} has stored its upload on both workers, and is suspended before its commit. */
+    private FutureTask<?> suspendRequest(NodeDebugger debugger, Callable<?> request) throws Exception {
+        debugger.addBreakpoint(AFTER_UPLOADS);
+        FutureTask<?> task = new FutureTask<>(request);
+        Thread.startVirtualThread(task);
+        debugger.waitForBreakpoint("writePayload");
+        assertThat(listJobFiles()).hasSize(2);
+        return task;
+    }
+
+    private void expireRecordOfUpload() {
+        String jobId =
+                listJobFiles().getFirst().getParent().getParent().getFileName().toString();
+        try (ZooKeeperStore metadata =
+                new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null)) {
+            new JobStore(metadata, null, null).updateRecord(jobId, record -> {
+                assertThat(record.getDestructionTime() - record.getCreationTime())
+                        .isLessThan(Duration.ofHours(2).toMillis());
+                record.setDestructionTime(1);
+            });
+        }
+    }
+
+    @Test
+    void deletesUploadAfterCrashOfCoordinator() throws Exception {
+        try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
+            var _ = suspendRequest(debugger, () -> client.submitJob(query));
+            cluster.killNodes("coordinator-0");
+        }
+        expireRecordOfUpload();
+        cluster.restartNodes("coordinator-0");
+
+        awaitNoJobFiles();
+    }
+
+    @Test
+    void acknowledgesNoJobWhoseUploadWasDeletedBeforeItsCommit() throws Exception {
+        FutureTask<?> submission;
+        try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
+            submission = suspendRequest(debugger, () -> client.submitJob(query));
+            assertThat(client.listJobs(10)).isEmpty();
+            expireRecordOfUpload();
+            awaitNoJobFiles();
+        }
+
+        assertThatThrownBy(submission::get).hasMessageContaining("submit it again");
+    }
+
+    @Test
+    void deletesUploadFromWorkerThatWasDownWhenSubmissionFailed() throws Exception {
+        FutureTask<?> submission;
+        try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
+            // The long text needs a second file, which cannot be stored in two failure domains.
+            TapQuery longQuery = new TapQuery("SELECT * FROM TAP_UPLOAD.t -- " + "x".repeat(20_000), "csv")
+                    .withUpload("t", directory.resolve("t.csv"));
+            submission = suspendRequest(debugger, () -> client.submitJob(longQuery));
+            cluster.stopNodes("worker-1");
+        }
+        assertThatThrownBy(submission::get).hasMessageContaining("failure domains");
+
+        cluster.restartNodes("worker-1");
+
+        awaitNoJobFiles();
+    }
+
+    @Test
+    void deletesUploadOfInterruptedUpdateWithItsJob() throws Exception {
+        try (HttpClient http = HttpClient.newHttpClient();
+                NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
+            var _ = http.send(
+                    HttpRequest.newBuilder(URI.create(cluster.getUrl(0) + "/tap/async?LANG=ADQL&QUERY=SELECT+1"))
+                            .POST(BodyPublishers.noBody())
+                            .build(),
+                    BodyHandlers.discarding());
+            String jobId = client.listJobs(1).getFirst().id();
+            HttpRequest update = HttpRequest.newBuilder(
+                            URI.create(cluster.getUrl(0) + "/tap/async/" + jobId + "/parameters?UPLOAD=t,param:file"))
+                    .header("Content-Type", "multipart/form-data; boundary=part")
+                    .POST(BodyPublishers.ofString("--part\r\nContent-Disposition: form-data; name=\"file\";"
+                            + " filename=\"t.csv\"\r\n\r\nid\n1\n\r\n--part--\r\n"))
+                    .build();
+            var _ = suspendRequest(debugger, () -> http.send(update, BodyHandlers.discarding()));
+            cluster.killNodes("coordinator-0");
+            cluster.restartNodes("coordinator-0");
+
+            client.deleteJob(jobId);
+        }
+
+        awaitNoJobFiles();
+    }
+}
