@@ -53,6 +53,9 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     /** The newest loaded placement by manifest hash, so that no query waits for a changed placement to load. */
     private final Map<String, AtomicReference<Placement>> placements = new ConcurrentHashMap<>();
 
+    /** When each release was first found to be current and not loaded. */
+    private final Map<String, Long> waitStartNanosByHash = new ConcurrentHashMap<>();
+
     public LeasedReleaseCatalog(ReleaseServices services, QuorumFlags flags) {
         this.services = services;
         catalogFiles = new CatalogFiles(services);
@@ -120,7 +123,17 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
 
     @Override
     public boolean isPinningBlocked(Duration timeout) {
-        return !visibleCatalog.isCurrentReleaseKnown() && lease.isRenewalStalled(timeout);
+        return (!visibleCatalog.isCurrentReleaseKnown() && lease.isRenewalStalled(timeout))
+                || isCurrentReleaseStalled(timeout);
+    }
+
+    /** Returns whether the manifest or placement of the current release has been awaited for at least {@code timeout}. */
+    private boolean isCurrentReleaseStalled(Duration timeout) {
+        return findPublishedRelease(visibleCatalog.applySwitch(lease.getSnapshot()), null)
+                .filter(release -> !isLoaded(release))
+                .map(release -> waitStartNanosByHash.computeIfAbsent(release.getManifestHash(), _ -> System.nanoTime()))
+                .filter(startNanos -> System.nanoTime() - startNanos >= timeout.toNanos())
+                .isPresent();
     }
 
     @Override
@@ -304,6 +317,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         placements
                 .keySet()
                 .removeIf(hash -> lease.getSnapshot().findByHash(hash).isEmpty());
+        waitStartNanosByHash.keySet().removeAll(placements.keySet());
         catalogFiles.evictUnreferenced(lease.getSnapshot());
         if (services.membership().isConnected()) {
             new CatalogStore(services.metadata()).deleteDroppedDirectories(snapshot, services.files());

@@ -27,7 +27,7 @@ public interface ReleaseCatalog {
     /** As {@link #pinRelease}, but the release may also be staged. */
     PinnedRelease pinStagedRelease(String name);
 
-    /** Returns whether pinning the current release needs the quorum, which has not answered for {@code timeout}. */
+    /** Returns whether pinning the current release has waited for the quorum or for its manifest for {@code timeout}. */
     boolean isPinningBlocked(Duration timeout);
 
     /** Pins a release in any state: for a job that holds a durable pin, or to verify or export a staged release. */

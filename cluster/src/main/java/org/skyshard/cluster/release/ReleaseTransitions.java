@@ -5,12 +5,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.QuorumFlags;
 import org.skyshard.cluster.proto.CatalogRecord;
+import org.skyshard.cluster.proto.LeaseRecord;
 import org.skyshard.cluster.proto.PendingSwitch;
 import org.skyshard.cluster.proto.QuorumFlag;
 import org.skyshard.cluster.proto.ReleaseRecord;
@@ -46,15 +48,21 @@ final class ReleaseTransitions {
 
     /**
      * First waits for coordinators that are loading the manifest, since their queries would otherwise wait for it. A lease with an
-     * older catalog version may not know the release yet.
+     * older catalog version may not know the release yet. After {@link #MANIFEST_TIMEOUT} one coordinator with the manifest suffices, to
+     * which the others forward their queries.
      */
     void publishRelease(String name) {
         int version = store.readCatalog().version();
-        var _ = Concurrency.waitUntil(
-                () -> leases.listValidLeases().stream()
-                        .noneMatch(lease -> lease.getCatalogVersion() < version
-                                || lease.getUnloadedNamesList().contains(name)),
-                MANIFEST_TIMEOUT);
+        Predicate<LeaseRecord> hasManifest = lease -> lease.getCatalogVersion() >= version
+                && !lease.getUnloadedNamesList().contains(name);
+        if (!Concurrency.waitUntil(() -> leases.listValidLeases().stream().allMatch(hasManifest), MANIFEST_TIMEOUT)
+                && !Concurrency.waitUntil(
+                        () -> leases.listValidLeases().stream().anyMatch(hasManifest), SWITCH_TIMEOUT)) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "release " + name + " was not published, because no coordinator has loaded its manifest yet;"
+                            + " check 'skyshard cluster health', and repeat the command");
+        }
         switchCatalog(name, snapshot -> {
             ReleaseRecord release = snapshot.getByName(name);
             ReleaseState state = CatalogSnapshot.getState(release);

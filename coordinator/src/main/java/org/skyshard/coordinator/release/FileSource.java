@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
@@ -33,22 +34,30 @@ final class FileSource implements LoadSource {
     private final @Nullable ParentRelease parent;
     private final LoadOptions options;
     private final BiFunction<Integer, TableFile, InputSplit> describeFile;
+    private final InputWatchdog watchdog;
     private final List<InputSplit> files;
 
     FileSource(
             LoadManifest manifest,
             @Nullable ParentRelease parent,
             LoadOptions options,
-            BiFunction<Integer, TableFile, InputSplit> describeFile) {
+            BiFunction<Integer, TableFile, InputSplit> describeFile,
+            InputWatchdog watchdog) {
         this.manifest = manifest;
         this.parent = parent;
         this.options = options;
         this.describeFile = describeFile;
+        this.watchdog = watchdog;
         files = new ArrayList<>();
         IntStream.range(0, manifest.tables().size())
-                .forEach(table -> files.addAll(manifest.tables().get(table).files().parallelStream()
-                        .map(file -> describeFile.apply(table, file))
-                        .toList()));
+                .forEach(table -> files.addAll(
+                        mapFiles(manifest.tables().get(table).files(), file -> describeFile.apply(table, file))));
+    }
+
+    private <T> List<InputSplit> mapFiles(List<T> inputs, Function<T, InputSplit> describeInput) {
+        return watchdog.runAccess(
+                "reading the attributes of the files of release " + manifest.release(),
+                () -> inputs.parallelStream().map(describeInput).toList());
     }
 
     @Override
@@ -94,8 +103,7 @@ final class FileSource implements LoadSource {
 
     @Override
     public @Nullable String refreshInputs() {
-        List<InputSplit> refreshed =
-                files.parallelStream().map(this::refreshChangeTime).toList();
+        List<InputSplit> refreshed = mapFiles(files, this::refreshChangeTime);
         String changedName = null;
         for (int file = 0; file < files.size(); file++) {
             if (!refreshed.get(file).equals(files.get(file))) {

@@ -78,7 +78,7 @@ final class LoadSupervisor implements AutoCloseable {
 
     /** Returns once the request is durable. {@code request} needs only its source, options and a generator's release. */
     LoadStatus startLoad(StoredLoad request) {
-        LoadSource source = StoredLoads.createSource(request, catalog);
+        LoadSource source = createSource(request);
         String name = source.getRelease();
         LoadJob job = new LoadJob(configuration, membership, channels, shutdowns, catalog, source);
         synchronized (this) {
@@ -101,6 +101,10 @@ final class LoadSupervisor implements AutoCloseable {
             }
             return job.getStatus();
         }
+    }
+
+    private LoadSource createSource(StoredLoad load) {
+        return StoredLoads.createSource(load, catalog, InputWatchdog.fromSettings(configuration.settings()));
     }
 
     LoadStatus getStatus(String name) {
@@ -175,8 +179,7 @@ final class LoadSupervisor implements AutoCloseable {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED, "it lost its coordinator " + MAXIMUM_CRASH_COUNT + " times");
         }
-        LoadJob job = new LoadJob(
-                configuration, membership, channels, shutdowns, catalog, StoredLoads.createSource(load, catalog));
+        LoadJob job = new LoadJob(configuration, membership, channels, shutdowns, catalog, createSource(load));
         job.adoptReservation(record);
         LOG.info("took over the load of release {} from {}", load.getRelease(), load.getOwner());
         counters.getCounter("resumed_loads").increment();

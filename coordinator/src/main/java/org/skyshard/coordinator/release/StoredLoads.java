@@ -38,7 +38,7 @@ final class StoredLoads {
     }
 
     /** Reads the manifest of a load of files. */
-    static LoadSource createSource(StoredLoad load, ReleaseCatalog catalog) {
+    static LoadSource createSource(StoredLoad load, ReleaseCatalog catalog, InputWatchdog watchdog) {
         LoadOptions options = new LoadOptions(
                 load.hasReplication() ? load.getReplication() : null,
                 load.hasChunkSize() ? load.getChunkSize() : null,
@@ -46,9 +46,11 @@ final class StoredLoads {
         if (load.hasGenerator()) {
             return new GeneratorSource(load.getRelease(), load.getGenerator(), options);
         }
-        LoadManifest manifest = ManifestParser.parseManifest(Path.of(load.getManifestPath()));
+        LoadManifest manifest = watchdog.runAccess(
+                "reading " + load.getManifestPath() + " or listing its files",
+                () -> ManifestParser.parseManifest(Path.of(load.getManifestPath())));
         return new FileSource(
-                manifest, ParentRelease.findParent(manifest, catalog), options, InputSplits::describeFile);
+                manifest, ParentRelease.findParent(manifest, catalog), options, InputSplits::describeFile, watchdog);
     }
 
     List<Entry> listEntries() {

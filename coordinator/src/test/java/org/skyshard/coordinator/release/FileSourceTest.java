@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.ingest.manifest.LoadManifest;
@@ -49,7 +50,8 @@ class FileSourceTest {
                                 .setFileSize(2)
                                 .setModifiedMillis(3)
                                 .setChangedNanos(4)
-                                .build())
+                                .build(),
+                        InputWatchdog.fromSettings(Settings.EMPTY))
                 .hashInputs(hasher);
         String expected = """
                 LoadManifest[release=dr1, overlapDegrees=0.5, tables=[Table[name=ManifestValue[text=t, location=m], \

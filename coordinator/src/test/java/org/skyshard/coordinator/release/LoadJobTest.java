@@ -22,6 +22,7 @@ import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.release.LoadRecord;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseCatalog;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.coordinator.protocol.StoredLoad;
 
 class LoadJobTest {
@@ -38,7 +39,9 @@ class LoadJobTest {
                 new PlannedShutdowns(runtime.getMetadataStore()),
                 catalog,
                 StoredLoads.createSource(
-                        StoredLoad.newBuilder().setManifestPath(manifestPath).build(), catalog));
+                        StoredLoad.newBuilder().setManifestPath(manifestPath).build(),
+                        catalog,
+                        InputWatchdog.fromSettings(Settings.EMPTY)));
     }
 
     @ParameterizedTest

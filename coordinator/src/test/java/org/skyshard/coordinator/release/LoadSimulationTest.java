@@ -23,6 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.ingest.generator.CatalogGenerator;
@@ -94,7 +95,8 @@ class LoadSimulationTest {
                         .setPath(file.path().toString())
                         .setName(file.name())
                         .setFileSize(FILE_BYTES)
-                        .build());
+                        .build(),
+                InputWatchdog.fromSettings(Settings.EMPTY));
         PhaseRunner runner = new PhaseRunner(
                 _ -> IngestGrpc.newBlockingStub(new WorkerChannel()),
                 () -> workers,
