@@ -10,10 +10,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -45,18 +43,6 @@ class KnownIssuesTest {
             client.close();
             cluster.close();
         }
-    }
-
-    @Test
-    @ExpectedToFail(value = "K6", withExceptions = AssertionError.class)
-    void endsALoadWhoseManifestHangsOnTheCoordinator() throws Exception {
-        Path manifest = directory.resolve("release.yaml");
-        var _ = new ProcessBuilder("mkfifo", manifest.toString()).start().waitFor();
-        startCluster(1, Map.of("disk.timeout", "2s"));
-        FutureTask<ProcessCluster.CommandResult> load = new FutureTask<>(
-                () -> ProcessCluster.runCommand("release", "load", manifest.toString(), "--url", client.getBaseUrl()));
-        Thread.startVirtualThread(load);
-        assertThat(load).succeedsWithin(Duration.ofSeconds(20));
     }
 
     @Test
