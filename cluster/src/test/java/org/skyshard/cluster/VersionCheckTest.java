@@ -47,7 +47,8 @@ class VersionCheckTest {
             server.addService(new ReplicaServiceGrpc.ReplicaServiceImplBase() {
                 @Override
                 public void getReplicaStatus(ReplicaStatusRequest request, StreamObserver<ReplicaStatus> observer) {
-                    observer.onError((isStarted.getAndSet(true) ? Status.INTERNAL : Status.UNIMPLEMENTED).asException());
+                    observer.onError(
+                            (isStarted.getAndSet(true) ? Status.INTERNAL : Status.UNIMPLEMENTED).asException());
                 }
 
                 @Override

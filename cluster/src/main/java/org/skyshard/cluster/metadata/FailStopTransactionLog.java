@@ -1,12 +1,20 @@
 package org.skyshard.cluster.metadata;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ExitCode;
 import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.SyncRequestProcessor;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.skyshard.cluster.file.LocalFileStore;
@@ -21,6 +29,12 @@ import org.slf4j.LoggerFactory;
  */
 final class FailStopTransactionLog extends FileTxnSnapLog {
     private static final Logger LOG = LoggerFactory.getLogger(FailStopTransactionLog.class);
+    private static final ExecutorService WRITE_EXECUTOR = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("metadata-log-", 0).factory());
+
+    private interface Write {
+        boolean runWrite() throws IOException;
+    }
 
     /** Whether the next append creates a file. */
     private volatile boolean logClosed = true;
@@ -36,7 +50,7 @@ final class FailStopTransactionLog extends FileTxnSnapLog {
     @Override
     public boolean append(Request request) throws IOException {
         try {
-            boolean appended = super.append(request);
+            boolean appended = writeUninterruptibly(() -> super.append(request));
             if (appended) {
                 appendedZxid = request.getHdr().getZxid();
                 if (logClosed) {
@@ -54,7 +68,10 @@ final class FailStopTransactionLog extends FileTxnSnapLog {
     public void commit() throws IOException {
         try {
             long zxid = appendedZxid;
-            super.commit();
+            var _ = writeUninterruptibly(() -> {
+                super.commit();
+                return true;
+            });
             if (directorySyncNeeded) {
                 directorySyncNeeded = false;
                 syncDirectory();
@@ -95,7 +112,27 @@ final class FailStopTransactionLog extends FileTxnSnapLog {
     }
 
     void syncDirectory() throws IOException {
-        LocalFileStore.syncPath(getDataLogDir().toPath());
+        var _ = writeUninterruptibly(() -> {
+            LocalFileStore.syncPath(getDataLogDir().toPath());
+            return true;
+        });
+    }
+
+    /**
+     * ZooKeeper stops its peer thread by an interrupt, which would close the {@code FileChannel} in use and so end the process.
+     * It never interrupts the {@link SyncRequestProcessor}, which writes the log of a serving member.
+     */
+    private static boolean writeUninterruptibly(Write write) throws IOException {
+        if (Thread.currentThread() instanceof SyncRequestProcessor) {
+            return write.runWrite();
+        }
+        try {
+            return requireNonNull(Uninterruptibles.getUninterruptibly(WRITE_EXECUTOR.submit(write::runWrite)));
+        } catch (ExecutionException failure) {
+            Throwable cause = requireNonNull(failure.getCause());
+            Throwables.throwIfUnchecked(cause);
+            throw (IOException) cause;
+        }
     }
 
     private IOException haltProcess(IOException failure) {
