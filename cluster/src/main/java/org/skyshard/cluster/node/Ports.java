@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
@@ -31,7 +32,7 @@ public final class Ports {
     /** Returns the first of {@code portCount} consecutive ports that are free now. */
     public static synchronized int findFreeRange(int portCount) {
         if (reservation == null) {
-            reservation = reserveBlock();
+            reservation = reserveBlock(Ports::chooseBlockStart, BLOCK_PORT_COUNT);
             nextOffset = ThreadLocalRandom.current().nextInt(1, BLOCK_PORT_COUNT);
         }
         int blockStart = reservation.getLocalPort();
@@ -57,12 +58,21 @@ public final class Ports {
         }
     }
 
-    private static ServerSocket reserveBlock() {
+    /**
+     * Reserves a block that starts at a port from {@code blockStarts}, preferably one without any bound port. Nodes outlive the
+     * {@code cluster start} that reserved their block, and the ports of one that is restarting would appear free.
+     */
+    static ServerSocket reserveBlock(IntSupplier blockStarts, int portCount) {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-            int blockStart = MIN_PORT
-                    + BLOCK_PORT_COUNT * ThreadLocalRandom.current().nextInt((MAX_PORT - MIN_PORT) / BLOCK_PORT_COUNT);
+            int blockStart = blockStarts.getAsInt();
             try {
-                return bindPort(blockStart);
+                ServerSocket socket = bindPort(blockStart);
+                if (attempt >= MAX_ATTEMPT_COUNT / 2
+                        || IntStream.range(blockStart + 1, blockStart + portCount)
+                                .allMatch(Ports::isFree)) {
+                    return socket;
+                }
+                socket.close();
             } catch (IOException _) {
                 // Another process has reserved this block.
             }
@@ -71,6 +81,11 @@ public final class Ports {
                 ErrorCode.UNAVAILABLE,
                 "all blocks of " + BLOCK_PORT_COUNT + " ports between " + MIN_PORT + " and " + MAX_PORT
                         + " are reserved by other processes");
+    }
+
+    private static int chooseBlockStart() {
+        return MIN_PORT
+                + BLOCK_PORT_COUNT * ThreadLocalRandom.current().nextInt((MAX_PORT - MIN_PORT) / BLOCK_PORT_COUNT);
     }
 
     private static ServerSocket bindPort(int port) throws IOException {
