@@ -77,11 +77,15 @@ public final class NodeDebugger implements AutoCloseable {
         requests.deleteEventRequests(List.copyOf(requests.classPrepareRequests()));
     }
 
-    /** Resumes the last such thread, and returns once another, with a method named {@code caller} on its stack, is suspended. */
+    /**
+     * Resumes the last such thread, and returns once another, with a method named {@code caller} on its stack, is suspended.
+     * Breakpoint hits of other callers do not extend the timeout.
+     */
     public void waitForBreakpoint(String caller) throws InterruptedException, IncompatibleThreadStateException {
         resumeThread();
+        long deadlineNanos = System.nanoTime() + EVENT_TIMEOUT.toNanos();
         while (true) {
-            EventSet events = takeEvents();
+            EventSet events = takeEvents(deadlineNanos, "breakpoint hit within " + caller);
             for (Event event : events) {
                 if (event instanceof ClassPrepareEvent prepared) {
                     addBreakpoint(
@@ -122,9 +126,12 @@ public final class NodeDebugger implements AutoCloseable {
         request.addCountFilter(1);
         enableRequest(request);
         suspendedThread.resume();
-        for (EventSet events = takeEvents();
-                events.stream().noneMatch(StepEvent.class::isInstance);
-                events = takeEvents()) {
+        long deadlineNanos = System.nanoTime() + EVENT_TIMEOUT.toNanos();
+        while (true) {
+            EventSet events = takeEvents(deadlineNanos, "return from the suspended method");
+            if (events.stream().anyMatch(StepEvent.class::isInstance)) {
+                return;
+            }
             events.resume();
         }
     }
@@ -150,10 +157,13 @@ public final class NodeDebugger implements AutoCloseable {
         request.enable();
     }
 
-    private EventSet takeEvents() throws InterruptedException {
-        EventSet events = machine.eventQueue().remove(EVENT_TIMEOUT.toMillis());
+    private EventSet takeEvents(long deadlineNanos, String expectedEvent) throws InterruptedException {
+        long remainingMillis =
+                Duration.ofNanos(deadlineNanos - System.nanoTime()).toMillis();
+        // A timeout of 0 would wait indefinitely.
+        EventSet events = remainingMillis > 0 ? machine.eventQueue().remove(remainingMillis) : null;
         if (events == null) {
-            throw new IllegalStateException("no thread reached a breakpoint within " + EVENT_TIMEOUT);
+            throw new IllegalStateException("no " + expectedEvent + " after " + EVENT_TIMEOUT);
         }
         return events;
     }

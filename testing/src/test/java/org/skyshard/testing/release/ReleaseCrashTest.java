@@ -85,6 +85,10 @@ class ReleaseCrashTest {
         boolean isCommit() {
             return !caller.equals("runPhase");
         }
+
+        boolean completesSwitch() {
+            return this == COMMIT_PUBLISH || this == COMMIT_DROP;
+        }
     }
 
     enum Victim {
@@ -235,7 +239,12 @@ class ReleaseCrashTest {
                 ? memberIds.subList(1, memberIds.size())
                 : List.of();
         CompletableFuture<Void> commands;
-        try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
+        try (NodeDebugger peerDebugger = new NodeDebugger(cluster.getNode("coordinator-1"));
+                NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
+            if (step.completesSwitch()) {
+                suspendMaintenance(peerDebugger);
+                suspendMaintenance(debugger);
+            }
             debugger.addBreakpoint(
                     step.isCommit()
                             ? "cluster.metadata.ZooKeeperStore.commit"
@@ -266,6 +275,13 @@ class ReleaseCrashTest {
             }
         }
         commands.exceptionally(_ -> null).join();
+    }
+
+    /** Every coordinator's maintenance thread completes pending switches, and could make the command's second commit needless. */
+    private static void suspendMaintenance(NodeDebugger debugger) throws Exception {
+        debugger.addBreakpoint("cluster.release.ReleaseTransitions.runMaintenance");
+        debugger.waitForBreakpoint("runMaintenance");
+        debugger.keepThreadSuspended();
     }
 
     private static void killVictim(Victim victim, String leaderId) throws IOException {
