@@ -141,3 +141,8 @@ SELECT IN_UNIT((SELECT MAX(ra) FROM object), 'arcmin')
 =SELECT MAX(ra) * 60 FROM object
 SELECT IN_UNIT(MAX(ra), 'rad') AS ra FROM object HAVING IN_UNIT(MAX(ra), 'deg') < 361
 =SELECT RADIANS(MAX(ra)) FROM object
+-- A coordinate keeps its frame through an alias of an alias, and when it is parsed from text.
+SELECT COORDSYS(POINT(x, y)) FROM (SELECT l AS p, b AS q, p AS x, q AS y FROM (VALUES (1, 2)) v (l, b)) t
+=SELECT 'GALACTIC'
+SELECT COORDSYS(POINT(CAST(NULLIF(TRIM(l), '') AS DOUBLE), CAST(REPLACE(b, ',', '.') AS DOUBLE))) FROM (VALUES (' 1', '2,5')) v (l, b)
+=SELECT 'GALACTIC'

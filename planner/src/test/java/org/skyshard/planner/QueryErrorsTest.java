@@ -71,6 +71,9 @@ class QueryErrorsTest {
             SELECT 1 FROM object WHERE ra > 1 AND 1 < ABS(CASE WHEN ra > 0 THEN dec END) < 2 | comparisons cannot be chained
             SELECT 1 FROM object /*+ unterminated WHERE ra > 1 | line 1, column 22: syntax error: unterminated comment
             SELECT 1 FROM object /*/ WHERE ra > 1 | unterminated comment
+            SELECT ra AS x, dec AS x FROM object WHERE x > 5 | alias x is ambiguous
+            SELECT SUM(ra) OVER w FROM object WINDOW w AS (PARTITION BY flags), w AS (ORDER BY ra) | window w is defined twice
+            SELECT TOP 5 ra FROM object ORDER BY 'ra' DESC | ORDER BY a string does not sort
             SELECT 1 FROM previous.object, dr1.visit | cannot mix releases previous and dr1
             SELECT 1 FROM object, object | the table name object is used twice
             SELECT 1 FROM object JOIN visit | a join needs ON or USING

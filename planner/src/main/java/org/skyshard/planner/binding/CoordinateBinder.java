@@ -183,11 +183,15 @@ final class CoordinateBinder {
         List<SqlNode> operands = call.getOperandList();
         return switch (call.getKind()) {
             case PLUS, MINUS, TIMES, PLUS_PREFIX, MINUS_PREFIX -> operands;
+            case TRIM -> operands.subList(2, 3);
             case DIVIDE, MOD, CAST, FLOOR, CEIL -> operands.subList(0, 1);
             default ->
                 switch (ExpressionBinder.getFunctionName(call)) {
                     case "IN_UNIT",
                             "ABS",
+                            "LTRIM",
+                            "RTRIM",
+                            "REPLACE",
                             "MOD",
                             "ROUND",
                             "TRUNCATE",

@@ -121,7 +121,9 @@ final class ExpressionBinder {
             return null;
         }
         if (getFunctionName(call).equals("IN_UNIT")
-                || (call.getKind() == SqlKind.CAST && Types.isFloatingPoint(value.type()))) {
+                || (call.getKind() == SqlKind.CAST
+                        && Types.isFloatingPoint(value.type())
+                        && !isComputedText(call.operand(0)))) {
             Scalar operand = scope.boundCalls.get(call.operand(0));
             Field source = findSource(call.operand(0), operand != null ? operand : bind(call.operand(0)));
             Field coordinate =
@@ -137,12 +139,21 @@ final class ExpressionBinder {
         return computed != null ? computed : new CoordinateBinder(this).deriveField(call, value);
     }
 
+    private boolean isComputedText(SqlNode node) {
+        Scalar value = scope.boundCalls.get(node);
+        return value != null && value.type() == ValueType.VARCHAR;
+    }
+
     /** Applies {@code function} to the select list item that the identifier denotes here; returns null if it denotes none. */
     <T> @Nullable T mapAlias(SqlIdentifier identifier, java.util.function.Function<SqlNode, @Nullable T> function) {
         SqlNode aliased = identifier.isSimple() ? scope.aliases.get(Scope.normalizeName(identifier.getSimple())) : null;
         Field field = aliased == null ? null : findField(identifier);
         if (aliased == null || (field != null && !isUnusableAfterGrouping(field)) || !activeAliases.add(aliased)) {
             return null;
+        }
+        if (scope.repeatedAliases.contains(Scope.normalizeName(identifier.getSimple()))) {
+            throw SqlErrors.create(
+                    identifier, "alias " + identifier + " is ambiguous; the select list defines it twice");
         }
         T result = function.apply(aliased);
         activeAliases.remove(aliased);

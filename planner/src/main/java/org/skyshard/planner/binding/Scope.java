@@ -35,6 +35,7 @@ final class Scope {
     final Map<String, BoundQuery> commonTables = new HashMap<>();
 
     final Map<String, SqlNode> aliases = new HashMap<>();
+    final Set<String> repeatedAliases = new HashSet<>();
     final Map<String, SqlWindow> namedWindows = new HashMap<>();
 
     final Map<Aggregation, Column> aggregates = new LinkedHashMap<>();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -71,7 +72,10 @@ final class SelectBinder {
         SelectList selectList = new SelectList(expressions, select.getSelectList());
         for (SqlNode node : select.getWindowList()) {
             SqlWindow window = (SqlWindow) node;
-            scope.namedWindows.put(Scope.normalizeName(String.valueOf(window.getDeclName())), window);
+            String name = String.valueOf(window.getDeclName());
+            if (scope.namedWindows.put(Scope.normalizeName(name), window) != null) {
+                throw SqlErrors.create(window, "window " + name + " is defined twice");
+            }
         }
         input.addFilter(expressions.bindCondition(Clause.WHERE, select.getWhere()));
         GroupingBinder grouping = new GroupingBinder(expressions, selectList);
@@ -103,6 +107,11 @@ final class SelectBinder {
         List<WindowBinder.SortExpression> order = new ArrayList<>();
         for (SqlNode node : suffix.order()) {
             OrderItem key = OrderItem.parse(node);
+            if (key.expression() instanceof SqlCharStringLiteral) {
+                throw SqlErrors.create(
+                        key.expression(),
+                        "ORDER BY a string does not sort; write a column name without quotes, or in double quotes");
+            }
             SelectList.Item item = selectList.findByOrdinal(key.expression());
             if (clause == Clause.SET_ORDER_BY
                     && key.expression() instanceof SqlIdentifier name

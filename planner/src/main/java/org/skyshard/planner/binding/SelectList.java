@@ -38,7 +38,9 @@ final class SelectList {
             } else if (node.getKind() == SqlKind.AS) {
                 SqlNode expression = ((SqlCall) node).operand(0);
                 String alias = ((SqlCall) node).<SqlIdentifier>operand(1).getSimple();
-                expressions.getScope().aliases.putIfAbsent(Scope.normalizeName(alias), expression);
+                if (expressions.getScope().aliases.putIfAbsent(Scope.normalizeName(alias), expression) != null) {
+                    expressions.getScope().repeatedAliases.add(Scope.normalizeName(alias));
+                }
                 items.add(new Item(alias, expression, null));
             } else {
                 items.add(new Item(deriveName(node), node, null));
@@ -74,7 +76,17 @@ final class SelectList {
                             expressions.getScope().getVisibleFields(),
                             items.stream().map(Item::name)));
         }
-        String unit = node.isA(SqlKind.QUERY) ? "" : new UnitBinder(expressions).deriveUnit(node);
+        if (source == null && (node instanceof SqlIdentifier || node.isA(SqlKind.QUERY))) {
+            Field origin = expressions.findSource(node, value);
+            Field renamed = origin == null
+                    ? null
+                    : FieldAnnotations.renameField(
+                            origin, item.name(), expressions.getScope().getVisibleFields());
+            if (renamed != null) {
+                return new Output(item.name(), value, expressions.findGeometry(node), renamed);
+            }
+        }
+        String unit = new UnitBinder(expressions).deriveUnit(node);
         if (!unit.isEmpty()) {
             Field coordinate = expressions.findSource(node, value);
             return new Output(
