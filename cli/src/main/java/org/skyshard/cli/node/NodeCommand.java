@@ -3,12 +3,15 @@ package org.skyshard.cli.node;
 import java.io.IOException;
 import java.time.Duration;
 import org.skyshard.cluster.ClusterRuntime;
+import org.skyshard.cluster.MemberDiskMonitor;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.cluster.metadata.MemberConfiguration;
 import org.skyshard.cluster.metadata.MetadataMember;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.security.NodeCredentials;
+import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.coordinator.CoordinatorNode;
 import org.skyshard.tap.TapServer;
 import org.skyshard.worker.WorkerNode;
@@ -40,13 +43,16 @@ public final class NodeCommand {
             throws IOException {
         NodeProcess.runNode(
                 NodeRole.METADATA, options, specification.commandLine().getOut(), components -> {
-                    MetadataMember member = new MetadataMember(new MemberConfiguration(
+                    MemberConfiguration configuration = new MemberConfiguration(
                             MemberAddress.parseAddresses(options.metadataAddresses),
                             index,
                             options.directory,
                             options.bindHost,
-                            NodeCredentials.loadCredentials(options.credentialsDirectory)));
+                            NodeCredentials.loadCredentials(options.credentialsDirectory));
+                    MetadataMember member = new MetadataMember(configuration);
                     components.accept(member);
+                    components.accept(new MemberDiskMonitor(
+                            member, configuration, new Settings(options.settings).getValue(NodeSettings.DISK_TIMEOUT)));
                     while (!member.isServing()) {
                         Concurrency.sleepFor(Duration.ofMillis(50));
                     }

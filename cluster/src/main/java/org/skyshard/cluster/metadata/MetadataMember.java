@@ -78,6 +78,7 @@ public final class MetadataMember implements AutoCloseable {
     private volatile String waitReason = "";
     private volatile boolean replaced;
     private volatile boolean relocated;
+    private volatile boolean diskStalled;
     private volatile long smallestHeapBytes = Runtime.getRuntime().maxMemory();
     private boolean oldDataDiscarded;
     private boolean wasAheadOfLeader;
@@ -113,6 +114,11 @@ public final class MetadataMember implements AutoCloseable {
     /** Returns whether this member is part of an established quorum. */
     public boolean isServing() {
         return isServing(getState());
+    }
+
+    /** While {@code isStalled} is set, the member reports itself as unreachable, so that nobody counts on its vote. */
+    public void setDiskStalled(boolean isStalled) {
+        diskStalled = isStalled;
     }
 
     public MemberState getState() {
@@ -377,7 +383,13 @@ public final class MetadataMember implements AutoCloseable {
 
         @Override
         public void getMemberState(EmptyMessage request, StreamObserver<MemberState> observer) {
-            RpcErrors.sendResponse(observer, MetadataMember.this::getState);
+            RpcErrors.sendResponse(
+                    observer,
+                    () -> diskStalled
+                            ? MemberState.newBuilder()
+                                    .setWaitReason("a write to " + configuration.dataDirectory() + " hangs")
+                                    .build()
+                            : getState());
         }
 
         @Override
