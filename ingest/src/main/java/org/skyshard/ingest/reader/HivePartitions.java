@@ -99,10 +99,7 @@ public final class HivePartitions {
             }
         }
         if (storedColumns.isEmpty()) {
-            for (long row = 0; row < split.rowCount(); row += Batch.TARGET_ROW_COUNT) {
-                int rowCount = (int) Math.min(Batch.TARGET_ROW_COUNT, split.rowCount() - row);
-                consumer.accept(insertConstants(new Batch(rowCount, List.of()), constants));
-            }
+split.emitEmptyBatches(rows -> consumer.accept(insertConstants(rows, constants)));
         } else {
             TableFiles.read(file, split, storedColumns, rows -> consumer.accept(insertConstants(rows, constants)));
         }

@@ -12,9 +12,10 @@ import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.ingest.reader.csv.EcsvHeader;
 import org.skyshard.ingest.reader.input.TableFile;
 
-/** The units, UCDs and descriptions that astropy and the VOParquet convention store in a Parquet file's key-value metadata. */
+/** The units, UCDs and descriptions that Arrow, astropy and the VOParquet convention store in a Parquet file's key-value metadata. */
 final class ParquetAnnotations {
     static final String ASTROPY_METADATA_KEY = "table_meta_yaml";
+    private static final String ARROW_METADATA_KEY = "ARROW:schema";
     private static final String VOTABLE_METADATA_KEY = "IVOA.VOTable-Parquet.content";
 
     private ParquetAnnotations() {}
@@ -22,6 +23,7 @@ final class ParquetAnnotations {
     static List<ColumnSchema> annotateColumns(
             TableFile file, List<ColumnSchema> columns, Map<String, String> metadata) {
         Map<String, ColumnSchema> annotations = new HashMap<>();
+        addAnnotations(annotations, metadata.get(ARROW_METADATA_KEY), ArrowDurations::parseColumns);
         addAnnotations(annotations, metadata.get(ASTROPY_METADATA_KEY), yaml -> EcsvHeader.parseColumns(file, yaml));
         addAnnotations(annotations, metadata.get(VOTABLE_METADATA_KEY), xml -> {
             TableFile document = TableFile.wrapBytes(xml.getBytes(StandardCharsets.UTF_8), file.name());

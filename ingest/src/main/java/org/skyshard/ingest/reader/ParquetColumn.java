@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader;
 
+import java.time.Duration;
 import com.google.common.base.Utf8;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
@@ -210,9 +211,14 @@ final class ParquetColumn {
             case LogicalType.DateType _ -> LocalDate.ofEpochDay(value).atStartOfDay();
             case LogicalType.TimestampType timestamp ->
                 LocalDate.EPOCH.atStartOfDay().plus(value, getUnit(timestamp.unit()));
-            case LogicalType.TimeType time -> LocalTime.MIDNIGHT.plus(value, getUnit(time.unit()));
+            case LogicalType.TimeType time -> convertTime(Duration.of(value, getUnit(time.unit())));
             case null, default -> value;
         };
+    }
+
+    /** Fastparquet stores durations as TIME, so a value need not be within one day. */
+    private static Object convertTime(Duration time) {
+        return time.isNegative() || time.toDays() > 0 ? time : LocalTime.MIDNIGHT.plus(time);
     }
 
     private Object convertBytes(byte[] bytes) {
@@ -225,6 +231,9 @@ final class ParquetColumn {
         return switch (logicalType) {
             case LogicalType.DecimalType decimal -> new BigDecimal(new BigInteger(bytes), decimal.scale());
             case LogicalType.Float16Type _ -> Float.float16ToFloat(buffer.getShort());
+            case LogicalType.IntervalType _ ->
+                "P" + buffer.getInt() + "M" + buffer.getInt() + "D"
+                        + Duration.ofMillis(Integer.toUnsignedLong(buffer.getInt())).toString().substring(1);
             case LogicalType.UuidType _ ->
                 new UUID(buffer.order(ByteOrder.BIG_ENDIAN).getLong(), buffer.getLong());
             case null, default ->

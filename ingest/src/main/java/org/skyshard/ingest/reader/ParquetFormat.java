@@ -1,5 +1,7 @@
 package org.skyshard.ingest.reader;
 
+import org.jspecify.annotations.Nullable;
+import org.skyshard.ingest.reader.page.HardwoodPatches;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
@@ -52,6 +54,7 @@ public final class ParquetFormat implements TableFormat {
     private static final Semaphore DECODER_MEMORY = new Semaphore(DECODER_KIBIBYTES, true);
 
     static {
+        HardwoodPatches.applyPatches();
         // The library's only control of its read-ahead, whose default is 8 decoded pages of every column.
         System.getProperties().putIfAbsent("hardwood.internal.maxOutstanding", "2");
         // Each column holds two ranges of the file in the heap, whose default size is 128 MB.
@@ -70,7 +73,11 @@ public final class ParquetFormat implements TableFormat {
     public FileLayout inspect(TableFile file) throws IOException {
         try (ParquetFileReader reader = open(file)) {
             List<ParquetColumn> fileColumns = ParquetColumn.describeAll(reader.getFileSchema());
-            List<ColumnSchema> columns = findMasks(reader, fileColumns).getDataColumns();
+            List<ColumnSchema> columns = new ArrayList<>(findMasks(reader, fileColumns).getDataColumns());
+            PandasRangeIndex index = findRangeIndex(reader, fileColumns);
+            if (index != null) {
+                columns.add(index.getColumn());
+            }
             List<String> names = ColumnNames.getNames(columns);
             Set<Integer> untypedColumns = fileColumns.stream()
                     .filter(ParquetColumn::isUntyped)
@@ -101,10 +108,21 @@ public final class ParquetFormat implements TableFormat {
     }
 
     private static void readRowGroups(
-            TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer) throws IOException {
+            TableFile file, FileSplit split, List<ColumnSchema> allColumns, Consumer<Batch> allColumnsConsumer) throws IOException {
         try (InputFile input = openInput(file);
                 ParquetFileReader reader = ParquetFileReader.open(input, DECODER_POOL)) {
             List<ParquetColumn> fileColumns = ParquetColumn.describeAll(reader.getFileSchema());
+            List<ColumnSchema> columns = new ArrayList<>(allColumns);
+            Consumer<Batch> consumer = allColumnsConsumer;
+            PandasRangeIndex rangeIndex = findRangeIndex(reader, fileColumns);
+            int indexColumn = rangeIndex == null ? -1 : ColumnNames.find(ColumnNames.getNames(columns), rangeIndex.name());
+            if (rangeIndex != null && indexColumn >= 0) {
+                consumer = rangeIndex.insertValues(file, split.firstRow(), columns.remove(indexColumn), indexColumn, consumer);
+            }
+            if (columns.isEmpty()) {
+                split.emitEmptyBatches(consumer);
+                return;
+            }
             AstropyMasks masks = findMasks(reader, fileColumns);
             List<ColumnSchema> storedColumns = masks.addMasks(columns);
             Consumer<Batch> maskingConsumer = masks.createMaskingConsumer(columns, consumer);
@@ -194,6 +212,11 @@ public final class ParquetFormat implements TableFormat {
         int minimumRowCount =
                 Math.clamp((long) MINIMUM_BATCH_ROW_COUNT * indexes.length / rowValueCount, 1, MINIMUM_BATCH_ROW_COUNT);
         return Math.clamp(BATCH_VALUE_COUNT / rowValueCount, minimumRowCount, MAXIMUM_BATCH_ROW_COUNT);
+    }
+
+    private static @Nullable PandasRangeIndex findRangeIndex(ParquetFileReader reader, List<ParquetColumn> columns) {
+        return PandasRangeIndex.findIndex(
+                reader.getFileMetaData(), columns.stream().map(ParquetColumn::getName).toList());
     }
 
     private static AstropyMasks findMasks(ParquetFileReader reader, List<ParquetColumn> columns) {

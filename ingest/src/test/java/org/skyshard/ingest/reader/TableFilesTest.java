@@ -1,5 +1,7 @@
 package org.skyshard.ingest.reader;
 
+import org.skyshard.ingest.reader.input.DateOrder;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.skyshard.ingest.reader.CsvFormatTest.getRows;
@@ -79,6 +81,63 @@ class TableFilesTest {
         assertThat(getRows(TableFiles.readTable(writeParquet(query, "COMPRESSION snappy"), "t", Long.MAX_VALUE))
                         .getFirst())
                 .containsExactly(1, true, "a", false);
+    }
+
+    /** Metadata that does not fit the rows is stale. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "id" | 1589 | [z, id] [[0, 17], [1, 803]]
+            null | 1589 | [z] [[0], [1]]
+            "Z" | 1589 | [z] [[0], [1]]
+            "id" | 1590 | [z] [[0], [1]]
+            "id | 1589 | [z] [[0], [1]]
+            """)
+    void readsANamedRangeIndexOfPandas(String name, int stop, String expected) throws SQLException {
+        TableFiles.Table table = TableFiles.readTable(writeRangeIndex(name, stop), "t", Long.MAX_VALUE);
+        assertThat(ColumnNames.getNames(table.columns()) + " " + getRows(table)).isEqualTo(expected);
+    }
+
+    @Test
+    void readsOnlyTheRangeIndexOfALaterSplitAsAnotherType() throws SQLException {
+        List<List<Object>> rows = new ArrayList<>();
+        TableFiles.read(
+                new TableFile(writeRangeIndex("\"id\"", 1589), "t"),
+                new FileSplit(1, 1, 0, Long.MAX_VALUE, false, DateOrder.UNKNOWN, 0),
+                List.of(new ColumnSchema("ID", DataType.VARCHAR)),
+                batch -> rows.addAll(Batches.toRows(batch)));
+        assertThat(rows).containsExactly(List.of("803"));
+    }
+
+    private Path writeRangeIndex(String name, int stop) throws SQLException {
+        return writeParquet("SELECT z FROM range(2) t(z)", """
+                KV_METADATA {pandas: '{"index_columns": [{"kind": "range", "name": %s, "start": 17, "stop": %d, "step": 786}]}'}""".formatted(name, stop));
+    }
+
+    /** Pyarrow serialized the schema of a: duration[s], b: duration[ms], c: int64 and d: struct of e: duration[ns]. */
+    @Test
+    void readsTheResolutionOfArrowDurationsAsTheirUnit() throws SQLException {
+        String schema = "/////ygBAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAQAAADMAAAAkAAAAFgAAAAEAAAAVP//"
++ "/wAAAQ0UAAAAGAAAAAQAAAABAAAAEAAAAAEAAABkAAAAgP///3z///8AAAESEAAAABQAAAAEAAAAAAAAAAEAAABlAAAAbv///wAA"
++ "AwCk////AAABAhAAAAAcAAAABAAAAAAAAAABAAAAYwAAAAgADAAIAAcACAAAAAAAAAFAAAAA2P///wAAARIQAAAAGAAAAAQAAAAA"
++ "AAAAAQAAAGIAAAAEAAQABAAAABAAFAAIAAYABwAMAAAAEAAQAAAAAAABEhAAAAAYAAAABAAAAAAAAAABAAAAYQAGAAgABgAGAAAA"
++ "AAAAAA==";
+        String query = "SELECT 1::BIGINT a, a AS b, a AS c, {'e': a} d";
+        Path path = writeParquet(query, "KV_METADATA {'ARROW:schema': '" + schema + "'}");
+        assertThat(TableFiles.inspect(new TableFile(path, "t")).columns())
+                .extracting(ColumnSchema::unit)
+                .containsExactly("s", "ms", "", "ns");
+        path = writeParquet(query, "KV_METADATA {'ARROW:schema': '" + schema.substring(0, 100) + "'}");
+        assertThat(TableFiles.inspect(new TableFile(path, "t")).columns())
+                .extracting(ColumnSchema::unit)
+                .containsOnly("");
+    }
+
+    @Test
+    void readsIntervalsAndTimesBeyondOneDayAsIsoDurations() throws SQLException {
+        Path path = writeParquet(
+                "SELECT INTERVAL '14 months 3 days 90.5 seconds' a, TIME '24:00:00' b, TIME '12:30:01' c", "COMPRESSION snappy");
+        assertThat(getRows(TableFiles.readTable(path, "t", Long.MAX_VALUE)))
+                .containsExactly(List.of("P14M3DT1M30.5S", "PT24H", "12:30:01"));
     }
 
     @Test

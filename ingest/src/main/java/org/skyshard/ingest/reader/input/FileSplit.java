@@ -1,5 +1,9 @@
 package org.skyshard.ingest.reader.input;
 
+import java.util.List;
+import java.util.function.Consumer;
+import org.skyshard.common.vector.Batch;
+
 /**
  * Consecutive rows of a file that can be read without the others.
  *
@@ -35,6 +39,13 @@ public record FileSplit(
 
     public static FileSplit createWholeFile(long rowCount) {
         return new FileSplit(0, rowCount, 0, Long.MAX_VALUE, false, DateOrder.UNKNOWN, 0);
+    }
+
+    /** Passes the rows to {@code consumer} as batches without columns. */
+    public void emitEmptyBatches(Consumer<Batch> consumer) {
+        for (long row = 0; row < rowCount; row += Batch.TARGET_ROW_COUNT) {
+            consumer.accept(new Batch((int) Math.min(Batch.TARGET_ROW_COUNT, rowCount - row), List.of()));
+        }
     }
 
     /** Returns the heap that reading each column takes, in bytes; at least 1. */

@@ -76,7 +76,11 @@ final class MappedPages {
                         ? Snappy.uncompress(compressed, page.duplicate())
                         : -1;
             case ZSTD -> Zstd.decompress(page.duplicate(), compressed);
-            case LZ4, LZ4_RAW ->
+            case LZ4 -> {
+                Lz4Pages.decompressPage(compressed, page.duplicate());
+                yield pageBytes;
+            }
+            case LZ4_RAW ->
                 LZ4Factory.safeInstance()
                         .safeDecompressor()
                         .decompress(compressed, 0, compressedBytes, page, 0, pageBytes);

@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import net.jpountz.lz4.LZ4Exception;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
@@ -65,17 +64,7 @@ public final class RepagedInputFile implements InputFile {
         }
         Path path = context.createSpillFile();
         copyPaths.add(path);
-        long byteCount;
-        try {
-            byteCount = writeCopy(chunk, column, path);
-        } catch (IOException | LZ4Exception | IndexOutOfBoundsException e) {
-            if (metadata.codec() != CompressionCodec.LZ4) {
-                throw e;
-            }
-            // This codec means raw blocks in fastparquet's files, but Hadoop's frames in others, which only the library
-            // decodes.
-            return chunk;
-        }
+        long byteCount = writeCopy(chunk, column, path);
         // The library's limit on a column chunk.
         if (byteCount > Integer.MAX_VALUE) {
             return chunk;

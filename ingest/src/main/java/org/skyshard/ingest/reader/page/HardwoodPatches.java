@@ -1,0 +1,97 @@
+package org.skyshard.ingest.reader.page;
+
+import dev.hardwood.internal.compression.lz4.Lz4RawDecompressor;
+import dev.hardwood.internal.encoding.ValueDecoder;
+import dev.hardwood.internal.reader.HardwoodContextImpl;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandles;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Corrects three classes of Hardwood 1.0.1 that return wrong values. The library has no hook for them, and no release has all three
+ * corrections (journal/bug-wrong20-parquet-library-misreads.md). {@code HardwoodPatchesTest} shows whether another version needs them.
+ */
+public final class HardwoodPatches {
+    /** The branch for a repeated group outside a LIST has this call of maxDefinitionLevel, counted from 1. */
+    private static final int REPEATED_GROUP_CALL_NUMBER = 4;
+
+    private HardwoodPatches() {}
+
+    /** Call this once, before the library decodes a page; afterwards it throws a LinkageError. */
+    public static void applyPatches() {
+        defineClass(ValueDecoder.class, "RleBitPackingHybridDecoder", transformMethod("<init>", createMaskPatch()));
+        defineClass(
+                HardwoodContextImpl.class,
+                "NestedLevelComputer",
+                transformMethod("walkLayersToLeaf", createThresholdPatch()));
+        defineClass(Lz4RawDecompressor.class, "Lz4Decompressor", createLz4Patch());
+    }
+
+    /** The mask {@code (1 << bitWidth) - 1} is 0 for 32 bits. The shift becomes {@code 1 << bitWidth - 1 << 1}. */
+    private static CodeTransform createMaskPatch() {
+        return (code, element) -> {
+            if (element instanceof Instruction instruction && instruction.opcode() == Opcode.ISHL) {
+                code.iconst_1().isub().ishl().iconst_1();
+            }
+            code.with(element);
+        };
+    }
+
+    /** An empty list of a repeated group has a definition level that is one below the group's. */
+    private static CodeTransform createThresholdPatch() {
+        AtomicInteger callCount = new AtomicInteger();
+        return (code, element) -> {
+            code.with(element);
+            if (element instanceof InvokeInstruction call
+                    && call.name().equalsString("maxDefinitionLevel")
+                    && callCount.incrementAndGet() == REPEATED_GROUP_CALL_NUMBER) {
+                code.iconst_1().isub();
+            }
+        };
+    }
+
+    /** The library takes some small frames for raw blocks, and a block for uncompressed if it has not shrunk. */
+    private static ClassTransform createLz4Patch() {
+        return (builder, element) -> {
+            if (element instanceof MethodModel method && method.methodName().equalsString("decompress")) {
+                MethodTypeDesc type = method.methodTypeSymbol();
+                builder.withMethodBody(
+                        "decompress",
+                        type,
+                        ClassFile.ACC_PUBLIC,
+                        code -> code.aload(1)
+                                .iload(2)
+                                .invokestatic(ClassDesc.of(Lz4Pages.class.getName()), "decompressPage", type)
+                                .areturn());
+            } else {
+                builder.with(element);
+            }
+        };
+    }
+
+    private static ClassTransform transformMethod(String name, CodeTransform transform) {
+        return ClassTransform.transformingMethodBodies(method -> method.methodName().equalsString(name), transform);
+    }
+
+    /** Loads the transformed class {@code simpleName} of the package of {@code packageMember}. */
+    private static void defineClass(Class<?> packageMember, String simpleName, ClassTransform transform) {
+        try (InputStream original = Objects.requireNonNull(packageMember.getResourceAsStream(simpleName + ".class"))) {
+            ClassFile classFile = ClassFile.of();
+            MethodHandles.privateLookupIn(packageMember, MethodHandles.lookup())
+                    .defineClass(classFile.transformClass(classFile.parse(original.readAllBytes()), transform));
+        } catch (IOException | IllegalAccessException e) {
+            throw new LinkageError("cannot patch Hardwood's class " + simpleName, e);
+        }
+    }
+}
