@@ -7,9 +7,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.Statement;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -43,25 +40,6 @@ class KnownIssuesTest {
             client.close();
             cluster.close();
         }
-    }
-
-    @Test
-    @ExpectedToFail(value = "K13", withExceptions = AssertionError.class)
-    void loadsAParquetFileWithVeryLargeDeltaEncodedPages() throws Exception {
-        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
-                Statement statement = connection.createStatement()) {
-            statement.execute("""
-                    COPY (SELECT i AS id, (i %% 360)::DOUBLE AS ra, (i %% 89)::DOUBLE AS dec FROM range(20000000) AS t(i))
-                    TO '%s' (ROW_GROUP_SIZE 20000000, DICTIONARY_SIZE_LIMIT 0, PARQUET_VERSION v2)""".formatted(directory.resolve("t.parquet")));
-        }
-        Path manifest = Files.writeString(directory.resolve("release.yaml"), """
-                release: dr1
-                tables: [{name: t, kind: partitioned, files: [t.parquet], id_column: id, ra_column: ra, dec_column: dec}]
-                """);
-        startCluster(1, Map.of(), "-Xmx256m", "-XX:InitialHeapSize=64m", "-XX:NewSize=32m");
-        ProcessCluster.CommandResult load =
-                ProcessCluster.runCommand("release", "load", manifest.toString(), "--url", client.getBaseUrl());
-        assertThat(load.exitStatus()).as(load.errorOutput()).isZero();
     }
 
     /** The query has about 10^12 pairs, so no machine enumerates them within the limit. */

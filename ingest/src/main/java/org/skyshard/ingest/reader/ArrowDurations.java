@@ -42,7 +42,8 @@ final class ArrowDurations {
     /** Returns the duration columns with their units, or an empty list if {@code base64} is invalid. */
     static List<ColumnSchema> parseColumns(String base64) {
         try {
-            ArrowDurations parser = new ArrowDurations(ByteBuffer.wrap(Base64.getDecoder().decode(base64)));
+            ArrowDurations parser =
+                    new ArrowDurations(ByteBuffer.wrap(Base64.getDecoder().decode(base64)));
             int root = parser.followOffset((parser.message.getInt(0) == CONTINUATION_MARKER ? 2 : 1) * Integer.BYTES);
             int schema = parser.followOffset(parser.findField(root, MESSAGE_HEADER));
             parser.addFields(parser.followOffset(parser.findField(schema, SCHEMA_FIELDS)), "", 0);
@@ -72,7 +73,9 @@ final class ArrowDurations {
 
     private String readName(int field) {
         int name = followOffset(findField(field, FIELD_NAME));
-        return new String(message.array(), name + Integer.BYTES, message.getInt(name), StandardCharsets.UTF_8);
+        return StandardCharsets.UTF_8
+                .decode(message.slice(name + Integer.BYTES, message.getInt(name)))
+                .toString();
     }
 
     /** Returns the position of a table's field, or -1 if it has its default value. */

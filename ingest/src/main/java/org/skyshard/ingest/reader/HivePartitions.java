@@ -99,7 +99,7 @@ public final class HivePartitions {
             }
         }
         if (storedColumns.isEmpty()) {
-split.emitEmptyBatches(rows -> consumer.accept(insertConstants(rows, constants)));
+            split.emitEmptyBatches(rows -> consumer.accept(insertConstants(rows, constants)));
         } else {
             TableFiles.read(file, split, storedColumns, rows -> consumer.accept(insertConstants(rows, constants)));
         }

@@ -1,6 +1,5 @@
 package org.skyshard.ingest.reader;
 
-import java.time.Duration;
 import com.google.common.base.Utf8;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
@@ -13,6 +12,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;
@@ -233,7 +233,9 @@ final class ParquetColumn {
             case LogicalType.Float16Type _ -> Float.float16ToFloat(buffer.getShort());
             case LogicalType.IntervalType _ ->
                 "P" + buffer.getInt() + "M" + buffer.getInt() + "D"
-                        + Duration.ofMillis(Integer.toUnsignedLong(buffer.getInt())).toString().substring(1);
+                        + Duration.ofMillis(Integer.toUnsignedLong(buffer.getInt()))
+                                .toString()
+                                .substring(1);
             case LogicalType.UuidType _ ->
                 new UUID(buffer.order(ByteOrder.BIG_ENDIAN).getLong(), buffer.getLong());
             case null, default ->

@@ -1,7 +1,5 @@
 package org.skyshard.ingest.reader;
 
-import org.jspecify.annotations.Nullable;
-import org.skyshard.ingest.reader.page.HardwoodPatches;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
@@ -25,6 +23,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
@@ -36,6 +35,7 @@ import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.ScheduledInputFile;
 import org.skyshard.ingest.reader.input.TableFile;
+import org.skyshard.ingest.reader.page.HardwoodPatches;
 import org.skyshard.ingest.reader.page.RepagedInputFile;
 
 /** Parquet from any writer, through the Hardwood library. A split is a run of row groups. */
@@ -73,7 +73,8 @@ public final class ParquetFormat implements TableFormat {
     public FileLayout inspect(TableFile file) throws IOException {
         try (ParquetFileReader reader = open(file)) {
             List<ParquetColumn> fileColumns = ParquetColumn.describeAll(reader.getFileSchema());
-            List<ColumnSchema> columns = new ArrayList<>(findMasks(reader, fileColumns).getDataColumns());
+            List<ColumnSchema> columns =
+                    new ArrayList<>(findMasks(reader, fileColumns).getDataColumns());
             PandasRangeIndex index = findRangeIndex(reader, fileColumns);
             if (index != null) {
                 columns.add(index.getColumn());
@@ -108,16 +109,19 @@ public final class ParquetFormat implements TableFormat {
     }
 
     private static void readRowGroups(
-            TableFile file, FileSplit split, List<ColumnSchema> allColumns, Consumer<Batch> allColumnsConsumer) throws IOException {
+            TableFile file, FileSplit split, List<ColumnSchema> allColumns, Consumer<Batch> allColumnsConsumer)
+            throws IOException {
         try (InputFile input = openInput(file);
                 ParquetFileReader reader = ParquetFileReader.open(input, DECODER_POOL)) {
             List<ParquetColumn> fileColumns = ParquetColumn.describeAll(reader.getFileSchema());
             List<ColumnSchema> columns = new ArrayList<>(allColumns);
             Consumer<Batch> consumer = allColumnsConsumer;
             PandasRangeIndex rangeIndex = findRangeIndex(reader, fileColumns);
-            int indexColumn = rangeIndex == null ? -1 : ColumnNames.find(ColumnNames.getNames(columns), rangeIndex.name());
+            int indexColumn =
+                    rangeIndex == null ? -1 : ColumnNames.find(ColumnNames.getNames(columns), rangeIndex.name());
             if (rangeIndex != null && indexColumn >= 0) {
-                consumer = rangeIndex.insertValues(file, split.firstRow(), columns.remove(indexColumn), indexColumn, consumer);
+                consumer = rangeIndex.insertValues(
+                        file, split.firstRow(), columns.remove(indexColumn), indexColumn, consumer);
             }
             if (columns.isEmpty()) {
                 split.emitEmptyBatches(consumer);
@@ -216,7 +220,8 @@ public final class ParquetFormat implements TableFormat {
 
     private static @Nullable PandasRangeIndex findRangeIndex(ParquetFileReader reader, List<ParquetColumn> columns) {
         return PandasRangeIndex.findIndex(
-                reader.getFileMetaData(), columns.stream().map(ParquetColumn::getName).toList());
+                reader.getFileMetaData(),
+                columns.stream().map(ParquetColumn::getName).toList());
     }
 
     private static AstropyMasks findMasks(ParquetFileReader reader, List<ParquetColumn> columns) {

@@ -1,7 +1,5 @@
 package org.skyshard.ingest.reader;
 
-import org.skyshard.ingest.reader.input.DateOrder;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.skyshard.ingest.reader.CsvFormatTest.getRows;
@@ -26,11 +24,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.ingest.reader.column.ColumnNames;
+import org.skyshard.ingest.reader.input.DateOrder;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -116,11 +116,12 @@ class TableFilesTest {
     /** Pyarrow serialized the schema of a: duration[s], b: duration[ms], c: int64 and d: struct of e: duration[ns]. */
     @Test
     void readsTheResolutionOfArrowDurationsAsTheirUnit() throws SQLException {
-        String schema = "/////ygBAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAQAAADMAAAAkAAAAFgAAAAEAAAAVP//"
-+ "/wAAAQ0UAAAAGAAAAAQAAAABAAAAEAAAAAEAAABkAAAAgP///3z///8AAAESEAAAABQAAAAEAAAAAAAAAAEAAABlAAAAbv///wAA"
-+ "AwCk////AAABAhAAAAAcAAAABAAAAAAAAAABAAAAYwAAAAgADAAIAAcACAAAAAAAAAFAAAAA2P///wAAARIQAAAAGAAAAAQAAAAA"
-+ "AAAAAQAAAGIAAAAEAAQABAAAABAAFAAIAAYABwAMAAAAEAAQAAAAAAABEhAAAAAYAAAABAAAAAAAAAABAAAAYQAGAAgABgAGAAAA"
-+ "AAAAAA==";
+        String schema =
+                "/////ygBAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAQAAADMAAAAkAAAAFgAAAAEAAAAVP//"
+                        + "/wAAAQ0UAAAAGAAAAAQAAAABAAAAEAAAAAEAAABkAAAAgP///3z///8AAAESEAAAABQAAAAEAAAAAAAAAAEAAABlAAAAbv///wAA"
+                        + "AwCk////AAABAhAAAAAcAAAABAAAAAAAAAABAAAAYwAAAAgADAAIAAcACAAAAAAAAAFAAAAA2P///wAAARIQAAAAGAAAAAQAAAAA"
+                        + "AAAAAQAAAGIAAAAEAAQABAAAABAAFAAIAAYABwAMAAAAEAAQAAAAAAABEhAAAAAYAAAABAAAAAAAAAABAAAAYQAGAAgABgAGAAAA"
+                        + "AAAAAA==";
         String query = "SELECT 1::BIGINT a, a AS b, a AS c, {'e': a} d";
         Path path = writeParquet(query, "KV_METADATA {'ARROW:schema': '" + schema + "'}");
         assertThat(TableFiles.inspect(new TableFile(path, "t")).columns())
@@ -135,7 +136,8 @@ class TableFilesTest {
     @Test
     void readsIntervalsAndTimesBeyondOneDayAsIsoDurations() throws SQLException {
         Path path = writeParquet(
-                "SELECT INTERVAL '14 months 3 days 90.5 seconds' a, TIME '24:00:00' b, TIME '12:30:01' c", "COMPRESSION snappy");
+                "SELECT INTERVAL '14 months 3 days 90.5 seconds' a, TIME '24:00:00' b, TIME '12:30:01' c",
+                "COMPRESSION snappy");
         assertThat(getRows(TableFiles.readTable(path, "t", Long.MAX_VALUE)))
                 .containsExactly(List.of("P14M3DT1M30.5S", "PT24H", "12:30:01"));
     }

@@ -2,6 +2,7 @@ package org.skyshard.ingest.unit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Resources;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.reader.ParquetFileReader;
@@ -21,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +47,8 @@ class LargeParquetPagesTest {
             gzip | (i / 3)::FLOAT, (i / 7)::DECIMAL(30, 2)
             lz4_raw | CASE WHEN i % 5 > 0 THEN range(i, i + i % 4) END, {'a': NULLIF(i % 3, 0)}
             uncompressed | i / 3
+            brotli | NULLIF(i, 5)
+            snappy, PARQUET_VERSION v2 | NULLIF(i, 5), hash(i), (hash(i) >> 33)::INTEGER, NULLIF(i, 9) / 3, NULLIF(i, 7)::VARCHAR
             """)
     void readsTheSameRowsFromCopiesWithSmallPages(String codec, String columns, @TempDir Path directory)
             throws IOException, SQLException {
@@ -55,9 +59,20 @@ class LargeParquetPagesTest {
             statement.execute("COPY (SELECT %s FROM range(%d) t(i)) TO '%s' (ROW_GROUP_SIZE 1300000, COMPRESSION %s)"
                     .formatted(columns, ROW_COUNT, path, codec));
         }
+        assertCopiesHaveSameRows(path, ROW_COUNT, directory);
+    }
+
+    /** The script beside the file has written it with pyarrow. */
+    @Test
+    void readsTheSameRowsFromCopiesOfVersion2Pages(@TempDir Path directory) throws Exception {
+        Path path = Path.of(Resources.getResource("parquet/large_pages.parquet").toURI());
+        assertCopiesHaveSameRows(path, 1_200_001, directory);
+    }
+
+    private static void assertCopiesHaveSameRows(Path path, int rowCount, Path directory) throws IOException {
         TableFile file = new TableFile(path, "t");
         FileLayout layout = TableFiles.inspect(file);
-        FileSplit split = FileSplit.createWholeFile(ROW_COUNT);
+        FileSplit split = FileSplit.createWholeFile(rowCount);
         AtomicLong expectedHash = new AtomicLong();
         AtomicLong actualHash = new AtomicLong();
         TableFiles.read(file, split, layout.columns(), batch -> addRows(batch, expectedHash));
@@ -71,18 +86,16 @@ class LargeParquetPagesTest {
         assertThat(actualHash).hasValue(expectedHash.get());
     }
 
-    /** Fastparquet stores raw blocks under the deprecated codec LZ4. Snappy blocks stand for Hadoop's frames, which are not raw either. */
-    @ParameterizedTest
-    @CsvSource({"lz4_raw,true", "snappy,false"})
-    void copiesAnLz4ColumnOnlyIfItHasRawBlocks(String codec, boolean isCopied, @TempDir Path directory)
-            throws IOException, SQLException {
+    /** Fastparquet stores raw blocks under the deprecated codec LZ4. */
+    @Test
+    void copiesAnLz4ColumnThatHasRawBlocks(@TempDir Path directory) throws IOException, SQLException {
         Path path = directory.resolve("t.parquet");
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = connection.createStatement()) {
             statement.execute("SET threads = 1");
             statement.execute(
                     "COPY (SELECT i FROM range(1200000) t(i)) TO '%s' (ROW_GROUP_SIZE 1300000, COMPRESSION %s)"
-                            .formatted(path, codec));
+                            .formatted(path, "lz4_raw"));
         }
         declareLz4Codec(path);
         try (UnitResources resources = new UnitResources(new MemoryBudget(1, null), new LocalFileStore(directory, 0));
@@ -93,7 +106,7 @@ class LargeParquetPagesTest {
             assertThat(input.splitLargePages(chunk, reader.getFileSchema().getColumn(0), 1)
                             .metaData()
                             .codec())
-                    .hasToString(isCopied ? "UNCOMPRESSED" : "LZ4");
+                    .hasToString("UNCOMPRESSED");
         }
     }
 

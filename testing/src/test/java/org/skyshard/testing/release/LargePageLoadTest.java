@@ -10,9 +10,15 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.common.client.TapClient;
+import org.skyshard.coordinator.release.GenerateRequest;
+import org.skyshard.coordinator.release.LoadOptions;
 import org.skyshard.testing.ProcessCluster;
 
 class LargePageLoadTest {
@@ -33,16 +39,32 @@ class LargePageLoadTest {
                 List.of("16000000", "1.5"));
     }
 
-    @Test
-    void loadsAParquetFileWithVeryLargePages(@TempDir Path directory) throws Exception {
+    /** Version 2 has the delta and byte-stream-split encodings. */
+    @ParameterizedTest
+    @ValueSource(strings = {"v1", "v2"})
+    void loadsAParquetFileWithVeryLargePages(String version, @TempDir Path directory) throws Exception {
         executeInDuckDb("""
                 COPY (SELECT i AS id, (i %% 360)::DOUBLE AS ra, (i %% 89)::DOUBLE AS dec FROM range(20000000) AS t(i))
-                TO '%s' (ROW_GROUP_SIZE 20000000, DICTIONARY_SIZE_LIMIT 0)""".formatted(directory.resolve("t.parquet")));
+                TO '%s' (ROW_GROUP_SIZE 20000000, DICTIONARY_SIZE_LIMIT 0, PARQUET_VERSION %s)""".formatted(directory.resolve("t.parquet"), version));
         assertLoadedRows(
                 directory,
                 PARENT_TABLE,
                 "SELECT COUNT(*), SUM(id) FROM dr1.t WHERE ra = MOD(id, 360) AND dec = MOD(id, 89)",
                 List.of("20000000", "199999990000000"));
+    }
+
+    @Test
+    void refusesADictionaryThatExceedsTheHeapByName(@TempDir Path directory) throws Exception {
+        executeInDuckDb("""
+                COPY (SELECT i AS id, 1.5::DOUBLE AS ra, 2.5::DOUBLE AS dec, (i %% 1500) || repeat('x', 100000) AS s FROM range(3000) AS t(i))
+                TO '%s' (DICTIONARY_SIZE_LIMIT 3000, STRING_DICTIONARY_PAGE_SIZE_LIMIT 1000000000)""".formatted(directory.resolve("t.parquet")));
+        runLoad(directory, PARENT_TABLE, (load, client) -> {
+            assertThat(load.errorOutput())
+                    .contains("t.parquet: column s has a dictionary of 143 MiB")
+                    .doesNotContain("retry");
+            new ReleaseClient(client)
+                    .generateRelease(GenerateRequest.createDefault("dr2", 100, LoadOptions.DEFAULT), _ -> {});
+        });
     }
 
     private static void executeInDuckDb(String sql) throws SQLException {
@@ -53,6 +75,15 @@ class LargePageLoadTest {
     }
 
     private static void assertLoadedRows(Path directory, String tables, String sql, List<String> expectedRow)
+            throws Exception {
+        runLoad(directory, tables, (load, client) -> {
+            assertThat(load.exitStatus()).as(load.errorOutput()).isZero();
+            assertThat(client.fetchRows(sql)).containsExactly(expectedRow);
+        });
+    }
+
+    private static void runLoad(
+            Path directory, String tables, BiConsumer<ProcessCluster.CommandResult, TapClient> checkResult)
             throws Exception {
         Path manifest = Files.writeString(directory.resolve("release.yaml"), "release: dr1\ntables: [" + tables + "]");
         try (ProcessCluster cluster = ProcessCluster.startCluster(
@@ -67,8 +98,7 @@ class LargePageLoadTest {
                 TapClient client = new TapClient(cluster.getUrl(0))) {
             ProcessCluster.CommandResult load =
                     ProcessCluster.runCommand("release", "load", manifest.toString(), "--url", client.getBaseUrl());
-            assertThat(load.exitStatus()).as(load.errorOutput()).isZero();
-            assertThat(client.fetchRows(sql)).containsExactly(expectedRow);
+            checkResult.accept(load, client);
         }
     }
 }

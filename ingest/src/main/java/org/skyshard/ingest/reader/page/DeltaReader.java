@@ -38,8 +38,8 @@ final class DeltaReader {
         }
         // The last miniblock is padded.
         long paddingCount = skipper.valueCount == 0 ? 0 : Math.floorMod(1 - skipper.valueCount, skipper.miniblockSize);
-        page.position(page.position()
-                + Math.toIntExact((skipper.bitOffset + paddingCount * skipper.bitWidth) / Byte.SIZE));
+        page.position(
+                page.position() + Math.toIntExact((skipper.bitOffset + paddingCount * skipper.bitWidth) / Byte.SIZE));
         return reader;
     }
 
@@ -55,7 +55,7 @@ final class DeltaReader {
         for (int bitCount = 0; bitCount < bitWidth; ) {
             int shift = (int) (bitOffset % Byte.SIZE);
             int length = Math.min(Byte.SIZE - shift, bitWidth - bitCount);
-            long part = Byte.toUnsignedInt(bytes.get((int) (bitOffset / Byte.SIZE))) >>> shift & (1 << length) - 1;
+            long part = Byte.toUnsignedInt(bytes.get((int) (bitOffset / Byte.SIZE))) >>> shift & (1L << length) - 1;
             delta |= part << bitCount;
             bitCount += length;
             bitOffset += length;

@@ -81,7 +81,8 @@ public final class HardwoodPatches {
     }
 
     private static ClassTransform transformMethod(String name, CodeTransform transform) {
-        return ClassTransform.transformingMethodBodies(method -> method.methodName().equalsString(name), transform);
+        return ClassTransform.transformingMethodBodies(
+                method -> method.methodName().equalsString(name), transform);
     }
 
     /** Loads the transformed class {@code simpleName} of the package of {@code packageMember}. */

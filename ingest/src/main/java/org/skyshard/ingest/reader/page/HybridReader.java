@@ -44,15 +44,20 @@ final class HybridReader {
         return value;
     }
 
-    private void startRun() {
-        long header = 0;
+    static long readVarint(ByteBuffer bytes) {
+        long value = 0;
         int shift = 0;
         byte part;
         do {
             part = bytes.get();
-            header |= (part & 0x7FL) << shift;
+            value |= (part & 0x7FL) << shift;
             shift += 7;
         } while (part < 0);
+        return value;
+    }
+
+    private void startRun() {
+        long header = readVarint(bytes);
         isPacked = (header & 1) == 1;
         remainingCount = (header >>> 1) * (isPacked ? GROUP_SIZE : 1);
         bits = 0;

@@ -1,7 +1,7 @@
 package org.skyshard.ingest.reader.page;
 
-import java.nio.BufferUnderflowException;
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;

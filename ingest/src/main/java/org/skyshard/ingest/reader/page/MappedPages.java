@@ -3,6 +3,9 @@ package org.skyshard.ingest.reader.page;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.aayushatharva.brotli4j.Brotli4jLoader;
+import com.aayushatharva.brotli4j.decoder.BrotliInputStream;
+import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import com.github.luben.zstd.Zstd;
 import com.google.common.io.ByteStreams;
 import dev.hardwood.metadata.CompressionCodec;
@@ -18,8 +21,8 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
 import java.util.zip.CRC32;
 import java.util.zip.GZIPInputStream;
-import net.jpountz.lz4.LZ4Factory;
 import org.apache.commons.io.input.NullInputStream;
+import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.PageHeader;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
@@ -31,7 +34,7 @@ final class MappedPages {
 
     static boolean isSupported(CompressionCodec codec) {
         return switch (codec) {
-            case UNCOMPRESSED, SNAPPY, ZSTD, GZIP, LZ4, LZ4_RAW -> true;
+            case UNCOMPRESSED, SNAPPY, ZSTD, GZIP, LZ4, LZ4_RAW, BROTLI -> true;
             default -> false;
         };
     }
@@ -69,38 +72,53 @@ final class MappedPages {
         if (header.isSetCrc() && (int) checksum.getValue() != header.getCrc()) {
             throw new IOException("a page does not match its CRC");
         }
-        int byteCount = switch (codec) {
-            case UNCOMPRESSED -> page.duplicate().put(compressed).position();
-            case SNAPPY ->
-                Snappy.uncompressedLength(compressed) == pageBytes
-                        ? Snappy.uncompress(compressed, page.duplicate())
-                        : -1;
-            case ZSTD -> Zstd.decompress(page.duplicate(), compressed);
-            case LZ4 -> {
-                Lz4Pages.decompressPage(compressed, page.duplicate());
-                yield pageBytes;
-            }
-            case LZ4_RAW ->
-                LZ4Factory.safeInstance()
-                        .safeDecompressor()
-                        .decompress(compressed, 0, compressedBytes, page, 0, pageBytes);
-            case GZIP -> inflatePage(temporaryFile, compressedBytes, page.duplicate());
-            default -> throw new IllegalArgumentException("codec " + codec);
-        };
-        if (byteCount != pageBytes) {
+        // The levels of a version 2 page are never compressed.
+        DataPageHeaderV2 version2 = header.getData_page_header_v2();
+        int levelBytes = version2 == null
+                ? 0
+                : version2.getRepetition_levels_byte_length() + version2.getDefinition_levels_byte_length();
+        boolean isCompressed = version2 == null || version2.isIs_compressed();
+        page.put(0, compressed, 0, levelBytes);
+        if (pageBytes > levelBytes
+                && !decompressValues(
+                        compressed.slice(levelBytes, compressedBytes - levelBytes),
+                        isCompressed ? codec : CompressionCodec.UNCOMPRESSED,
+                        page.slice(levelBytes, pageBytes - levelBytes))) {
             throw new IOException("a page does not have the " + pageBytes + " bytes that its header declares");
         }
         return page;
     }
 
-    private static int inflatePage(Path temporaryFile, int compressedBytes, ByteBuffer page) throws IOException {
-        try (InputStream file = DiskFiles.newInputStream(temporaryFile, IoClass.LOAD);
-                InputStream stream = new GZIPInputStream(ByteStreams.limit(file, compressedBytes), 1 << 16);
-                ReadableByteChannel channel = Channels.newChannel(stream)) {
-            for (int count = 0; count >= 0 && page.hasRemaining(); ) {
-                count = channel.read(page);
+    /** Returns whether {@code compressed} has exactly filled {@code values}. */
+    private static boolean decompressValues(ByteBuffer compressed, CompressionCodec codec, ByteBuffer values)
+            throws IOException {
+        int expectedBytes = values.remaining();
+        int byteCount = switch (codec) {
+            case UNCOMPRESSED -> values.put(compressed).position();
+            case SNAPPY ->
+                Snappy.uncompressedLength(compressed) == expectedBytes ? Snappy.uncompress(compressed, values) : -1;
+            case ZSTD -> Zstd.decompress(values, compressed);
+            case LZ4, LZ4_RAW -> {
+                Lz4Pages.decompressPage(compressed, values);
+                yield expectedBytes;
             }
-            return stream.read() < 0 ? page.position() : -1;
+            case GZIP -> readStream(new GZIPInputStream(new ByteBufferBackedInputStream(compressed), 1 << 16), values);
+            case BROTLI -> {
+                Brotli4jLoader.ensureAvailability();
+                yield readStream(new BrotliInputStream(new ByteBufferBackedInputStream(compressed)), values);
+            }
+            default -> throw new IllegalArgumentException("codec " + codec);
+        };
+        return byteCount == expectedBytes;
+    }
+
+    /** Closes {@code stream}, and returns its size, or -1 if it does not fit in {@code values}. */
+    private static int readStream(InputStream stream, ByteBuffer values) throws IOException {
+        try (ReadableByteChannel channel = Channels.newChannel(stream)) {
+            for (int count = 0; count >= 0 && values.hasRemaining(); ) {
+                count = channel.read(values);
+            }
+            return stream.read() < 0 ? values.position() : -1;
         }
     }
 }

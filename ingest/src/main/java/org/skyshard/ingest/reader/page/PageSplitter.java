@@ -10,64 +10,99 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
-/** Rewrites one decompressed data page of version 1 as small uncompressed pages that start at rows. */
+/** Rewrites one decompressed data page as small uncompressed pages of version 1 that start at rows. */
 final class PageSplitter {
     private static final int PAGE_VALUE_COUNT = 32_768;
     private static final int PAGE_BYTES = 256 << 10;
-    private static final int INT96_BYTES = 12;
 
     private final ColumnSchema column;
-    private final DataPageHeader header;
-    private final ByteBuffer page;
+    private final int totalValueCount;
+    private final Encoding outputEncoding;
     private final HybridReader repetitionReader;
     private final HybridReader definitionReader;
     private final RunLengthWriter repetitionWriter;
     private final RunLengthWriter definitionWriter;
 
-    /** Reads dictionary indexes or Booleans; null for PLAIN values of other types. */
+    /** Reads dictionary indexes or Booleans; null for other values. */
     private final @Nullable HybridReader codeReader;
 
     private final RunLengthWriter codeWriter;
     private final int codeBitWidth;
     private final ByteArrayOutputStream plainValues = new ByteArrayOutputStream();
-    private final byte[] valueBuffer = new byte[1024];
+    private final @Nullable PlainTranscoder transcoder;
 
     /** Requires {@link #isSupported}. */
-    PageSplitter(ColumnSchema column, DataPageHeader header, ByteBuffer page) {
+    PageSplitter(ColumnSchema column, PageHeader header, ByteBuffer page) {
         this.column = column;
-        this.header = header;
-        this.page = page.order(LITTLE_ENDIAN);
-        repetitionReader = openLevels(page, column.maxRepetitionLevel());
-        definitionReader = openLevels(page, column.maxDefinitionLevel());
+        totalValueCount = getValueCount(header);
+        page.order(LITTLE_ENDIAN);
+        DataPageHeaderV2 version2 = header.getData_page_header_v2();
+        repetitionReader = version2 == null
+                ? openLevels(page, column.maxRepetitionLevel())
+                : openLevels(page, column.maxRepetitionLevel(), version2.getRepetition_levels_byte_length());
+        definitionReader = version2 == null
+                ? openLevels(page, column.maxDefinitionLevel())
+                : openLevels(page, column.maxDefinitionLevel(), version2.getDefinition_levels_byte_length());
         repetitionWriter = new RunLengthWriter(getBitWidth(column.maxRepetitionLevel()));
         definitionWriter = new RunLengthWriter(getBitWidth(column.maxDefinitionLevel()));
-        if (header.getEncoding() == Encoding.PLAIN) {
-            codeBitWidth = 1;
-            codeReader = column.type() == PhysicalType.BOOLEAN ? HybridReader.createBooleanReader(page) : null;
-        } else {
+        Encoding encoding = getEncoding(header);
+        if (encoding == Encoding.PLAIN_DICTIONARY || encoding == Encoding.RLE_DICTIONARY) {
+            outputEncoding = encoding;
             codeBitWidth = page.hasRemaining() ? Objects.checkIndex(page.get(), Integer.SIZE + 1) : 0;
             codeReader = new HybridReader(page, codeBitWidth);
+        } else if (column.type() == PhysicalType.BOOLEAN) {
+            outputEncoding = Encoding.RLE;
+            codeBitWidth = 1;
+            codeReader = encoding == Encoding.RLE && page.hasRemaining()
+                    ? openLevels(page, 1)
+                    : HybridReader.createBooleanReader(page);
+        } else {
+            outputEncoding = Encoding.PLAIN;
+            codeBitWidth = 1;
+            codeReader = null;
         }
+        transcoder = codeReader == null ? new PlainTranscoder(column, encoding, page) : null;
         codeWriter = new RunLengthWriter(codeBitWidth);
     }
 
+    /** Returns false for other pages than data pages, and for an encoding that this version does not know. */
     static boolean isSupported(PageHeader header) {
-        return header.getType() == PageType.DATA_PAGE
-                && switch (header.getData_page_header().getEncoding()) {
-                    case PLAIN, PLAIN_DICTIONARY, RLE_DICTIONARY -> true;
-                    default -> false;
+        return (header.getType() == PageType.DATA_PAGE || header.getType() == PageType.DATA_PAGE_V2)
+                && switch (getEncoding(header)) {
+                    case PLAIN,
+                            PLAIN_DICTIONARY,
+                            RLE_DICTIONARY,
+                            RLE,
+                            DELTA_BINARY_PACKED,
+                            DELTA_LENGTH_BYTE_ARRAY,
+                            DELTA_BYTE_ARRAY,
+                            BYTE_STREAM_SPLIT -> true;
+                    case null, default -> false;
                 };
+    }
+
+    static int getValueCount(PageHeader header) {
+        return header.isSetData_page_header_v2()
+                ? header.getData_page_header_v2().getNum_values()
+                : header.getData_page_header().getNum_values();
+    }
+
+    private static Encoding getEncoding(PageHeader header) {
+        return header.isSetData_page_header_v2()
+                ? header.getData_page_header_v2().getEncoding()
+                : header.getData_page_header().getEncoding();
     }
 
     void writePages(OutputStream output) throws IOException {
         int valueCount = 0;
-        for (int index = 0; index < header.getNum_values(); index++, valueCount++) {
+        for (int index = 0; index < totalValueCount; index++, valueCount++) {
             int repetitionLevel = repetitionReader.readValue();
             if (repetitionLevel == 0 && (valueCount >= PAGE_VALUE_COUNT || plainValues.size() >= PAGE_BYTES)) {
                 writePage(valueCount, output);
@@ -80,7 +115,7 @@ final class PageSplitter {
                 continue;
             }
             if (codeReader == null) {
-                copyPlainValue();
+                Objects.requireNonNull(transcoder).copyValue(plainValues);
             } else {
                 codeWriter.addValue(codeReader.readValue());
             }
@@ -88,31 +123,14 @@ final class PageSplitter {
         writePage(valueCount, output);
     }
 
-    private void copyPlainValue() {
-        int byteCount = switch (column.type()) {
-            case INT32, FLOAT -> Integer.BYTES;
-            case INT64, DOUBLE -> Long.BYTES;
-            case INT96 -> INT96_BYTES;
-            case FIXED_LEN_BYTE_ARRAY -> column.typeLength();
-            case BYTE_ARRAY -> Integer.BYTES + page.getInt(page.position());
-            case BOOLEAN -> throw new IllegalStateException("Booleans are read as codes");
-        };
-        Objects.checkFromIndexSize(page.position(), byteCount, page.limit());
-        byte[] value = byteCount <= valueBuffer.length ? valueBuffer : new byte[byteCount];
-        page.get(value, 0, byteCount);
-        plainValues.write(value, 0, byteCount);
-    }
-
     private void writePage(int valueCount, OutputStream output) throws IOException {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         appendRuns(repetitionWriter, column.maxRepetitionLevel() > 0, body);
         appendRuns(definitionWriter, column.maxDefinitionLevel() > 0, body);
-        Encoding encoding = header.getEncoding();
         if (codeReader == null) {
             plainValues.writeTo(body);
             plainValues.reset();
-        } else if (encoding == Encoding.PLAIN) {
-            encoding = Encoding.RLE;
+        } else if (outputEncoding == Encoding.RLE) {
             appendRuns(codeWriter, true, body);
         } else {
             body.write((byte) codeBitWidth);
@@ -120,7 +138,8 @@ final class PageSplitter {
         }
         Util.writePageHeader(
                 new PageHeader(PageType.DATA_PAGE, body.size(), body.size())
-                        .setData_page_header(new DataPageHeader(valueCount, encoding, Encoding.RLE, Encoding.RLE)),
+                        .setData_page_header(
+                                new DataPageHeader(valueCount, outputEncoding, Encoding.RLE, Encoding.RLE)),
                 output);
         body.writeTo(output);
     }
@@ -138,7 +157,10 @@ final class PageSplitter {
     }
 
     private static HybridReader openLevels(ByteBuffer page, int maximumLevel) {
-        int byteCount = maximumLevel == 0 ? 0 : page.getInt();
+        return openLevels(page, maximumLevel, maximumLevel == 0 ? 0 : page.getInt());
+    }
+
+    private static HybridReader openLevels(ByteBuffer page, int maximumLevel, int byteCount) {
         ByteBuffer levels = page.slice(page.position(), byteCount);
         page.position(page.position() + byteCount);
         return new HybridReader(levels, getBitWidth(maximumLevel));

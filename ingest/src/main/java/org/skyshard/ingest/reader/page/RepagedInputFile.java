@@ -20,6 +20,8 @@ import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.executor.api.ExecutionContext;
@@ -58,8 +60,11 @@ public final class RepagedInputFile implements InputFile {
         long pageLimit =
                 Math.max(MINIMUM_PAGE_LIMIT, 2 * (context.getMemory().getLimitBytes() / PAGE_COPY_COUNT / columnCount));
         if (estimateHeapBytes(metadata.totalUncompressedSize(), metadata.numValues()) <= pageLimit
-                || !MappedPages.isSupported(metadata.codec())
-                || findLargestPage(chunk) <= pageLimit) {
+                || !MappedPages.isSupported(metadata.codec())) {
+            return chunk;
+        }
+        long largestPageBytes = findLargestPage(chunk);
+        if (largestPageBytes <= pageLimit) {
             return chunk;
         }
         Path path = context.createSpillFile();
@@ -67,6 +72,7 @@ public final class RepagedInputFile implements InputFile {
         long byteCount = writeCopy(chunk, column, path);
         // The library's limit on a column chunk.
         if (byteCount > Integer.MAX_VALUE) {
+            checkFitsInHeap(chunk, "a page", largestPageBytes);
             return chunk;
         }
         long offset = (long) parts.size() << OFFSET_BITS;
@@ -100,17 +106,31 @@ public final class RepagedInputFile implements InputFile {
             for (long valueCount = 0; valueCount < chunk.metaData().numValues(); ) {
                 PageHeader header = Util.readPageHeader(input);
                 if (PageSplitter.isSupported(header)) {
-                    int pageValueCount = header.getData_page_header().getNum_values();
+                    int pageValueCount = PageSplitter.getValueCount(header);
                     valueCount += pageValueCount;
                     largestBytes = Math.max(
                             largestBytes, estimateHeapBytes(header.getUncompressed_page_size(), pageValueCount));
-                } else if (header.getType() != PageType.DICTIONARY_PAGE) {
+                } else if (header.getType() == PageType.DICTIONARY_PAGE) {
+                    checkFitsInHeap(chunk, "a dictionary", header.getUncompressed_page_size());
+                } else {
                     return 0;
                 }
                 input.skipNBytes(header.getCompressed_page_size());
             }
         }
         return largestBytes;
+    }
+
+    /** The library holds a page both decompressed and decoded. */
+    private void checkFitsInHeap(ColumnChunk chunk, String description, long pageBytes) {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        if (2 * pageBytes > heapBytes) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    file.name() + ": column " + chunk.metaData().pathInSchema() + " has " + description + " of "
+                            + (pageBytes >> 20) + " MiB, which cannot be decoded in a heap of " + (heapBytes >> 20)
+                            + " MiB; give the workers more memory, or rewrite the file with smaller row groups");
+        }
     }
 
     /** Returns the size of the copy. */
@@ -134,8 +154,8 @@ public final class RepagedInputFile implements InputFile {
                                 output);
                         Channels.newChannel(output).write(page);
                     } else {
-                        new PageSplitter(column, header.getData_page_header(), page).writePages(output);
-                        valueCount += header.getData_page_header().getNum_values();
+                        new PageSplitter(column, header, page).writePages(output);
+                        valueCount += PageSplitter.getValueCount(header);
                     }
                 }
             }

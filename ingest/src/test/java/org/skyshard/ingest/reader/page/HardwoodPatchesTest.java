@@ -1,6 +1,5 @@
 package org.skyshard.ingest.reader.page;
 
-import java.util.ArrayList;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -102,7 +102,11 @@ class HardwoodPatchesTest {
     @Test
     void readsARepeatedGroupWithAnEmptyList() throws IOException {
         byte[] body = Bytes.concat(
-                encodeIntegers(2), new byte[] {3, 0b0010}, encodeIntegers(2), new byte[] {3, 0b1011}, encodeIntegers(1, 2, 3));
+                encodeIntegers(2),
+                new byte[] {3, 0b0010},
+                encodeIntegers(2),
+                new byte[] {3, 0b1011},
+                encodeIntegers(1, 2, 3));
         SchemaElement group =
                 new SchemaElement("g").setNum_children(1).setRepetition_type(FieldRepetitionType.REPEATED);
         byte[] page = createPage(4, Encoding.PLAIN, body.length, body);
