@@ -123,6 +123,11 @@ class CsvFormatTest {
             ` a b~0  1.5~1  2.5` => [col1, a, b] [[0, null, 1.5], [1, null, 2.5]]
             ` a b~ 9 1.5~10  2` => [a, b] [[9, 1.5], [10, 2.0]]
             `# name~M31~M33` => [name] [[M31], [M33]]
+            `# name otype~"3C 273" "radio source"~"M 31" galaxy` => [name, otype] [[3C 273, radio source], [M 31, galaxy]]
+            `# name otype z~Sco "X-ray source" ""~Vir galaxy 0.5` => [name, otype, z] [[Sco, X-ray source, null], [Vir, galaxy, 0.5]]
+            `# name role~Vega target~Deneb target` => [name, role] [[Vega, target], [Deneb, target]]
+            `# target list~"planet name" host~Arion Delphini` => [planet name, host] [[Arion, Delphini]]
+            `# target list~name host~Arion Delphini~name host` => [name, host] [[Arion, Delphini]]
             `# id ra dec` => [id, ra, dec] []
             `#  1 NUMBER Running number~#  2 FLUX Flux [count]~#  4 X~1 2.5 3.5 4` => [NUMBER, FLUX, FLUX_1, X] [[1, 2.5, 3.5, 4]]
             Targets of run 2~name  ra~"NGC 224"  10.5~M33  "" => [name, ra] [[NGC 224, 10.5], [M33, null]]
@@ -290,6 +295,8 @@ class CsvFormatTest {
                 "`# name ra dec~NGC 224 10.5 41.2~NGC 598 23.4 30.6` | t: line 2 holds values, but must be a header",
                 "`# id ra dec~1 10.5 -5.5~2 20.25~3 1.5 2.5` | t: line 3 has 2 fields, but the header at line 1 has 3",
                 "name mag~M31 3.4~NGC 598 5.7~M32 8.1 | t: line 3 has 3 fields, but the header at line 1 has 2",
+                "`# name role~Vega target~Deneb standard` | t: the column names may be in the comment at line 1 or at line 2",
+                "`# des otype~Vega \"radio source\"~Deneb star` | t: the column names may be in the comment at line 1 or at line 2",
                 "`# a b~x y~z w` | t: the column names may be in the comment at line 1 or at line 2",
                 "a~9007199254740993~1.5 | t, row 1, column a: '9007199254740993' would lose digits",
                 "a~1.5~-18446744073709551615 | t, row 2, column a: '-18446744073709551615' would lose digits",

@@ -116,13 +116,15 @@ public final class CsvHeaderDetector {
         String problem = null;
         CsvRow row = rows.isEmpty() ? null : rows.get(findNamesIndex());
         if (row != null && sample.countValues(row) < Math.max(1, sample.countLabels(row))) {
-            long rowNameCount = HeaderRows.countCommonNames(row);
+            List<String> rowNames = sample.findPossibleNames(row);
             if (sample.countLabels(row) > 0
                     || rows.getFirst().fields().size() != names.fields().size()) {
                 return null;
             }
-            if (HeaderRows.countCommonNames(names) <= rowNameCount) {
-                if (rowNameCount > 0 || names.fields().stream().anyMatch(name -> name.contains(" "))) {
+            if (HeaderRows.countCommonNames(names) <= rowNames.size()) {
+                if (!rowNames.stream().allMatch(HeaderRows::isRoleName)
+                        || row.fields().equals(names.fields())
+                        || names.fields().stream().anyMatch(name -> name.contains(" "))) {
                     return null;
                 }
                 problem = "the column names may be in the comment at line " + names.lineNumber() + " or at line "

@@ -101,6 +101,17 @@ final class CsvSample {
         return field.replaceAll("[-+]?\\d+", "#");
     }
 
+    /** Returns the common names in {@code row}, except for phrases and for those that another row has as a value. */
+    List<String> findPossibleNames(CsvRow row) {
+        return IntStream.range(0, row.fields().size())
+                .filter(column -> rows.stream()
+                        .filter(other -> !other.fields().equals(row.fields()))
+                        .noneMatch(other -> other.getField(column).equals(row.getField(column))))
+                .mapToObj(row::getField)
+                .filter(field -> HeaderRows.isCommonName(field) && !HeaderRows.isDescriptivePhrase(field))
+                .toList();
+    }
+
     long countCommonLabels(CsvRow row) {
         return typedColumns.stream()
                 .mapToObj(row::getField)

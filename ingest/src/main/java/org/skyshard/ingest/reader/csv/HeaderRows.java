@@ -53,6 +53,16 @@ final class HeaderRows {
         return COMMON_NAME.matcher(field).matches();
     }
 
+    /** Returns whether a common name may also be the value that says what a row is. */
+    static boolean isRoleName(String field) {
+        return field.matches("(?i)object|target|source");
+    }
+
+    /** Returns whether a common name is more likely a value, such as "radio source" or "early type". */
+    static boolean isDescriptivePhrase(String field) {
+        return field.contains(" ") && !field.matches("(?i).* (name|id)") && !isTwoWordName(field);
+    }
+
     static boolean isTwoWordName(String field) {
         return TWO_WORD_NAME.matcher(field).matches();
     }
