@@ -10,11 +10,14 @@ import com.google.common.hash.Hashing;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -67,9 +70,37 @@ class ClientCommandTest {
                         runCommand("query", "--detach", "SELECT 1"),
                         runCommand("job", "delete", JOB_ID),
                         runCommand("job", "cancel", JOB_ID),
+                        runCommand("job", "status", JOB_ID),
+                        runCommand("job", "list"),
                         runCommand("release", "publish", "dr2")))
                 .containsOnly(1);
         assertThat(output).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ".", ".."})
+    void refusesAJobIdThatSelectsAnotherEndpoint(String jobId) throws IOException {
+        startServer(exchange -> sendResponse(exchange, 200, "<job><phase>COMPLETED</phase></job>"));
+        assertThat(runCommand("job", "status", jobId)).isNotZero();
+        assertThat(requestBodies).isEmpty();
+    }
+
+    @Test
+    void readsOnlyUtf8FromStandardInput() throws Exception {
+        startServer(ClientCommandTest::sendResult);
+        InputStream previousInput = System.in;
+        try {
+            System.setIn(new ByteArrayInputStream("SELECT '\u00F6'".getBytes(StandardCharsets.ISO_8859_1)));
+            assertThat(runCommand("query", "-")).isNotZero();
+            assertThat(requestBodies).isEmpty();
+            System.setIn(new ByteArrayInputStream("\uFEFFSELECT 1".getBytes(StandardCharsets.UTF_8)));
+            assertThat(runCommand(
+                            "query", "--output", directory.resolve("result.csv").toString(), "-"))
+                    .isZero();
+            assertThat(requestBodies).singleElement().asString().contains("QUERY=SELECT");
+        } finally {
+            System.setIn(previousInput);
+        }
     }
 
     @Test

@@ -3,12 +3,16 @@ package org.skyshard.cli.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Stack;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import picocli.CommandLine.Command;
@@ -80,11 +84,22 @@ public final class QueryCommand implements Callable<Integer> {
 
     private TapQuery createQuery() throws IOException {
         String responseFormat = output.getResponseFormat();
-        TapQuery query =
-                new TapQuery(sql.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : sql, responseFormat);
+        TapQuery query = new TapQuery(sql.equals("-") ? readStandardInput() : sql, responseFormat);
         for (Map.Entry<String, Path> upload : uploads.entrySet()) {
             query = query.withUpload(upload.getKey(), upload.getValue());
         }
         return rowLimit == null ? query : query.withParameter("MAXREC", rowLimit.toString());
+    }
+
+    /** Removes the byte order mark that Windows editors write. */
+    private static String readStandardInput() throws IOException {
+        try {
+            return UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(System.in.readAllBytes()))
+                    .toString()
+                    .replaceFirst("^\uFEFF", "");
+        } catch (CharacterCodingException e) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, "the query on standard input is not valid UTF-8", e);
+        }
     }
 }

@@ -104,7 +104,7 @@ public final class TapClient implements AutoCloseable {
     /** Returns when the phase changes or is final, or after the timeout (whole seconds; the server caps it at 60). */
     public JobSummary waitForPhaseChange(String jobId, Duration timeout) {
         return JobSummary.parseJob(XmlDocuments.parseDocument(
-                sendJobRequest("GET", jobId, timeout.isZero() ? "" : "?WAIT=" + timeout.toSeconds(), null)));
+                sendJobRequest("GET", jobId, timeout.isZero() ? "" : "?WAIT=" + timeout.toSeconds(), null), "job"));
     }
 
     /** Returns when the job's phase is final. */
@@ -118,7 +118,7 @@ public final class TapClient implements AutoCloseable {
 
     /** Returns the caller's newest jobs, newest first. */
     public List<JobSummary> listJobs(int limit) {
-        return JobSummary.parseList(XmlDocuments.parseDocument(getText("/tap/async?LAST=" + limit)));
+        return JobSummary.parseList(XmlDocuments.parseDocument(getText("/tap/async?LAST=" + limit), "jobs"));
     }
 
     /** Opens a completed job's result in the format that the job requested. */
@@ -182,6 +182,10 @@ public final class TapClient implements AutoCloseable {
     }
 
     private static String getJobPath(String jobId) {
+        // These would select the list of jobs, or another endpoint.
+        if (jobId.matches("\\.{0,2}")) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, "'" + jobId + "' is not a job ID");
+        }
         return "/tap/async/" + URLEncoder.encode(jobId, UTF_8);
     }
 

@@ -30,6 +30,18 @@ final class XmlDocuments {
         }
     }
 
+    /** A proxy's login page may be well-formed too. */
+    static Element parseDocument(String text, String rootName) {
+        Element root = parseDocument(text);
+        if (!rootName.equals(root.getLocalName())) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "the server sent an XML document of type " + root.getLocalName() + ", expected " + rootName
+                            + "; check the URL");
+        }
+        return root;
+    }
+
     /** Returns the text of the first descendant with this local name, or an empty string. */
     static String getText(Element parent, String localName) {
         Node node = parent.getElementsByTagNameNS("*", localName).item(0);
