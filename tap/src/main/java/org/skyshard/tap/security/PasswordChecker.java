@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -22,7 +23,14 @@ final class PasswordChecker implements AutoCloseable {
     private static final int THREAD_COUNT_PER_ADDRESS = 2;
     private static final int MAX_QUEUED_CHECKS_PER_NAME = 1024;
 
+    /** Each queued check holds a connection, also after its client has closed it. */
+    private static final int MAX_QUEUED_CHECKS_PER_ADDRESS = 2 * MAX_QUEUED_CHECKS_PER_NAME;
+
+    /** Beyond this number, only an address without a waiting check gets another. */
+    private static final int MAX_QUEUED_CHECKS = 2 * MAX_QUEUED_CHECKS_PER_ADDRESS;
+
     private final BiPredicate<String, String> verifier;
+    private final AtomicInteger queuedCount = new AtomicInteger();
 
     /** One address leaves a thread free for another address. */
     private final AdmissionQueue addressQueue = new AdmissionQueue(() -> THREAD_COUNT, THREAD_COUNT_PER_ADDRESS);
@@ -57,15 +65,19 @@ final class PasswordChecker implements AutoCloseable {
     CompletableFuture<Boolean> startCheck(String clientAddress, String name, String password) {
         return outcomesByHash.get(Passwords.hashToken(name + ":" + password), (_, _) -> {
             AdmissionQueue nameQueue = nameQueuesByAddress.get(clientAddress);
-            if (nameQueue.getWaitingCount(name) >= MAX_QUEUED_CHECKS_PER_NAME) {
+            if (nameQueue.getWaitingCount(name) >= MAX_QUEUED_CHECKS_PER_NAME
+                    || nameQueue.getWaitingCount()
+                            >= (queuedCount.get() < MAX_QUEUED_CHECKS ? MAX_QUEUED_CHECKS_PER_ADDRESS : 1)) {
                 throw new SkyshardException(ErrorCode.UNAVAILABLE, "too many password checks are queued; retry later");
             }
             CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+            queuedCount.incrementAndGet();
             var _ = nameQueue.enqueue(
                     name,
                     nameTicket -> addressQueue.enqueue(
                             clientAddress,
                             addressTicket -> executor.execute(() -> {
+                                queuedCount.decrementAndGet();
                                 try (nameTicket;
                                         addressTicket) {
                                     outcome.complete(verifier.test(name, password));

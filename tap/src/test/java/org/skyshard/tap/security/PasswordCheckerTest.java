@@ -2,14 +2,17 @@ package org.skyshard.tap.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -68,6 +71,24 @@ class PasswordCheckerTest {
                 var _ = checker.startCheck(PROXY_ADDRESS, "bob", "wrong" + index);
             }
             assertThatCode(() -> checker.startCheck(PROXY_ADDRESS, "bob", "right"))
+                    .doesNotThrowAnyException();
+        } finally {
+            wrongOutcome.complete(false);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2100", "10, 4200"})
+    void boundsTheQueuedChecksOfManyNames(int addressCount, int maximumCount) {
+        CompletableFuture<Boolean> wrongOutcome = new CompletableFuture<>();
+        try (PasswordChecker checker = new PasswordChecker((_, _) -> wrongOutcome.join())) {
+            long acceptedCount = IntStream.range(0, 10_000)
+                    .filter(index -> catchThrowable(() ->
+                                    checker.startCheck("192.0.2." + index % addressCount, "user" + index, "wrong"))
+                            == null)
+                    .count();
+            assertThat(acceptedCount).isBetween(2000L, (long) maximumCount);
+            assertThatCode(() -> checker.startCheck("192.0.2.200", "bob", "right"))
                     .doesNotThrowAnyException();
         } finally {
             wrongOutcome.complete(false);

@@ -1,0 +1,7 @@
+# SEC9: wrong sign-ins for many names used up a coordinator's descriptors
+
+- **Found by.** An independent model-run test of the password checks.
+- **Symptom.** After 21,000 wrong sign-ins for distinct names from one address, the coordinator held 20,000 descriptors, its limit, and users with tokens could not connect.
+- **Cause.** The queue of checks was bounded only for each name, and a request keeps its connection until its check.
+- **Fix.** An address may queue 2,048 checks. Beyond 4,096 in all, it may queue one. Further sign-ins get 503.
+- **Test.** `PasswordCheckerTest.boundsTheQueuedChecksOfManyNames`.
