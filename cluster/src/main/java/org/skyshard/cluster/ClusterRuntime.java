@@ -150,9 +150,7 @@ public class ClusterRuntime implements AutoCloseable {
         NodeRegistration created =
                 retryUntilAvailable(() -> new NodeRegistration(metadata, getLocalNode(), awaitFreeId()));
         registration = created;
-        if (configuration.role() == NodeRole.WORKER) {
-            disks.startWatchdogs(configuration.settings().getValue(NodeSettings.DISK_TIMEOUT), created::setSuspended);
-        }
+        disks.startWatchdogs(configuration.settings().getValue(NodeSettings.DISK_TIMEOUT), created::setSuspended);
         LOG.info("registered {} at {}", configuration.id(), getLocalNode().getAddress());
     }
 

@@ -50,7 +50,7 @@ final class DiskWatchdog implements Subscription {
             hangListener.accept(hung);
             LOG.warn(
                     hung
-                            ? "a write to {} has exceeded disk.timeout; a worker without another disk leaves the membership"
+                            ? "a write to {} has exceeded disk.timeout; a node without another disk leaves the membership"
                             : "a write to {} has returned",
                     directory.getPath());
         }

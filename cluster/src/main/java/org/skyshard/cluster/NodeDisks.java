@@ -1,8 +1,10 @@
 package org.skyshard.cluster;
 
 import com.google.common.base.Splitter;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.DataDirectory;
 import org.skyshard.cluster.node.DirectoryLock;
@@ -47,7 +50,10 @@ final class NodeDisks implements Subscription {
                                 .orElse(""))
                         .map(name -> Path.of(name).normalize())
                         .distinct()
-                        .forEach(parent -> addExtraDirectory(parent, configuration.id()));
+                        .forEach(parent -> addExtraDirectory(
+                                parent,
+                                configuration.id(),
+                                configuration.settings().getValue(NodeSettings.DISK_TIMEOUT)));
             }
         } catch (RuntimeException failure) {
             close();
@@ -110,13 +116,17 @@ final class NodeDisks implements Subscription {
         }
     }
 
-    private void addExtraDirectory(Path parent, String nodeId) {
+    private void addExtraDirectory(Path parent, String nodeId, Duration timeout) {
         if (!parent.isAbsolute()) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,
                     "setting disk.extra_directories must list absolute paths, but has '" + parent + "'");
         }
         configuredCount++;
+        if (!Concurrency.runWithTimeout("disk-probe", () -> probeExtraDirectory(parent, nodeId), timeout)) {
+            LOG.warn("starting without extra directory {}, in which a write has exceeded disk.timeout", parent);
+            return;
+        }
         // Creating it could fill the root file system, under the mount point of an absent disk.
         if (!Files.isDirectory(parent)) {
             LOG.warn("starting without extra directory {}, which does not exist", parent);
@@ -129,6 +139,22 @@ final class NodeDisks implements Subscription {
                 throw failure;
             }
             LOG.warn("starting without extra directory {}: {}", parent, failure.getMessage());
+        }
+    }
+
+    private static void probeExtraDirectory(Path parent, String nodeId) {
+        try {
+            if (Files.isDirectory(parent)) {
+                Files.write(
+                        Files.createDirectories(parent.resolve(nodeId)).resolve("skyshard-probe"),
+                        new byte[1],
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.DSYNC,
+                        StandardOpenOption.DELETE_ON_CLOSE);
+            }
+        } catch (IOException _) {
+            // The disk has responded. Opening the directory shows whether it is usable.
         }
     }
 

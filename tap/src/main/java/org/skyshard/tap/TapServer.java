@@ -95,6 +95,7 @@ public final class TapServer implements AutoCloseable {
         TapServer server = new TapServer(
                 options,
                 new ClusterBackend(
+                        runtime.getLocalNode().id(),
                         runtime.getMembership(),
                         runtime.getReleaseCatalog(),
                         coordinator.getQueryService(),

@@ -39,6 +39,15 @@ public final class Concurrency {
         return true;
     }
 
+    /** Runs a call that a disk may block on a thread of its own. Returns false, and lets it continue, after {@code timeout}. */
+    public static boolean runWithTimeout(String threadName, Runnable call, Duration timeout) {
+        try {
+            return Thread.ofPlatform().daemon().name(threadName).start(call).join(timeout);
+        } catch (InterruptedException interruption) {
+            throw restoreInterrupt(interruption);
+        }
+    }
+
     /** Applies {@code function} on virtual threads and returns the results in order, or throws the first failure. */
     public static <T, R> List<R> mapInParallel(Collection<T> inputs, Function<T, R> function) {
         try (ExecutorService executor = Executors.newFixedThreadPool(

@@ -4,6 +4,7 @@ import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.placement.ReplicaMoves;
 import org.skyshard.cluster.proto.FileReferenceMessage;
@@ -37,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class CatalogFiles {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogFiles.class);
     private static final int MIN_REPLICA_COUNT = 3;
+    private static final Duration LOCAL_COPY_TIMEOUT = Duration.ofSeconds(1);
     private static final String INTERMEDIATE_SUFFIX = ".intermediate";
 
     private final ReleaseServices services;
@@ -239,12 +242,21 @@ public final class CatalogFiles {
             LOG.debug("cannot read the local copy of {}: {}", file.name(), failure.toString());
         }
         byte[] data = fetchContents(reference);
+        if (services.localNode().role() == NodeRole.COORDINATOR) {
+            // Queries wait for the contents, and the cluster does not need a coordinator's copy.
+            var _ = Concurrency.runWithTimeout("catalog-copy", () -> writeLocalCopy(file, data), LOCAL_COPY_TIMEOUT);
+        } else {
+            writeLocalCopy(file, data);
+        }
+        return data;
+    }
+
+    private void writeLocalCopy(FileInfo file, byte[] data) {
         try {
             services.files().writeFile(file.name(), data);
         } catch (SkyshardException failure) {
             LOG.warn("cannot store a local copy of {}: {}", file.name(), failure.getMessage());
         }
-        return data;
     }
 
     private byte[] fetchContents(FileReferenceMessage reference) {

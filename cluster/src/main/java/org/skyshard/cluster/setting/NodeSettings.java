@@ -54,9 +54,9 @@ public final class NodeSettings {
     public static final Setting<Duration> DISK_TIMEOUT = defineSetting(
             "disk.timeout",
             ofDurations("1ms"),
-            BOTH,
+            ALL,
             "60s",
-            "How long a small synchronous write may take before the worker stops using that disk. Without another, it leaves the membership. A load's access to a file may hang for five times as long.");
+            "How long a small synchronous write may take before the node stops using that disk. Without another, it leaves the membership. A metadata member exits instead. A load's access to a file may hang for five times as long.");
     public static final Setting<String> HTTP_CONFIGURATION = defineSetting(
             "http.configuration", TEXT, COORDINATOR, "`http.yaml` in `--credentials`", "Users, TLS and quotas.");
     public static final Setting<String> HTTP_URL = defineSetting(

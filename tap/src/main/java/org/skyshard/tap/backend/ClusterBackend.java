@@ -23,6 +23,7 @@ import org.skyshard.storage.release.ReleaseManifest;
 
 /** The backend of a running coordinator. Releases and nodes come from its caches, without metadata requests. */
 public final class ClusterBackend implements TapBackend {
+    private final String nodeId;
     private final Membership membership;
     private final ReleaseCatalog catalog;
     private final QueryService queryService;
@@ -31,7 +32,12 @@ public final class ClusterBackend implements TapBackend {
             Caffeine.newBuilder().maximumSize(4).build();
 
     public ClusterBackend(
-            Membership membership, ReleaseCatalog catalog, QueryService queryService, JobService jobService) {
+            String nodeId,
+            Membership membership,
+            ReleaseCatalog catalog,
+            QueryService queryService,
+            JobService jobService) {
+        this.nodeId = nodeId;
         this.membership = membership;
         this.catalog = catalog;
         this.queryService = queryService;
@@ -120,6 +126,9 @@ public final class ClusterBackend implements TapBackend {
         List<String> problems = new ArrayList<>();
         if (!membership.isConnected()) {
             problems.add("the coordinator is not connected to a metadata quorum");
+        } else if (membership.findNode(nodeId).isEmpty()) {
+            problems.add(
+                    "the coordinator is not registered: it is starting or stopping, or its disk has exceeded disk.timeout");
         }
         if (membership.getWorkers().isEmpty()) {
             problems.add("no worker is registered");
