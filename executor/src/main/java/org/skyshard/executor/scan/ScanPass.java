@@ -44,7 +44,7 @@ final class ScanPass {
 
     private final BufferPool pool;
     private final TableScan parent;
-    private final Map<String, TableScan> tables = new LinkedHashMap<>();
+    private final Map<TableKey, TableScan> tables = new LinkedHashMap<>();
     private final List<PipelineAddress> otherPipelines = new ArrayList<>();
     private BitSet activeIndexes = new BitSet();
     private @Nullable ReleaseSchedule schedule;
@@ -70,6 +70,9 @@ final class ScanPass {
         }
     }
 
+    /** A pass outlasts its queries, and a value-added table can be replaced by one with another ID column. */
+    private record TableKey(String name, int idColumn) {}
+
     private record Consumer(PipelineAddress address, AdaptiveView view, List<Integer> columns) {}
 
     private record ChildCursor(TableScan table, ParentMapping mapping, TableRowBatch batch) {}
@@ -79,7 +82,7 @@ final class ScanPass {
         this.batchRowCount = batchRowCount;
         this.pool = pool;
         parent = new TableScan(sliceTable, new ExpressionGraph(pool), null, TableSchema.NO_COLUMN);
-        tables.put(sliceTable, parent);
+        tables.put(new TableKey(sliceTable, TableSchema.NO_COLUMN), parent);
     }
 
     String getSliceTable() {
@@ -94,13 +97,13 @@ final class ScanPass {
             otherPipelines.add(address);
             return;
         }
-        TableScan table = tables.computeIfAbsent(
-                pipeline.source().getScan().getTable(),
-                name -> new TableScan(
-                        name,
-                        new ExpressionGraph(pool),
-                        new ParentMapping(parent.graph),
-                        instance.getFragment().getContext().getIdColumn(name)));
+        String name = pipeline.source().getScan().getTable();
+        TableScan table = name.equals(parent.name)
+                ? parent
+                : tables.computeIfAbsent(
+                        new TableKey(name, instance.getFragment().getContext().getIdColumn(name)),
+                        key -> new TableScan(
+                                name, new ExpressionGraph(pool), new ParentMapping(parent.graph), key.idColumn()));
         RowView view = instance.getFragment().compileView(pipeline.view(), table.graph, table.parentMapping);
         table.compiledConsumers.add(new Consumer(
                 address,

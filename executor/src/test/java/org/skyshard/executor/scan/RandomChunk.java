@@ -52,6 +52,7 @@ final class RandomChunk implements ChunkData, FragmentContext {
 
     int largestReadCount;
     String corruptColumn = "";
+    int idColumn;
     private final int[] childOffsets;
     private final Map<String, TableData> tables = new HashMap<>();
     private final MemoryBudget memory = new MemoryBudget(Long.MAX_VALUE, null);
@@ -126,7 +127,7 @@ final class RandomChunk implements ChunkData, FragmentContext {
 
     @Override
     public int getIdColumn(String table) {
-        return 0;
+        return idColumn;
     }
 
     @Override

@@ -188,6 +188,23 @@ class SharedScanTest {
         query.close();
     }
 
+    /** A value-added table can be loaded again with its columns in another order, while its release's convoy goes on. */
+    @Test
+    void usesNoIdColumnOfAnEarlierTableWithTheSameName() {
+        RandomChunk earlierChunk = new RandomChunk(new Random(1), 0);
+        earlierChunk.idColumn = 1;
+        RandomChunk chunk = new RandomChunk(new Random(1), 60);
+        PlanNode root = createJoin(createScan(PARENT), createScan(CHILD), createKeys(JoinType.SEMI, 1, 1));
+        SharedScanExecutor executor = new SharedScanExecutor(64);
+        Query earlierQuery = Query.start(earlierChunk, Stage.Kind.CHUNKS, root);
+        executor.execute(earlierChunk, new Slice(PARENT, 0, 0, false), List.of(earlierQuery.instance()));
+        earlierQuery.close();
+        Query query = Query.start(chunk, Stage.Kind.CHUNKS, root);
+        executor.execute(chunk, new Slice(PARENT, 0, 60, true), List.of(query.instance()));
+        query.verifyOutput(new ReferenceExecutor(chunk).execute(root));
+        query.close();
+    }
+
     static IntStream getSeeds() {
         return IntStream.range(0, Integer.getInteger("skyshard.test.seedCount", 30));
     }
