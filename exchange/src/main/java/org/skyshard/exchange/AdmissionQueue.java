@@ -75,6 +75,11 @@ public final class AdmissionQueue {
             return admission.getCount() == 0;
         }
 
+        /** Returns true if another request waits in this ticket's queue. */
+        public boolean isContended() {
+            return getWaitingCount() > 0;
+        }
+
         /** Gives up the slots of an admitted request beyond {@code maximumWeight}, which is at least 1. */
         public void reduceWeight(int maximumWeight) {
             synchronized (AdmissionQueue.this) {

@@ -309,6 +309,25 @@ class RequestMemoryTest extends ServerFixture {
         }
     }
 
+    /** Such a body needs no buffer from the budget, but its text is reserved. */
+    @Test
+    void disconnectsAStalledSenderOfASmallMultipartQuery() throws Exception {
+        startServer("idle_timeout_seconds: 200");
+        int length = 256 << 10;
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            while (sockets.size() <= Runtime.getRuntime().maxMemory() / 10 / (2L * length)) {
+                sockets.add(openSocket("POST /tap/sync HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\n"
+                        + "Content-Type: multipart/form-data; boundary=b\r\nContent-Length: " + length + "\r\n\r\n"));
+            }
+            await().atMost(Duration.ofMinutes(2)).until(() -> countAnswered(sockets) == sockets.size());
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
     /** The clients read nothing, and no socket buffers the whole document. */
     @ParameterizedTest
     @ValueSource(strings = {"", "/parameters", "/parameters/query"})

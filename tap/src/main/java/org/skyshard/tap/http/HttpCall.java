@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
@@ -53,7 +53,7 @@ public final class HttpCall {
     private final RequestSettings settings;
     private final List<BufferBudget.Reservation> reservations = new ArrayList<>(0);
     private final List<AdmissionQueue.Ticket> textTickets = new ArrayList<>(0);
-    private LongConsumer textReservation = _ -> {};
+    private LongFunction<AdmissionQueue.@Nullable Ticket> textReservation = _ -> null;
     private Map<String, String> pathParameters = Map.of();
     private @Nullable RequestParameters parameters;
     private @Nullable User user;
@@ -119,8 +119,11 @@ public final class HttpCall {
      */
     public boolean tryRetainText(QueryTextBudget budget) {
         String name = getUser().name();
-        textReservation = byteCount ->
-                Optional.ofNullable(budget.reserveBody(name, byteCount)).ifPresent(textTickets::add);
+        textReservation = byteCount -> {
+            AdmissionQueue.Ticket bodyTicket = budget.reserveBody(name, byteCount);
+            Optional.ofNullable(bodyTicket).ifPresent(textTickets::add);
+            return bodyTicket;
+        };
         AdmissionQueue.Ticket ticket = budget.requestUrl(
                 name, Strings.nullToEmpty(request.getHttpURI().getQuery()).length());
         if (ticket == null) {

@@ -24,7 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpHeader;
@@ -40,6 +40,7 @@ import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.AdmissionQueue;
 
 /** The parameters of a request's query string and form body, by upper-case name, and its uploaded files. */
 public final class RequestParameters {
@@ -65,13 +66,17 @@ public final class RequestParameters {
     private final List<BufferBudget.Reservation> reservations = new ArrayList<>(0);
     private final BufferBudget textMemory;
     private final String user;
-    private final LongConsumer textReservation;
+    private final LongFunction<AdmissionQueue.@Nullable Ticket> textReservation;
     private MultiPartFormData.@Nullable Parts parts;
     private long decodedPartBytes;
     private boolean hasBodyReservation;
 
     /** {@code textReservation} receives the length of a form or a part before it is read into memory, and may block. */
-    RequestParameters(Request request, RequestSettings settings, String user, LongConsumer textReservation) {
+    RequestParameters(
+            Request request,
+            RequestSettings settings,
+            String user,
+            LongFunction<AdmissionQueue.@Nullable Ticket> textReservation) {
         this.textReservation = textReservation;
         this.user = user;
         textMemory = settings.textMemory();
@@ -151,7 +156,7 @@ public final class RequestParameters {
                             + MAX_TEXT_BYTES);
         }
         if (!hasBodyReservation) {
-            textReservation.accept(part.getLength());
+            var _ = textReservation.apply(part.getLength());
         }
         try (BufferBudget.Reservation _ = textMemory.reserveBytes(user, TEXT_COPY_COUNT * part.getLength())) {
             return UTF_8.newDecoder()
@@ -199,10 +204,11 @@ public final class RequestParameters {
             length = start.length < maxUnreservedLength ? start.length : MAX_TEXT_BYTES;
             body = Content.Source.from(new SequenceInputStream(new ByteArrayInputStream(start), stream));
         }
-        textReservation.accept(length);
+        AdmissionQueue.Ticket textTicket = textReservation.apply(length);
         // A reservation that lasted through a queued scan would block other users' forms.
         try (BufferBudget.Reservation reservation = textMemory.reserveBytes(user, TEXT_COPY_COUNT * length);
-                Subscription _ = StalledBodies.watchBody(request, reservation, stallTimeout)) {
+                Subscription _ = StalledBodies.watchBody(request, reservation, stallTimeout);
+                Subscription _ = StalledBodies.watchText(request, textTicket, stallTimeout)) {
             addFields(FormFields.getFields(body, request, charset, MAX_FIELD_COUNT, MAX_TEXT_BYTES));
         }
     }
@@ -213,7 +219,7 @@ public final class RequestParameters {
         boolean inMemory = length >= 0 && length <= MAX_MEMORY_PART_BYTES;
         if (inMemory) {
             // The body, and the parameters that are decoded from it.
-            textReservation.accept(2 * length);
+            stallWatch = StalledBodies.watchText(request, textReservation.apply(2 * length), settings.stallTimeout());
             hasBodyReservation = true;
         }
         if (length > MAX_MEMORY_PART_BYTES
