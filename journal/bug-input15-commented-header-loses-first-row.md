@@ -6,9 +6,12 @@
 
 **Cause.** Where no typed column decides, the line with more common column names is the header, and the row won a tie. Any text that ends in a word such as "source" counted as a name.
 
-**Fix.** A phrase counts only if it ends in "name" or "id" or is a known name of two words, and no word counts that its column also has as a value. `object`, `target` or `source` alone no longer makes
-the row the header: the file is then refused as ambiguous.
+**Fix.** A row whose only common names may be values, such as `target` or `radio source`, no longer wins against a comment with a name such as `name` or `id`, nor as a quoted phrase between spaces:
+the file is refused as ambiguous. A row with the NULL `""` after its first field is data. A first version let the comment win, and a second such test showed that prose then became the header.
+It also showed that a leading comment turned the error "one column or two" into one column; the error now stays.
 
-**Cost.** A table of only text, with such a header and above it a comment of one word for each column, must lose that comment.
+**Cost.** Such a file needs its header without `#`, or its comment removed.
 
-**Tests.** The cases with `otype`, `role` and `# target list` in `CsvFormatTest`.
+**Not covered.** Without a typed column, a common name among the first values, such as `ra` in a column of parameter names, still makes that row the header. Text in a first row above numbers does too.
+
+**Tests.** The cases with `otype`, `role` and `list` in `CsvFormatTest`.

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +94,8 @@ public final class SchemaResolver {
         Map<String, SchemaResolver> resolvers = new LinkedHashMap<>();
         for (int index = 0; index < layouts.size(); index++) {
             LoadManifest.Table table = manifest.tables().get(index);
-            resolvers.put(table.name().text(), new SchemaResolver(table, layouts.get(index)));
+            resolvers.put(
+                    table.name().text(), new SchemaResolver(table, removePartialColumns(table, layouts.get(index))));
         }
         for (SchemaResolver parent : resolvers.values()) {
             if (parent.table.kind() == TableKind.PARTITIONED) {
@@ -115,6 +117,27 @@ public final class SchemaResolver {
                             List.of(resolver));
                     return resolver.createSchema(parent.name());
                 })
+                .toList();
+    }
+
+    /** Removes a derived column that some files lack, or whose name the generated ID has. */
+    private static List<FileLayout> removePartialColumns(LoadManifest.Table table, List<FileLayout> layouts) {
+        Set<FileLayout> distinctLayouts = Sets.newIdentityHashSet();
+        distinctLayouts.addAll(layouts);
+        Map<String, Boolean> isRemovedByName = new HashMap<>();
+        IdentityHashMap<FileLayout, FileLayout> replacements = new IdentityHashMap<>();
+        for (FileLayout layout : distinctLayouts) {
+            boolean isRemoved = isRemovedByName.computeIfAbsent(
+                    layout.derivedColumn(),
+                    name -> table.generatesIds()
+                                    && requireNonNull(table.idColumn()).text().equalsIgnoreCase(name)
+                            || distinctLayouts.stream()
+                                    .anyMatch(other ->
+                                            ColumnNames.find(ColumnNames.getNames(other.columns()), name) < 0));
+            replacements.put(layout, isRemoved ? layout.withoutDerivedColumn() : layout);
+        }
+        return layouts.stream()
+                .map(layout -> requireNonNull(replacements.get(layout)))
                 .toList();
     }
 

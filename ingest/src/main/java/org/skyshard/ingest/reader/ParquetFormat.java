@@ -88,7 +88,9 @@ public final class ParquetFormat implements TableFormat {
                     ParquetAnnotations.annotateColumns(
                             file, columns, reader.getFileMetaData().keyValueMetadata()),
                     untypedColumns,
-                    createSplits(reader.getFileMetaData().rowGroups()));
+                    Map.of(),
+                    createSplits(reader.getFileMetaData().rowGroups()),
+                    index == null ? "" : index.name());
         }
     }
 

@@ -158,6 +158,9 @@ public final class InputSplits {
         FileColumns previousColumns = FileColumns.getDefaultInstance();
         for (InputSplit file : unit.getSplitsList()) {
             FileLayout layout = readUnchanged(file, () -> TableFiles.inspect(getFile(file)));
+            if (ColumnNames.find(ColumnNames.getNames(partitionColumns), layout.derivedColumn()) >= 0) {
+                layout = layout.withoutDerivedColumn();
+            }
             List<String> storedNames = ColumnNames.getNames(layout.columns());
             List<ColumnSchema> addedColumns = partitionColumns.stream()
                     .filter(column -> ColumnNames.find(storedNames, column.name()) < 0)
@@ -167,6 +170,7 @@ public final class InputSplits {
                             .toList()))
                     .addAllUntypedColumns(layout.untypedColumns())
                     .putAllTypeErrors(layout.typeErrors())
+                    .setDerivedColumn(layout.derivedColumn())
                     .build();
             FileInspection.Builder inspection = result.addFilesBuilder();
             if (!columns.equals(previousColumns)) {
@@ -186,7 +190,8 @@ public final class InputSplits {
                 TableEntries.toSchema(columns.getSchema()).columns(),
                 Set.copyOf(columns.getUntypedColumnsList()),
                 columns.getTypeErrorsMap(),
-                List.of());
+                List.of(),
+                columns.getDerivedColumn());
     }
 
     /** Joins consecutive splits until they have {@code splitBytes}, and omits empty ones. */

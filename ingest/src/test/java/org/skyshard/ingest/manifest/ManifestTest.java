@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -164,6 +168,26 @@ class ManifestTest {
                 .hasMessageContaining("the parent ID 'star_id' is DOUBLE, but the parent's ID is VARCHAR");
         writeFile("epoch/b.csv", "X,note,flux,star_id\n1.5,late,2,1\n");
         assertThat(resolveSchemas(VALID).getLast().columns().getFirst().type()).isEqualTo(DataType.VARCHAR);
+    }
+
+    /** Each file of a dataset has the range of its whole batch, which fits only a batch that is in one file. */
+    @Test
+    void omitsARangeIndexThatSomeFilesLack() throws Exception {
+        String yaml = "release: dr1\ntables: [{name: t, kind: replicated, files: ['*.parquet']}]";
+        writeRangeIndex("a.parquet", 2);
+        writeRangeIndex("b.parquet", 2);
+        assertThat(resolveSchemas(yaml).getFirst().columns()).hasSize(2);
+        writeRangeIndex("c.parquet", 1);
+        assertThat(resolveSchemas(yaml).getFirst().columns()).hasSize(1);
+    }
+
+    private void writeRangeIndex(String name, int rowCount) throws SQLException {
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement()) {
+            statement.execute("""
+                    COPY (FROM range(%d)) TO '%s'
+                    (KV_METADATA {pandas: '{"index_columns": [{"kind": "range", "name": "row", "start": 0, "stop": 2, "step": 1}]}'})""".formatted(rowCount, directory.resolve(name)));
+        }
     }
 
     private static String formatIpacStar(String column, String unit) {

@@ -123,9 +123,13 @@ class CsvFormatTest {
             ` a b~0  1.5~1  2.5` => [col1, a, b] [[0, null, 1.5], [1, null, 2.5]]
             ` a b~ 9 1.5~10  2` => [a, b] [[9, 1.5], [10, 2.0]]
             `# name~M31~M33` => [name] [[M31], [M33]]
-            `# name otype~"3C 273" "radio source"~"M 31" galaxy` => [name, otype] [[3C 273, radio source], [M 31, galaxy]]
             `# name otype z~Sco "X-ray source" ""~Vir galaxy 0.5` => [name, otype, z] [[Sco, X-ray source, null], [Vir, galaxy, 0.5]]
-            `# name role~Vega target~Deneb target` => [name, role] [[Vega, target], [Deneb, target]]
+            `# Supernovae of 2024, sorted by type~Host galaxy,SN type~M31,Ia` => [Host galaxy, SN type] [[M31, Ia]]
+            `# One row per object~Radio source~Vega` => [Radio source] [[Vega]]
+            `# raw target list~frame object mode~a.fits object on` => [frame, object, mode] [[a.fits, object, on]]
+            `# source list~name role~M31 source` => [name, role] [[M31, source]]
+            `# targets~target~Vega` => [target] [[Vega]]
+            `# Smith, 2020~Object Type,Notes~star,ok` => [Object Type, Notes] [[star, ok]]
             `# target list~"planet name" host~Arion Delphini` => [planet name, host] [[Arion, Delphini]]
             `# target list~name host~Arion Delphini~name host` => [name, host] [[Arion, Delphini]]
             `# id ra dec` => [id, ra, dec] []
@@ -297,6 +301,8 @@ class CsvFormatTest {
                 "name mag~M31 3.4~NGC 598 5.7~M32 8.1 | t: line 3 has 3 fields, but the header at line 1 has 2",
                 "`# name role~Vega target~Deneb standard` | t: the column names may be in the comment at line 1 or at line 2",
                 "`# des otype~Vega \"radio source\"~Deneb star` | t: the column names may be in the comment at line 1 or at line 2",
+                "`# name otype~\"3C 273\" \"radio source\"~Vega star` | t: the column names may be in the comment at line 1 or at line 2",
+                "`# target list~frame object~a.fits object` | t: the file may have one column named 'frame object', or two",
                 "`# a b~x y~z w` | t: the column names may be in the comment at line 1 or at line 2",
                 "a~9007199254740993~1.5 | t, row 1, column a: '9007199254740993' would lose digits",
                 "a~1.5~-18446744073709551615 | t, row 2, column a: '-18446744073709551615' would lose digits",
@@ -474,12 +480,23 @@ class CsvFormatTest {
             '# RA was given in hours and is converted to degrees here~id,ra,dec~1,2.5,0.5' | [, h, ]
             '# Stars with RA between 0 and 1 hours~id,ra,dec~1,2.5,0.5' | [, , ]
             '# RA and Dec of the stars, with the exposure time in hours~id,ra,dec,t~1,2.5,0.5,1' | [, , , ]
-            '# columns: id, ra, dec, t (hours)~id,ra,dec,t~1,2.5,0.5,1' | [, , , h]
+            '# columns: id, ra, dec, t (hours)~id,ra,dec,t~1,2.5,0.5,1' | [, , , ]
             '# RA, Dec (hour angle below 2)~id,ra,dec~1,2.5,0.5' | [, , ]
             '# Positions in H band~id,ra,dec~1,2.5,0.5' | [, , ]
             '# Positions from Gaia. Observed in hours of darkness~id,ra,dec~1,2.5,0.5' | [, , ]
             '# ra, dec: position~# position angle in radians~id,ra,dec,pa~1,2.5,0.5,1' | [, , , ]
             '# ra dec (rad is the radius)~id,ra,dec,rad~1,2.5,0.5,1' | [, , , ]
+            '# cone search: ra=2.1, dec=0.2, rad=0.5 deg~id,ra,dec~1,2.5,0.5' | [, , ]
+            '# RA and Dec in degrees~# theta: angle of the major axis in radians~id,ra,dec~1,2.5,0.5' | [, , ]
+            '# All angles in radians except ra and dec, which are in degrees~id,ra,dec~1,2.5,0.5' | [, , ]
+            '# RA in hours. All other angles are in degrees~id,ra,dec~1,2.5,0.5' | [, h, ]
+            '# Dec in degrees, RA in h~id,ra,dec~1,2.5,0.5' | [, h, ]
+            '# angles in radians~id,ra,dec~1,150.1,0.5' | [, , ]
+            '# angles in radians~id,ra,dec~1,1.5,2.2' | [, , ]
+            '# comoving position in h^-1 Mpc~id,ra,dec~1,2.5,0.5' | [, , ]
+            '# Coordinates are J2000, h = 0.7~id,ra,dec~1,2.5,0.5' | [, , ]
+            '# Field centre RA (h:m:s) = 00:42:44~id,ra,dec~1,2.5,0.5' | [, , ]
+            '# logm: halo mass in h^-1 Msun~id,logm,x~1,2.5,0.5' | [, , ]
             'id,ra_h,dec_h~1,2.5,0.5' | [, , ]
             """)
     void readsHoursAndRadiansFromProseAndColumnNames(String text, String units) throws IOException {
@@ -494,6 +511,10 @@ class CsvFormatTest {
             'signs~+++~--+-~+-+' | [[+++], [--+-], [+-+]]
             'signs,n~-+-,-~abc,1' | [[-+-, null], [abc, 1]]
             'name~Vega~---~Deneb' | [[Vega], [---], [Deneb]]
+            'note,flag~---,~ok,A' | [[---, null], [ok, A]]
+            'note,unit~ok,arcsec~---,~bad,mag' | [[ok, arcsec], [---, null], [bad, mag]]
+            '"note"~"---"~"ok"' | [[---], [ok]]
+            'note~---~ok~bad~---~ok' | [[---], [ok], [bad], [---], [ok]]
             'name~----~Vega~Deneb' | [[Vega], [Deneb]]
             'ra~hms~---~1.5' | [[1.5]]
             """)

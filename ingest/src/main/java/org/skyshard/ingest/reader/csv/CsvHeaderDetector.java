@@ -116,14 +116,13 @@ public final class CsvHeaderDetector {
         String problem = null;
         CsvRow row = rows.isEmpty() ? null : rows.get(findNamesIndex());
         if (row != null && sample.countValues(row) < Math.max(1, sample.countLabels(row))) {
-            List<String> rowNames = sample.findPossibleNames(row);
             if (sample.countLabels(row) > 0
                     || rows.getFirst().fields().size() != names.fields().size()) {
                 return null;
             }
-            if (HeaderRows.countCommonNames(names) <= rowNames.size()) {
-                if (!rowNames.stream().allMatch(HeaderRows::isRoleName)
-                        || row.fields().equals(names.fields())
+            long rowNameCount = HeaderRows.countCommonNames(row);
+            if (HeaderRows.countCommonNames(names) <= rowNameCount && !hasQuotedNull(row)) {
+                if (rowNameCount > 0 && !mayBeData(row, names)
                         || names.fields().stream().anyMatch(name -> name.contains(" "))) {
                     return null;
                 }
@@ -134,6 +133,20 @@ public final class CsvHeaderDetector {
         return createCandidate(names, comment.units(), lineOffset, problem);
     }
 
+    /** Astropy and STILTS write a NULL as two quotes. In a header, only R's first name is empty. */
+    private boolean hasQuotedNull(CsvRow row) {
+        return delimiter.isSpace()
+                && row.quoted().stream()
+                        .anyMatch(column -> column > 0 && row.getField(column).isEmpty());
+    }
+
+    /** Returns whether {@code row} may be data under the comment {@code names}, although it has a common name. */
+    private boolean mayBeData(CsvRow row, CsvRow names) {
+        return !HeaderRows.hasDefiniteName(row)
+                && (HeaderRows.hasDefiniteName(names)
+                        || delimiter.isSpace() && !row.quoted().isEmpty());
+    }
+
     /** Also skips a row of units and a rule under the names, as VizieR writes them. */
     private Candidate findUncommentedHeader() {
         int index = findNamesIndex();
@@ -141,12 +154,12 @@ public final class CsvHeaderDetector {
         CsvRow names = new CsvRow(lineOffset + row.lineNumber(), row.fields(), row.quoted());
         CsvRow lastRow = row;
         List<String> units = List.of();
-        if (hasRuleAt(index + 2) && mayBeUnitRow(rows.get(index + 1))) {
+        if (hasRuleAt(index + 2, row) && mayBeUnitRow(rows.get(index + 1))) {
             units = HeaderRows.parseUnits(rows.get(index + 1));
             lastRow = rows.get(index + 2);
         } else if (index + 1 < rows.size() && isDecoration(rows.get(index + 1))) {
             lastRow = rows.get(index + 1);
-        } else if (hasRuleAt(index + 1)
+        } else if (hasRuleAt(index + 1, row)
                 || index + 1 < rows.size() && HeaderRows.isUnitRow(rows.get(index + 1), sample)) {
             lastRow = rows.get(index + 1);
             units = HeaderRows.parseUnits(lastRow);
@@ -281,8 +294,8 @@ public final class CsvHeaderDetector {
                         || HeaderRows.hasOnlyUnits(row));
     }
 
-    private boolean hasRuleAt(int index) {
-        return index < rows.size() && HeaderRows.isHeaderRule(rows.get(index), sample);
+    private boolean hasRuleAt(int index, CsvRow names) {
+        return index < rows.size() && HeaderRows.isHeaderRule(rows.get(index), names, sample);
     }
 
     /** Returns false if the spaces are more likely part of the values of one column, or padding of another delimiter. */
@@ -315,7 +328,7 @@ public final class CsvHeaderDetector {
         }
         return candidate.problem() == null
                 ? isRectangular || hasMeasurements
-                : isRectangular && lineOffset == 0
+                : isRectangular && (lineOffset == 0 || mayHaveOneColumn(names))
                         || hasMeasurements && (rows.getFirst().fields().size() > 1 || !hasPlainFirstRow);
     }
 }

@@ -97,19 +97,19 @@ final class CsvSample {
         return typedColumns.isEmpty() && 2 * symbolRowCount > laterRows.size();
     }
 
-    private static String maskNumbers(String field) {
-        return field.replaceAll("[-+]?\\d+", "#");
+    /** Returns whether the file has one column of text, in which {@code row} occurs more often than {@code names}. */
+    boolean isRepeatedValue(CsvRow row, CsvRow names) {
+        return fieldCount == 1 && typedColumns.isEmpty() && countEqualRows(row) > countEqualRows(names);
     }
 
-    /** Returns the common names in {@code row}, except for phrases and for those that another row has as a value. */
-    List<String> findPossibleNames(CsvRow row) {
-        return IntStream.range(0, row.fields().size())
-                .filter(column -> rows.stream()
-                        .filter(other -> !other.fields().equals(row.fields()))
-                        .noneMatch(other -> other.getField(column).equals(row.getField(column))))
-                .mapToObj(row::getField)
-                .filter(field -> HeaderRows.isCommonName(field) && !HeaderRows.isDescriptivePhrase(field))
-                .toList();
+    private long countEqualRows(CsvRow row) {
+        return rows.stream()
+                .filter(other -> other.fields().equals(row.fields()))
+                .count();
+    }
+
+    private static String maskNumbers(String field) {
+        return field.replaceAll("[-+]?\\d+", "#");
     }
 
     long countCommonLabels(CsvRow row) {

@@ -7,33 +7,50 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.MatchResult;
+import java.util.function.BinaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.ingest.reader.column.TextValues;
 import org.skyshard.ingest.reader.input.TableFile;
 
 /**
- * The hours and radians that a text file states in prose before its data, or in a column's name. A unit belongs to the nearest
- * subject before it in its sentence, or else to a position that follows. A value beyond the unit's full circle refutes the statement.
+ * The hours and radians that a text file states for its positions, in prose before its data or in a column's name. A unit belongs to the
+ * nearest subject before it in its sentence, or else to a position that follows. A value outside the unit's range refutes the statement.
  */
 public final class DescribedUnits {
+    /** Of equally specific statements, the later constant wins. */
     private enum AngleUnit {
-        HOURS("h", 24),
-        RADIANS("rad", 6.3);
+        HOURS("h"),
+        RADIANS("rad"),
+        DEGREES("");
 
         final String symbol;
-        final double maximumValue;
 
-        AngleUnit(String symbol, double maximumValue) {
+        AngleUnit(String symbol) {
             this.symbol = symbol;
-            this.maximumValue = maximumValue;
         }
     }
 
+    /** How a statement refers to a column, from the least specific way to the most. */
+    private enum Reference {
+        ALL_POSITIONS,
+        COLUMN,
+        COLUMN_NAME
+    }
+
+    private record Subject(List<Integer> columns, Reference reference) {}
+
+    private record Statement(Reference reference, AngleUnit unit) {}
+
     private static final int MAXIMUM_PROSE_CHARACTERS = 1 << 20;
     private static final int NO_COLUMN = -1;
+    private static final Subject OTHER_SUBJECT = new Subject(List.of(), Reference.COLUMN);
+    private static final double MAXIMUM_HOURS = 24;
+    private static final double MAXIMUM_RADIANS = 6.3;
+    private static final double MAXIMUM_DECLINATION_RADIANS = 1.6;
     private static final Pattern TOKEN = Pattern.compile(
             "(?i)right.ascensions?|r\\.a\\b\\.?|dec\\.|(hour|position) angles?|[\\p{L}\\d_]+|\\.(?=\\s)|[;,:=(\\[]");
     private static final Pattern SENTENCE_END = Pattern.compile("[.;]");
@@ -41,22 +58,25 @@ public final class DescribedUnits {
             Pattern.compile("(?i)_?(ra|r\\.a\\.?|alpha|right.?ascensions?)([jb]?\\d{4}|[^\\p{L}\\d].*)?");
     private static final Pattern DECLINATION =
             Pattern.compile("(?i)_?(dec?|decl|delta|declinations?)([jb]?\\d{4}|[^\\p{L}\\d].*)?");
-    private static final Pattern POSITION = Pattern.compile("(?i)(position|coord(inate)?|angle)s?");
+    private static final Pattern POSITION = Pattern.compile("(?i)(position|coord(inate)?)s?|angles");
 
     /** Other quantities that are measured in hours or radians. */
-    private static final Pattern OTHER_SUBJECT =
-            Pattern.compile("(?i)(time|exposure|period|duration|phase|(hour|position) angle)s?");
+    private static final Pattern OTHER_QUANTITY =
+            Pattern.compile("(?i)(time|exposure|period|duration|phase|(hour|position) angle)s?|angle");
 
     private static final Pattern DEGREES = Pattern.compile("(?i)deg(rees?)?");
 
     /** After other words, as in "two hours" or "from hours", the word is not the unit of the values. */
     private static final Pattern UNIT_PREFIX = Pattern.compile("(?i)in|as|is|are|uses?|decimal|fractional|[,:=(\\[]");
 
+    /** The symbols h and rad also name variables, as in "h = 0.7" or "h^-1 Mpc", so they must end a clause. */
+    private static final Pattern CLAUSE_END = Pattern.compile("\\s*+([)\\],;]|\\.(?!\\S)|and\\b|$)");
+
     private final List<String> names;
     private final Map<String, Integer> columnsByName = new HashMap<>();
     private final int raColumn;
     private final int decColumn;
-    private final Map<Integer, AngleUnit> units = new HashMap<>();
+    private final Map<Integer, Statement> statements = new HashMap<>();
 
     public DescribedUnits(TableFile file, CsvHeader header) throws IOException {
         names = header.getColumnNames();
@@ -71,25 +91,42 @@ public final class DescribedUnits {
                     && !name.endsWith("_h")
                     && (RIGHT_ASCENSION.matcher(name).matches()
                             || DECLINATION.matcher(name).matches())) {
-                assignUnit(List.of(column), words[words.length - 1]);
+                addStatement(new Subject(List.of(column), Reference.COLUMN_NAME), parseUnit(words[words.length - 1]));
             }
         }
         parseProse(readProse(file, header));
+        statements.values().removeIf(statement -> statement.unit() == AngleUnit.DEGREES);
     }
 
-    /** Removes the units that a data row refutes. */
+    /** Removes the statements that a data row refutes. Radians hold for both coordinates or for neither. */
     public void addRow(CsvRow row) {
-        units.entrySet().removeIf(unit -> {
-            String field = row.getField(unit.getKey()).replace(',', '.');
-            return TextValues.isNumber(field)
-                    && Math.abs(TextValues.parseNumber(field, DataType.DOUBLE)) > unit.getValue().maximumValue;
-        });
+        if (statements.isEmpty()) {
+            return;
+        }
+        if (exceedsLimit(row, raColumn, MAXIMUM_RADIANS) || exceedsLimit(row, decColumn, MAXIMUM_DECLINATION_RADIANS)) {
+            statements
+                    .entrySet()
+                    .removeIf(entry -> (entry.getKey() == raColumn || entry.getKey() == decColumn)
+                            && entry.getValue().unit() == AngleUnit.RADIANS
+                            && entry.getValue().reference() != Reference.COLUMN_NAME);
+        }
+        statements
+                .entrySet()
+                .removeIf(entry -> exceedsLimit(
+                        row,
+                        entry.getKey(),
+                        entry.getValue().unit() == AngleUnit.HOURS ? MAXIMUM_HOURS : MAXIMUM_RADIANS));
     }
 
     /** Returns an empty string for a column without a described unit. */
     public String getUnit(int column) {
-        AngleUnit unit = units.get(column);
-        return unit == null ? "" : unit.symbol;
+        Statement statement = statements.get(column);
+        return statement == null ? "" : statement.unit().symbol;
+    }
+
+    private static boolean exceedsLimit(CsvRow row, int column, double limit) {
+        String field = column == NO_COLUMN ? "" : row.getField(column).replace(',', '.');
+        return TextValues.isNumber(field) && Math.abs(TextValues.parseNumber(field, DataType.DOUBLE)) > limit;
     }
 
     /** Returns the titles and comments before the data. */
@@ -116,72 +153,77 @@ public final class DescribedUnits {
     }
 
     private void parseProse(String prose) {
-        List<Integer> subject = List.of();
+        Subject subject = null;
         boolean followsSubject = false;
-        String pendingUnit = "";
+        AngleUnit pendingUnit = null;
         String previous = ";";
-        for (String token :
-                TOKEN.matcher(prose).results().map(MatchResult::group).toList()) {
+        for (Matcher tokens = TOKEN.matcher(prose); tokens.find(); ) {
+            String token = tokens.group();
             boolean startsSentence = SENTENCE_END.matcher(previous).matches();
-            boolean isUnit = isAngleUnit(token)
-                    && (followsSubject
+            boolean isUnit = (followsSubject
                             || startsSentence
-                            || UNIT_PREFIX.matcher(previous).matches());
-            List<Integer> columns = startsSentence && token.matches("(?i)units?")
-                    ? List.of(raColumn, decColumn)
-                    : findSubjectColumns(token);
-            followsSubject = !columns.isEmpty();
-            if (followsSubject) {
-                subject = columns;
-                assignUnit(subject.contains(raColumn) ? subject : List.of(), pendingUnit);
-                pendingUnit = "";
-            } else if (isUnit && subject.isEmpty()) {
-                pendingUnit = token;
-            } else if (isUnit) {
-                assignUnit(subject, token);
-                subject = List.of(NO_COLUMN);
+                            || UNIT_PREFIX.matcher(previous).matches())
+                    && (!token.matches("(?i)h|rad")
+                            || !previous.equals(",")
+                                    && CLAUSE_END
+                                            .matcher(prose)
+                                            .region(tokens.end(), prose.length())
+                                            .lookingAt());
+            AngleUnit unit = isUnit ? parseUnit(token) : null;
+            Subject next = findSubject(token, startsSentence, subject);
+            followsSubject = next != null;
+            if (next != null) {
+                subject = next;
+                addStatement(next, next.columns().contains(raColumn) ? pendingUnit : null);
+                pendingUnit = null;
+            } else if (unit != null && subject == null) {
+                pendingUnit = unit;
+            } else if (unit != null && subject != null) {
+                addStatement(subject, unit);
+                subject = OTHER_SUBJECT;
             } else if (SENTENCE_END.matcher(token).matches()) {
-                subject = List.of();
-                pendingUnit = "";
+                subject = null;
+                pendingUnit = null;
             }
             previous = token;
         }
     }
 
-    /** Returns the columns that {@code token} refers to, which may be {@link #NO_COLUMN}, or an empty list if it is no subject. */
-    private List<Integer> findSubjectColumns(String token) {
+    /** Returns null if {@code token} is no subject. {@code previous} is the sentence's last subject. */
+    private @Nullable Subject findSubject(String token, boolean startsSentence, @Nullable Subject previous) {
         Integer column = columnsByName.get(token.toLowerCase(Locale.ROOT));
-        // A declination ends a list such as "RA and Dec".
-        if (column != null && column != decColumn) {
-            return List.of(column);
+        if (column != null && column != raColumn && column != decColumn) {
+            // Any column may be a coordinate if none has such a name.
+            return raColumn == NO_COLUMN ? new Subject(List.of(column), Reference.COLUMN) : OTHER_SUBJECT;
         }
         if (RIGHT_ASCENSION.matcher(token).matches()) {
-            return List.of(raColumn);
+            return new Subject(List.of(raColumn), Reference.COLUMN);
         }
-        if (column != null
-                || DECLINATION.matcher(token).matches()
-                || POSITION.matcher(token).matches()) {
-            return List.of(raColumn, decColumn);
+        if (DECLINATION.matcher(token).matches()) {
+            boolean endsList = previous != null && previous.columns().equals(List.of(raColumn));
+            return new Subject(endsList ? List.of(raColumn, decColumn) : List.of(decColumn), Reference.COLUMN);
         }
-        return OTHER_SUBJECT.matcher(token).matches() ? List.of(NO_COLUMN) : List.of();
+        if (POSITION.matcher(token).matches() || startsSentence && token.matches("(?i)units?")) {
+            return new Subject(List.of(raColumn, decColumn), Reference.ALL_POSITIONS);
+        }
+        return OTHER_QUANTITY.matcher(token).matches() ? OTHER_SUBJECT : null;
     }
 
-    private static boolean isAngleUnit(String token) {
-        return token.matches(HeaderRows.HOUR_OR_RADIAN)
-                || DEGREES.matcher(token).matches();
+    private static @Nullable AngleUnit parseUnit(String word) {
+        if (word.matches(HeaderRows.HOUR_OR_RADIAN)) {
+            return word.toLowerCase(Locale.ROOT).startsWith("h") ? AngleUnit.HOURS : AngleUnit.RADIANS;
+        }
+        return DEGREES.matcher(word).matches() ? AngleUnit.DEGREES : null;
     }
 
-    /** Does nothing unless {@code word} means hours or radians. */
-    private void assignUnit(List<Integer> columns, String word) {
-        if (!word.matches(HeaderRows.HOUR_OR_RADIAN)) {
-            return;
-        }
-        AngleUnit unit = word.toLowerCase(Locale.ROOT).startsWith("h") ? AngleUnit.HOURS : AngleUnit.RADIANS;
-        for (int column : columns) {
-            if (column != NO_COLUMN
-                    && (column != decColumn || unit == AngleUnit.RADIANS)
-                    && !DEGREES.matcher(names.get(column)).find()) {
-                units.putIfAbsent(column, unit);
+    private void addStatement(Subject subject, @Nullable AngleUnit unit) {
+        for (int column : subject.columns()) {
+            if (unit != null && column != NO_COLUMN && (column != decColumn || unit != AngleUnit.HOURS)) {
+                statements.merge(
+                        column,
+                        new Statement(subject.reference(), unit),
+                        BinaryOperator.maxBy(
+                                Comparator.comparing(Statement::reference).thenComparing(Statement::unit)));
             }
         }
     }

@@ -53,14 +53,13 @@ final class HeaderRows {
         return COMMON_NAME.matcher(field).matches();
     }
 
-    /** Returns whether a common name may also be the value that says what a row is. */
-    static boolean isRoleName(String field) {
-        return field.matches("(?i)object|target|source");
-    }
-
-    /** Returns whether a common name is more likely a value, such as "radio source" or "early type". */
-    static boolean isDescriptivePhrase(String field) {
-        return field.contains(" ") && !field.matches("(?i).* (name|id)") && !isTwoWordName(field);
+    /** Returns whether the row has a common name that cannot be a value, as "target" or "radio source" can. */
+    static boolean hasDefiniteName(CsvRow row) {
+        return row.fields().stream()
+                .anyMatch(field -> isCommonName(field)
+                        && (field.contains(" ")
+                                ? field.matches("(?i).* (name|id)") || isTwoWordName(field)
+                                : !field.matches("(?i)object|target|source")));
     }
 
     static boolean isTwoWordName(String field) {
@@ -96,12 +95,18 @@ final class HeaderRows {
     }
 
     /** As {@link #isRule}, but false if the row may be data of {@code sample}. */
-    static boolean isHeaderRule(CsvRow row, CsvSample sample) {
-        // A plus sign in a rule stands for a delimiter, so that the row lacks a field.
+    static boolean isHeaderRule(CsvRow row, CsvRow names, CsvSample sample) {
+        // A plus sign in a rule stands for a delimiter, so that the row lacks a field. A complete rule underlines every
+        // name.
         return isRule(row)
+                && row.quoted().isEmpty()
                 && (row.fields().size() < sample.getFieldCount()
-                        || row.fields().stream().noneMatch(field -> field.contains("+")))
-                && !sample.hasMostlySymbolsAfter(row);
+                        || IntStream.range(0, row.fields().size())
+                                .noneMatch(column -> row.getField(column).contains("+")
+                                        || row.getField(column).isEmpty()
+                                                && !names.getField(column).isEmpty()))
+                && !sample.hasMostlySymbolsAfter(row)
+                && !sample.isRepeatedValue(row, names);
     }
 
     /** Returns whether the row has only hyphens, in fields of different lengths, which no spelling of NULL gives. */
