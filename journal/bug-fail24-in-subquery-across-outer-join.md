@@ -9,4 +9,5 @@
 
 ## COALESCE did not guard a subquery
 `COALESCE(x, (SELECT ... CAST(s AS INTEGER)))` failed for rows with an `x`. Only `CASE` passed its conditions to the joins that compute
-subqueries; `COALESCE` now does too, also in `ON` (`subqueries.sql`).
+subqueries; `COALESCE` now does too, also in `ON` (`subqueries.sql`). As with `CASE`, a subquery that can fail then reads the earlier ones again:
+six of them take 17 scans instead of 6.

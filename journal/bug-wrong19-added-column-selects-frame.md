@@ -9,6 +9,8 @@
   position are an error.
 - **Rules of the dialect that remain:** `l` and `b` as the two coordinates of a position are galactic, also with constants added. A scaled `l` or `b`,
   as in `delta + b / 3600`, is a length. A conversion that is written out with `ACOS` or a matrix has no system.
+- **Second test:** `TRUNC`, `PERCENTILE_CONT(l, f)`, a sine from a subquery and `FLOOR(l * 100) / 100 + step` lost the frame, and `ra - 266 AS glon` kept ICRS. The first two now
+  keep it, and the others are errors. Long sums took cubic time to bind, so the derivation caches what it knows of each term.
 - **Cost:** `DISTANCE(ra, dec, l + dx, b + dy)`, which 202bcee answered wrongly, and `DISTANCE(ra, dec, alpha, delta + b)`, which it answered rightly,
   both need a declared system.
 - **Tests:** `AmbiguousFrameTest`.

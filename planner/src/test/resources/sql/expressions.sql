@@ -158,3 +158,22 @@ SELECT 1, 2 UNION SELECT dec AS ra, ra AS dec FROM object o ORDER BY o.ra, o.dec
 -- A name that only WITH defines does not select the current release.
 WITH t AS (SELECT COUNT(*) * 0 AS n FROM previous.object) SELECT n FROM t ORDER BY (SELECT MAX(n) FROM t)
 =SELECT 0
+-- Letter case chooses between aliases, and between an output and a column.
+SELECT ra AS "g", dec AS "G", "g" - "G" FROM object WHERE "G" < 18
+=SELECT ra, dec, ra - dec FROM object WHERE dec < 18
+SELECT flags, MIN(ra) AS r, MAX(ra) AS R FROM object GROUP BY flags HAVING R > 300 AND r < 50
+=SELECT flags, MIN(ra), MAX(ra) FROM object GROUP BY flags HAVING MAX(ra) > 300 AND MIN(ra) < 50
+SELECT "g" FROM (SELECT visit_id AS "g", -visit_id AS "G" FROM visit) t ORDER BY "G" LIMIT 3
+=SELECT visit_id FROM visit ORDER BY 1 DESC LIMIT 3
+SELECT g FROM (SELECT visit_id AS g, -visit_id AS G FROM visit) t ORDER BY G LIMIT 3
+=SELECT visit_id FROM visit ORDER BY 1 DESC LIMIT 3
+SELECT -"G" AS "g" FROM (SELECT visit_id AS "G" FROM visit) t ORDER BY "G" LIMIT 3
+=SELECT -visit_id FROM visit ORDER BY visit_id LIMIT 3
+SELECT -visit_id AS VISIT_ID FROM visit ORDER BY "visit_id" LIMIT 3
+SELECT -visit_id AS "Visit_Id" FROM visit ORDER BY visit_id LIMIT 3
+-- NUMERIC keeps the fraction, and a DATE literal is at midnight.
+SELECT ROUND(0.437::numeric, 2), CAST(COUNT(*) AS NUMERIC) / 40, '2.5'::NUMERIC, CAST(2.6 AS NUMERIC(5)), CAST(2.6 AS DECIMAL), CAST(NULL AS NUMERIC) FROM visit
+=SELECT 0.44, 0.75, 2.5, 3, 3, NULL
+SELECT DATE '2024-01-31 12:00:00' = TIMESTAMP '2024-01-31 00:00:00'
+SELECT dec > 0 IS TRUE = (ra > 100), (dec > 0) = NOT ra > 100 FROM object
+=SELECT ((dec > 0) IS TRUE) = (ra > 100), (dec > 0) = (NOT ra > 100) FROM object

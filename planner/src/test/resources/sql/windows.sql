@@ -44,3 +44,5 @@ SELECT object_id, ROW_NUMBER() OVER (), LAG(ra) OVER (), NTILE(7) OVER (), FIRST
 =SELECT object_id, ROW_NUMBER() OVER w, LAG(ra) OVER w, NTILE(7) OVER w, MAX(ra) OVER (), MIN(ra) OVER (), SUM(flags) OVER (), 1, SUM(flags) OVER (ORDER BY ra DESC ROWS 2 PRECEDING), LEAD(ra) OVER (PARTITION BY class ORDER BY ra DESC) FROM object WHERE flags > 0 WINDOW w AS (ORDER BY ra DESC)
 SELECT 1 AS one, class, SUM(1) OVER () FROM object GROUP BY ROLLUP (class, one)
 =SELECT one, class, COUNT(*) OVER () FROM (SELECT 1 AS one, class FROM object) GROUP BY ROLLUP (class, one)
+-- A key of PARTITION BY may start with a subquery.
+SELECT visit_id, SUM(visit_id) OVER (PARTITION BY (SELECT MAX(flags) FROM object WHERE flags < visit_id) + 1), COUNT(*) OVER (PARTITION BY band, NOT EXISTS (SELECT 1 FROM object WHERE flags = visit_id), ((SELECT 1)) ORDER BY visit_id) FROM visit

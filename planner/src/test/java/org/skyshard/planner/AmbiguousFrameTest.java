@@ -38,6 +38,7 @@ class AmbiguousFrameTest {
         x + ra_x | y + dec_x | POINT(l + dx, b + dy)
         l + ra_x | b + dec_x | POINT(ra, dec)
         ra | b | POINT(ra, dec)
+        FLOOR(l * 100) / 100 + dx / 2 | FLOOR(b * 100) / 100 + dy / 2 | POINT(ra, dec)
         DEGREES(ATAN2(SIN(RADIANS(l)), COS(RADIANS(l)))) | DEGREES(ASIN(SIN(RADIANS(b)))) | POINT(ra, dec)
         COORD1(POINT(x, y + b)) | COORD2(POINT(x, y + b)) | POINT(ra, dec)
         CASE WHEN x > 0 THEN l ELSE b END | CASE WHEN x > 0 THEN b ELSE l END | POINT(ra, dec)
@@ -56,6 +57,7 @@ class AmbiguousFrameTest {
         l + dx | b + dy | POINT(l - dx, b - dy) | GALACTIC | POINT('GALACTIC', l - dx, b - dy)
         l | b + dy | POINT(ra, dec) | GALACTIC |
         l + dx / 3600 | b - 0.001 * dy | POINT(ra, dec) | GALACTIC |
+        TRUNC(l, 2) | TRUNC(b, 2) | POINT(ra, dec) | GALACTIC |
         ABS(l) | ABS(b) | POINT(ra, dec) | GALACTIC |
         ra | dec + b | POINT('GALACTIC', 1, 2) | ICRS |
         ra | y + b | POINT(l, b) | ICRS |

@@ -140,13 +140,7 @@ class PlanShapeTest implements PlanningContext {
             """)
     void distributesTheWork(String expectedStages, String expectedText, String sql) {
         QueryPlan plan = new Planner().plan(sql, this).plan();
-        String text = IntStream.range(0, plan.getStagesCount())
-                .mapToObj(stage -> PlanFormatter.describeStage(
-                        plan,
-                        stage,
-                        name -> TestCatalog.WITHOUT_ORPHANS.getTable(name).schema()))
-                .flatMap(List::stream)
-                .collect(Collectors.joining("\n"));
+        String text = describePlan(plan);
         String stages = plan.getStagesList().stream()
                 .map(stage -> stage.getKind().name().charAt(0)
                         + List.of("", "h", "r", "c").get(stage.getOutput().getKindValue()))
@@ -378,6 +372,33 @@ class PlanShapeTest implements PlanningContext {
         assertThat(columns)
                 .extracting(ColumnSchema::ucd)
                 .containsExactly("", "", "pos.galactic.lon", "pos.galactic.lat", "");
+    }
+
+    @Test
+    void ordersJoinsWithAResidualCastAsWithoutIt() {
+        String sql =
+                "SELECT COUNT(*) FROM detection a JOIN detection b ON DISTANCE(a.ra, a.dec, b.ra, b.dec) < 0.05 JOIN object o ON a.object_id = o.object_id"
+                        + " WHERE DISTANCE(o.ra, o.dec, 10, 10) < 0.01 AND %s >= 2";
+        assertThat(listScans(sql.formatted("CAST(b.mjd / o.flux AS INTEGER)")))
+                .isEqualTo(listScans(sql.formatted("ROUND(b.mjd / o.flux)")));
+    }
+
+    private List<String> listScans(String sql) {
+        return describePlan(new Planner().plan(sql, this).plan())
+                .lines()
+                .map(String::strip)
+                .filter(line -> line.startsWith("Scan") || line.startsWith("Prune"))
+                .toList();
+    }
+
+    private static String describePlan(QueryPlan plan) {
+        return IntStream.range(0, plan.getStagesCount())
+                .mapToObj(stage -> PlanFormatter.describeStage(
+                        plan,
+                        stage,
+                        name -> TestCatalog.WITHOUT_ORPHANS.getTable(name).schema()))
+                .flatMap(List::stream)
+                .collect(Collectors.joining("\n"));
     }
 
     @Test

@@ -73,7 +73,14 @@ class QueryErrorsTest {
             SELECT 1 FROM object /*/ WHERE ra > 1 | unterminated comment
             SELECT ra AS x, dec AS x FROM object WHERE x > 5 | alias x is ambiguous
             SELECT SUM(ra) OVER w FROM object WINDOW w AS (PARTITION BY flags), w AS (ORDER BY ra) | window w is defined twice
-            SELECT TOP 5 ra FROM object ORDER BY 'ra' DESC | ORDER BY a string does not sort
+            SELECT TOP 5 ra FROM object ORDER BY 'ra' DESC | ORDER BY a constant does not sort
+            SELECT POINT(glon, glat) FROM (SELECT ra - 266 AS glon, dec + 29 AS glat FROM object) t | glon and glat are derived from different coordinate systems
+            SELECT COORDSYS(POINT(ATAN2(s, c), ASIN(z))) FROM (SELECT AVG(SIN(l)) s, AVG(COS(l)) c, AVG(SIN(b)) z FROM (VALUES (1, 2)) v (l, b)) t | system of a position is ambiguous
+            SELECT ra AS Ab, dec AS aB FROM object WHERE ab > 5 | alias ab is ambiguous
+            SELECT 1 FROM visit WHERE band IN ('g', 'r' 'i') | line 1, column 45: syntax error: two strings
+            SELECT TOP 5 ra FROM object ORDER BY 1.0 | ORDER BY a constant does not sort
+            SELECT 1 FROM object WHERE ra > 0 IS NOT DISTINCT FROM flags > 0 | comparisons cannot be chained
+            SELECT 1 FROM object WHERE flags IS DISTINCT FROM tract > 0 | comparisons cannot be chained
             SELECT 1 FROM previous.object, dr1.visit | cannot mix releases previous and dr1
             SELECT 1 FROM object, object | the table name object is used twice
             SELECT 1 FROM object JOIN visit | a join needs ON or USING
@@ -140,6 +147,13 @@ class QueryErrorsTest {
     void countsLinesAndColumnsInTheOriginalText() {
         assertThatThrownBy(() -> plan("EXPLAIN SELECT DISTINCT TOP 5 ra -- comment\r\nFROM object\n  WHERE nope = 1"))
                 .hasMessage("line 3, column 9: unknown column nope");
+    }
+
+    @Test
+    void failsACastToNumericThatWouldLoseDigits() {
+        assertThatThrownBy(() -> PlanRunner.execute(
+                        TestCatalog.WITH_ORPHANS, PlannerOptions.DEFAULT, "SELECT 9007199254740993::numeric", 0))
+                .hasMessageContaining("use DECIMAL");
     }
 
     @Test

@@ -9,7 +9,7 @@ enum Clause {
     HAVING("HAVING", true, false),
     WINDOW_ARGUMENT("a window function", true, false),
     SELECT("SELECT", true, true),
-    /** ORDER BY and QUALIFY, which follow the select list. */
+    QUALIFY("QUALIFY", true, true),
     ORDER_BY("ORDER BY", true, true),
     SET_ORDER_BY("the ORDER BY of a set operation or parenthesized query", false, false);
 

@@ -1,5 +1,6 @@
 package org.skyshard.planner.binding;
 
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
@@ -21,17 +22,18 @@ final class CoordinateBinder {
     /** A term with at most this constant factor converts arcminutes or a smaller unit to degrees, and is an offset. */
     private static final double MAX_OFFSET_FACTOR = 1.0 / 60;
 
+    /** These can restore a coordinate, as in a circular mean. ACOS is omitted, because it usually gives a distance. */
+    private static final Set<String> TRIGONOMETRIC_FUNCTIONS = Set.of("SIN", "COS", "TAN", "ASIN", "ATAN", "ATAN2");
+
     private final ExpressionBinder expressions;
-    /** True in the arguments of an inverse trigonometric function, which can restore a coordinate from its sine. */
-    private final boolean followsTrigonometry;
+
+    /** Each level of a sum examines all terms below it, which without these caches would take cubic time. */
+    private final IdentityHashMap<SqlNode, Boolean> constantNodes = new IdentityHashMap<>(2);
+
+    private final IdentityHashMap<SqlNode, Boolean> offsetNodes = new IdentityHashMap<>(2);
 
     CoordinateBinder(ExpressionBinder expressions) {
-        this(expressions, false);
-    }
-
-    private CoordinateBinder(ExpressionBinder expressions, boolean followsTrigonometry) {
         this.expressions = expressions;
-        this.followsTrigonometry = followsTrigonometry;
     }
 
     /** Returns a field with the UCD of {@code value}, which is the bound {@code node}; null if it is no coordinate. */
@@ -73,15 +75,11 @@ final class CoordinateBinder {
         if (isSum(call)) {
             return deriveSumUcd(call.getOperandList());
         }
-        if (Set.of("ASIN", "ATAN", "ATAN2").contains(name)) {
-            return CoordinateUcds.markUncertain(CoordinateUcds.combineOperands(
-                    new CoordinateBinder(expressions, true).deriveUcds(call.getOperandList())));
+        if (TRIGONOMETRIC_FUNCTIONS.contains(name)) {
+            return CoordinateUcds.markUncertain(CoordinateUcds.combineOperands(deriveUcds(call.getOperandList())));
         }
         // A conversion to another system needs both coordinates, so arithmetic on only one stays in its system.
-        return CoordinateUcds.combineOperands(deriveUcds(
-                followsTrigonometry && Set.of("SIN", "COS", "TAN").contains(name)
-                        ? call.getOperandList()
-                        : findArithmeticOperands(call)));
+        return CoordinateUcds.combineOperands(deriveUcds(findArithmeticOperands(call)));
     }
 
     /** Beside a term of unknown kind, a coordinate is uncertain: either could be the position, and the other its offset. */
@@ -100,7 +98,7 @@ final class CoordinateBinder {
                     .filter(term -> !readsSingleLetterCoordinate(term))
                     .toList())));
         }
-        return ucds.contains("") && positions.stream().noneMatch(this::isDefinitePosition)
+        return !ucd.isEmpty() && ucds.contains("") && positions.stream().noneMatch(this::isDefinitePosition)
                 ? CoordinateUcds.markUncertain(ucd)
                 : ucd;
     }
@@ -117,6 +115,15 @@ final class CoordinateBinder {
     }
 
     private boolean isOffset(SqlNode node) {
+        Boolean isOffset = offsetNodes.get(node);
+        if (isOffset == null) {
+            isOffset = computeIsOffset(node);
+            offsetNodes.put(node, isOffset);
+        }
+        return isOffset;
+    }
+
+    private boolean computeIsOffset(SqlNode node) {
         if (node instanceof SqlIdentifier identifier) {
             Field field = expressions.findField(identifier);
             return field != null && FieldAnnotations.isDeviation(field);
@@ -149,13 +156,18 @@ final class CoordinateBinder {
         Scalar value = node instanceof SqlNumericLiteral
                 ? expressions.bind(node)
                 : expressions.getScope().boundCalls.get(node);
-        return value != null && Scalars.getColumns(value).isEmpty() ? value : null;
+        return value != null
+                        && constantNodes.computeIfAbsent(node, _ -> !Scalars.contains(value, Column.class::isInstance))
+                ? value
+                : null;
     }
 
+    /** Returns true if {@code l} or {@code b} itself is a factor of {@code node}. */
     private boolean readsSingleLetterCoordinate(SqlNode node) {
         return node instanceof SqlIdentifier identifier
                 ? identifier.names.getLast().length() == 1 && !deriveUcd(node).isEmpty()
                 : node instanceof SqlCall call
+                        && call.isA(Set.of(SqlKind.TIMES, SqlKind.DIVIDE, SqlKind.MINUS_PREFIX))
                         && findArithmeticOperands(call).stream().anyMatch(this::readsSingleLetterCoordinate);
     }
 
@@ -195,6 +207,7 @@ final class CoordinateBinder {
                             "MOD",
                             "ROUND",
                             "TRUNCATE",
+                            "TRUNC",
                             "FLOOR",
                             "CEIL",
                             "CEILING",

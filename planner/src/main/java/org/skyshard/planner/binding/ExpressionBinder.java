@@ -146,14 +146,16 @@ final class ExpressionBinder {
 
     /** Applies {@code function} to the select list item that the identifier denotes here; returns null if it denotes none. */
     <T> @Nullable T mapAlias(SqlIdentifier identifier, java.util.function.Function<SqlNode, @Nullable T> function) {
-        SqlNode aliased = identifier.isSimple() ? scope.aliases.get(Scope.normalizeName(identifier.getSimple())) : null;
-        Field field = aliased == null ? null : findField(identifier);
-        if (aliased == null || (field != null && !isUnusableAfterGrouping(field)) || !activeAliases.add(aliased)) {
+        if (!identifier.isSimple() || scope.getAliases(identifier.getSimple()).isEmpty()) {
             return null;
         }
-        if (scope.repeatedAliases.contains(Scope.normalizeName(identifier.getSimple()))) {
-            throw SqlErrors.create(
-                    identifier, "alias " + identifier + " is ambiguous; the select list defines it twice");
+        Field field = findField(identifier);
+        if (field != null && !isUnusableAfterGrouping(field) && !isHiddenOuterColumn(field)) {
+            return null;
+        }
+        SqlNode aliased = scope.resolveAlias(identifier);
+        if (!activeAliases.add(aliased)) {
+            return null;
         }
         T result = function.apply(aliased);
         activeAliases.remove(aliased);
@@ -217,9 +219,14 @@ final class ExpressionBinder {
                         : NameSuggestions.formatSuggestion(identifier.names.getLast(), visibleNames)));
     }
 
+    /** In QUALIFY, an alias hides a column of an enclosing query. In the clauses of standard SQL, it does not. */
+    private boolean isHiddenOuterColumn(Field field) {
+        return scope.clause == Clause.QUALIFY && activeAliases.isEmpty() && !scope.fields.contains(field);
+    }
+
     /** In {@code SELECT AVG(x) AS x ... HAVING x > 0}, only the alias can be meant. */
     private boolean isUnusableAfterGrouping(Field field) {
-        return (scope.clause == Clause.HAVING || scope.clause == Clause.ORDER_BY)
+        return (scope.clause == Clause.HAVING || scope.clause == Clause.QUALIFY || scope.clause == Clause.ORDER_BY)
                 && activeAliases.isEmpty()
                 && scope.isAggregated()
                 && scope.fields.contains(field)

@@ -32,13 +32,18 @@ public final class FieldAnnotations {
     public static Field renameField(Field field, String name, List<Field> tableFields) {
         Field renamed = field.withName(name);
         String ucd = field.schema().ucd();
-        return name.equalsIgnoreCase(field.getName()) || !(ucd.isEmpty() || CoordinateUcds.isUncertain(ucd))
-                ? renamed
-                : renamed.withAnnotations(
-                        field.schema().unit(),
-                        findCoordinateUcd(field, tableFields),
-                        field.schema().description(),
-                        field.position());
+        if (name.equalsIgnoreCase(field.getName())
+                || !(ucd.isEmpty()
+                        || CoordinateUcds.isUncertain(ucd)
+                        || ucd.endsWith(CoordinateUcds.ARITHMETIC_SUFFIX))) {
+            return renamed;
+        }
+        String coordinateUcd = findCoordinateUcd(field, tableFields);
+        return renamed.withAnnotations(
+                field.schema().unit(),
+                coordinateUcd.isEmpty() ? ucd : coordinateUcd,
+                field.schema().description(),
+                field.position());
     }
 
     /** As {@link #renameField}, for a select list, where a name implies no system unless {@code outputNames} has the other coordinate. */
@@ -115,14 +120,17 @@ public final class FieldAnnotations {
         SkyFrame frame = CoordinateUcds.findFrame(ucd);
         for (boolean isLongitude : List.of(true, false)) {
             if (frame != null && CoordinateUcds.isAxis(ucd, isLongitude)) {
-                return CoordinateUcds.getUcd(frame, isLongitude)
-                        + (ucd.contains(CoordinateUcds.ARITHMETIC_SUFFIX) ? CoordinateUcds.ARITHMETIC_SUFFIX : "");
+                String axisUcd = CoordinateUcds.getUcd(frame, isLongitude);
+                // Arithmetic can be a conversion to the system that the result's name implies.
+                return ucd.contains(CoordinateUcds.ARITHMETIC_SUFFIX)
+                        ? CoordinateUcds.combineOperands(List.of(axisUcd, findUcdByName(field, tableFields)))
+                        : axisUcd;
             }
         }
         if (ucd.equals(CoordinateUcds.MIXED)) {
             return ucd;
         }
-        String namedUcd = hasCoordinateName(field) ? findUcdByName(field, tableFields) : "";
+        String namedUcd = findUcdByName(field, tableFields);
         return namedUcd.isEmpty() && CoordinateUcds.isUncertain(ucd) ? ucd : namedUcd;
     }
 
@@ -134,6 +142,9 @@ public final class FieldAnnotations {
     }
 
     private static String findUcdByName(Field field, List<Field> tableFields) {
+        if (!hasCoordinateName(field)) {
+            return "";
+        }
         for (Field other : tableFields) {
             SkyFrame asLongitude = CoordinateSystem.findFrameByNames(field.getName(), other.getName());
             SkyFrame frame = asLongitude != null

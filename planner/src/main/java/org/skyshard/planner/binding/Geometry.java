@@ -157,7 +157,10 @@ public record Geometry(
         Scalar radius = Scalars.createCase(
                 isAtMost(HALF_TURN, getRadius()), HALF_TURN, isAtMost(getRadius(), ZERO), ZERO, getRadius());
         Scalar sine = apply(Function.SIN, apply(Function.RADIANS, apply(Function.MULTIPLY, radius, Constant.of(0.5))));
-        return apply(Function.MULTIPLY, apply(Function.MULTIPLY, sine, sine), Constant.of(360 * 360 / Math.PI));
+        return Scalars.createCase(
+                Scalars.createPredicate(Function.IS_NULL, apply(Function.ADD, components.get(0), components.get(1))),
+                Constant.createNull(ValueType.DOUBLE),
+                apply(Function.MULTIPLY, apply(Function.MULTIPLY, sine, sine), Constant.of(360 * 360 / Math.PI)));
     }
 
     /** Returns the distance between the centers of two points or circles. */

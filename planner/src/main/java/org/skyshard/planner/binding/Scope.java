@@ -28,14 +28,15 @@ import org.skyshard.planner.syntax.SqlErrors;
  * call is bound as a placeholder column, which the operator later defines.
  */
 final class Scope {
+    record Alias(SqlIdentifier name, SqlNode expression) {}
+
     final @Nullable Scope parent;
     final List<Field> fields;
 
     /** WITH queries, select list aliases and named windows, by lower-case name. */
     final Map<String, BoundQuery> commonTables = new HashMap<>();
 
-    final Map<String, SqlNode> aliases = new HashMap<>();
-    final Set<String> repeatedAliases = new HashSet<>();
+    final Map<String, List<Alias>> aliases = new HashMap<>();
     final Map<String, SqlWindow> namedWindows = new HashMap<>();
 
     final Map<Aggregation, Column> aggregates = new LinkedHashMap<>();
@@ -94,6 +95,26 @@ final class Scope {
         }
         throw SqlErrors.create(
                 identifier, "column " + identifier + " is ambiguous; qualify it with a table name or alias");
+    }
+
+    /** Returns the aliases that equal {@code name} in any letter case. */
+    List<Alias> getAliases(String name) {
+        return aliases.isEmpty() ? List.of() : aliases.getOrDefault(normalizeName(name), List.of());
+    }
+
+    /** Returns the expression of the alias {@code identifier}, which must exist. Letter case only decides between several matches. */
+    SqlNode resolveAlias(SqlIdentifier identifier) {
+        List<Alias> matches = getAliases(identifier.getSimple());
+        if (matches.size() > 1) {
+            matches = matches.stream()
+                    .filter(alias -> alias.name().getSimple().equals(identifier.getSimple()))
+                    .toList();
+        }
+        if (matches.size() != 1) {
+            throw SqlErrors.create(
+                    identifier, "alias " + identifier + " is ambiguous; the select list defines it twice");
+        }
+        return matches.getFirst().expression();
     }
 
     /** Returns the fields of this scope and of the enclosing ones. */

@@ -11,6 +11,7 @@ import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWindow;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +89,7 @@ final class SelectBinder {
                 () -> selectList.getItems().stream().map(selectList::bindItem).toList());
         expressions.getQueries().getSelectedColumns().addSelect(select, scope, outputs);
         Scalar having = expressions.bindCondition(Clause.HAVING, select.getHaving());
-        Scalar qualify = expressions.bindCondition(Clause.ORDER_BY, select.getQualify());
+        Scalar qualify = expressions.bindCondition(Clause.QUALIFY, select.getQualify());
         List<WindowBinder.SortExpression> order = bindOrder(Clause.ORDER_BY, select, suffix, selectList, outputs);
 
         boolean aggregated =
@@ -107,10 +108,11 @@ final class SelectBinder {
         List<WindowBinder.SortExpression> order = new ArrayList<>();
         for (SqlNode node : suffix.order()) {
             OrderItem key = OrderItem.parse(node);
-            if (key.expression() instanceof SqlCharStringLiteral) {
+            if (key.expression() instanceof SqlCharStringLiteral
+                    || (key.expression() instanceof SqlNumericLiteral number && !number.isExact())) {
                 throw SqlErrors.create(
                         key.expression(),
-                        "ORDER BY a string does not sort; write a column name without quotes, or in double quotes");
+                        "ORDER BY a constant does not sort; write a position, or a column name without quotes, or in double quotes");
             }
             SelectList.Item item = selectList.findByOrdinal(key.expression());
             if (clause == Clause.SET_ORDER_BY

@@ -37,11 +37,13 @@ final class SelectList {
                 expandStar(identifier);
             } else if (node.getKind() == SqlKind.AS) {
                 SqlNode expression = ((SqlCall) node).operand(0);
-                String alias = ((SqlCall) node).<SqlIdentifier>operand(1).getSimple();
-                if (expressions.getScope().aliases.putIfAbsent(Scope.normalizeName(alias), expression) != null) {
-                    expressions.getScope().repeatedAliases.add(Scope.normalizeName(alias));
-                }
-                items.add(new Item(alias, expression, null));
+                SqlIdentifier alias = ((SqlCall) node).operand(1);
+                expressions
+                        .getScope()
+                        .aliases
+                        .computeIfAbsent(Scope.normalizeName(alias.getSimple()), _ -> new ArrayList<>())
+                        .add(new Scope.Alias(alias, expression));
+                items.add(new Item(alias.getSimple(), expression, null));
             } else {
                 items.add(new Item(deriveName(node), node, null));
             }
@@ -62,8 +64,8 @@ final class SelectList {
         Field source = node instanceof SqlIdentifier identifier ? expressions.findField(identifier) : null;
         if (source != null && source.column() == value) {
             // An unaliased column keeps the letter case of its definition.
-            boolean aliased = !expressions.getScope().aliases.isEmpty()
-                    && expressions.getScope().aliases.get(Scope.normalizeName(item.name())) == node;
+            boolean aliased = expressions.getScope().getAliases(item.name()).stream()
+                    .anyMatch(alias -> alias.expression() == node);
             boolean named = aliased || !item.name().equalsIgnoreCase(source.getName());
             String name = named ? item.name() : source.getName();
             return new Output(
@@ -131,6 +133,10 @@ final class SelectList {
         List<Item> matches = items.stream()
                 .filter(item -> item.name().equalsIgnoreCase(identifier.getSimple()))
                 .toList();
+        if (matches.stream().noneMatch(item -> item.name().equals(identifier.getSimple()))
+                && selectsColumnByCase(identifier)) {
+            return null;
+        }
         if (matches.size() > 1
                 && matches.stream()
                                 .map(item -> bindItem(item).value())
@@ -145,6 +151,28 @@ final class SelectList {
             }
         }
         return matches.isEmpty() ? null : matches.getFirst();
+    }
+
+    /**
+     * Returns true if {@code identifier} has exactly the name of a column, and its letter case is significant: the column's table
+     * also has the name in another case, or it is quoted and no unquoted alias folds to it.
+     */
+    private boolean selectsColumnByCase(SqlIdentifier identifier) {
+        Scope scope = expressions.getScope();
+        String name = identifier.getSimple();
+        List<Field> variants = scope.fields.stream()
+                .filter(field -> field.getName().equalsIgnoreCase(name))
+                .toList();
+        boolean isQuoted = identifier.isComponentQuoted(0)
+                && scope.getAliases(name).stream()
+                        .noneMatch(
+                                alias -> !alias.name().isComponentQuoted(0) && name.equals(Scope.normalizeName(name)));
+        return variants.stream()
+                .filter(field -> field.getName().equals(name))
+                .anyMatch(field -> isQuoted
+                        || variants.stream()
+                                .anyMatch(other -> !other.getName().equals(name)
+                                        && other.qualifier().equals(field.qualifier())));
     }
 
     private void expandStar(SqlIdentifier star) {

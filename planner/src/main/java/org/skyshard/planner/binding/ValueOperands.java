@@ -27,6 +27,7 @@ final class ValueOperands {
             default ->
                 switch (ExpressionBinder.getFunctionName(call)) {
                     case "COALESCE", "IFNULL", "GREATEST", "LEAST" -> operands;
+                    case "REGR_AVGX" -> operands.subList(1, 2);
                     case "LAG", "LEAD" ->
                         Stream.concat(
                                         operands.stream().limit(1),
@@ -37,6 +38,9 @@ final class ValueOperands {
                             "MAX",
                             "AVG",
                             "MEDIAN",
+                            "PERCENTILE_CONT",
+                            "PERCENTILE_DISC",
+                            "REGR_AVGY",
                             "QUANTILE_CONT",
                             "QUANTILE_DISC",
                             "ARG_MIN",

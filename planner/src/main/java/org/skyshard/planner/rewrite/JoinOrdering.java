@@ -39,6 +39,9 @@ final class JoinOrdering {
 
     private record Candidate(Relation.Join join, Locality locality, double rowCount) {}
 
+    /** A conjunct that can fail, and is therefore evaluated only after the tables with {@code columns} are joined. */
+    private record DeferredConjunct(Scalar conjunct, List<Column> columns) {}
+
     private final Estimator estimator;
     private final PlannerOptions options;
     private final ChunkMaps chunkMaps;
@@ -52,7 +55,8 @@ final class JoinOrdering {
     Relation rewrite(Relation relation) {
         List<Relation> components = new ArrayList<>();
         List<Scalar> conjuncts = new ArrayList<>();
-        flatten(relation, false, components, conjuncts);
+        List<DeferredConjunct> deferred = new ArrayList<>();
+        flatten(relation, false, components, conjuncts, deferred);
         if (components.size() < 3 || components.size() > MAXIMUM_RELATIONS) {
             return Relations.mapInputs(relation, this::rewrite);
         }
@@ -60,37 +64,70 @@ final class JoinOrdering {
         while (components.size() > 1) {
             Relation.Join join = chooseJoin(components, conjuncts);
             conjuncts.removeAll(Scalars.getConjuncts(join.condition()));
-            components.replaceAll(component -> component == join.left() ? join : component);
+            Relation filtered = applyDeferred(join, deferred);
+            components.replaceAll(component -> component == join.left() ? filtered : component);
             components.removeIf(component -> component == join.right());
         }
         return components.getFirst();
     }
 
+    /** Filters {@code join} by the conjuncts whose tables it has, and removes those from {@code deferred}. */
+    private static Relation applyDeferred(Relation.Join join, List<DeferredConjunct> deferred) {
+        if (deferred.isEmpty()) {
+            return join;
+        }
+        Set<Column> columns = new HashSet<>(join.getColumns());
+        List<Scalar> ready = new ArrayList<>();
+        deferred.removeIf(entry -> columns.containsAll(entry.columns()) && ready.add(entry.conjunct()));
+        return ready.isEmpty() ? join : new Relation.Filter(join, Scalars.conjoin(ready));
+    }
+
     /**
-     * @param guardsFailure true if an enclosing condition can fail for the rows of {@code relation}. Its joins then stay
+     * @param guardsFailure true if the key of an enclosing join can fail for the rows of {@code relation}. Its joins then stay
      *     together, since they may drop those rows, unless that would force a product
      */
     private static void flatten(
-            Relation relation, boolean guardsFailure, List<Relation> components, List<Scalar> conjuncts) {
-        if (relation instanceof Relation.Join join
-                && join.type() == JoinType.INNER
-                && (!guardsFailure || containsProduct(join))) {
-            for (Relation input : join.getInputs()) {
-                flatten(input, guardsFailure || canFailForInput(join, input), components, conjuncts);
-            }
-            conjuncts.addAll(Scalars.getConjuncts(join.condition()));
-        } else {
+            Relation relation,
+            boolean guardsFailure,
+            List<Relation> components,
+            List<Scalar> conjuncts,
+            List<DeferredConjunct> deferred) {
+        if (!(relation instanceof Relation.Join join && join.type() == JoinType.INNER)
+                || (guardsFailure && !containsProduct(join))) {
             components.add(relation);
+            return;
         }
+        List<Scalar> kept = new ArrayList<>();
+        List<Scalar> residuals = new ArrayList<>();
+        for (Scalar conjunct : Scalars.getConjuncts(join.condition())) {
+            (isFallibleResidual(join, conjunct) ? residuals : kept).add(conjunct);
+        }
+        for (Relation input : join.getInputs()) {
+            boolean canFail = kept.stream().anyMatch(conjunct -> canFailForInput(join, conjunct, input));
+            flatten(input, guardsFailure || canFail, components, conjuncts, deferred);
+        }
+        conjuncts.addAll(kept);
+        residuals.forEach(conjunct -> deferred.add(new DeferredConjunct(conjunct, join.getColumns())));
     }
 
-    private static boolean canFailForInput(Relation.Join join, Relation input) {
-        return Scalars.contains(
-                join.condition(),
-                term -> term instanceof Call call
-                        && Scalars.isFallible(call)
-                        && Scalars.referencesAny(call, input.getColumns())
-                        && Failures.canFail(join, call));
+    /** Returns true if {@code conjunct} can fail, and {@code join} finds its pairs by another one. */
+    private static boolean isFallibleResidual(Relation.Join join, Scalar conjunct) {
+        return join.getInputs().stream().anyMatch(input -> canFailForInput(join, conjunct, input))
+                && isProduct(
+                        JoinCondition.analyze(new Relation.Join(JoinType.INNER, join.left(), join.right(), conjunct)))
+                && !isProduct(JoinCondition.analyze(join));
+    }
+
+    /** Returns true if {@code input} is an inner join, and {@code conjunct} can fail for its columns. */
+    private static boolean canFailForInput(Relation.Join join, Scalar conjunct, Relation input) {
+        return input instanceof Relation.Join inner
+                && inner.type() == JoinType.INNER
+                && Scalars.contains(
+                        conjunct,
+                        term -> term instanceof Call call
+                                && Scalars.isFallible(call)
+                                && Scalars.referencesAny(call, input.getColumns())
+                                && Failures.canFail(join, call));
     }
 
     private static boolean containsProduct(Relation relation) {

@@ -4,6 +4,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.AND;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.AS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CASE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COMMA;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DISTINCT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DOT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.END;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.EQ;
@@ -14,6 +15,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.GE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.GT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IDENTIFIER;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.INNER;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.JOIN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LEFT;
@@ -21,6 +23,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.NE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.NE2;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.NOT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.NULL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.OR;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.QUOTED_IDENTIFIER;
@@ -68,7 +71,13 @@ final class ForeignSyntax {
                 followsComparison = false;
             } else if (kind == RPAREN || kind == END) {
                 followsComparison = !enclosing.isEmpty() && enclosing.pop();
-            } else if (kind == AND || kind == OR || ConnectiveGrouping.startsExpression(kind)) {
+            } else if (kind == FROM && Keywords.getKind(tokens, index - 1) == DISTINCT) {
+                followsComparison = true;
+            } else if (kind == AND
+                    || kind == OR
+                    || kind == NOT
+                    || kind == IS
+                    || ConnectiveGrouping.startsExpression(kind)) {
                 followsComparison = false;
             } else if (COMPARISONS.contains(kind) && !COMPARISONS.contains(Keywords.getKind(tokens, index - 1))) {
                 int next = Keywords.getKind(tokens, index + 1);

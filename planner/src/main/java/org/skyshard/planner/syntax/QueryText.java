@@ -8,6 +8,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.GT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IDENTIFIER;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LEFTSHIFT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LPAREN;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.QUOTED_STRING;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.RPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.SEMICOLON;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.UNSIGNED_INTEGER_LITERAL;
@@ -145,6 +146,15 @@ public final class QueryText {
                     token.beginLine, token.beginColumn, "a number has more than " + MAXIMUM_NUMBER_LENGTH + " digits");
         }
         Token previous = tokens.isEmpty() ? token : tokens.getLast();
+        if (token != previous
+                && token.kind == QUOTED_STRING
+                && previous.kind == QUOTED_STRING
+                && token.beginLine == previous.endLine) {
+            throw SqlErrors.createAt(
+                    token.beginLine,
+                    token.beginColumn,
+                    "syntax error: two strings on one line need a comma or || between them");
+        }
         boolean isAdjacent = token.beginLine == previous.endLine && token.beginColumn == previous.endColumn + 1;
         if (isAdjacent && previous.kind == GT && token.kind == GT) {
             // The lexer has no right shift, so the image distinguishes the two shifts.

@@ -27,6 +27,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.MINUS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.NOT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.NULLS;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.NUMERIC;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.OFFSET;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.OR;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ORDER;
@@ -74,7 +75,7 @@ final class TokenAdapter {
         }
         ForeignSyntax.checkComparisons(output);
         return ConnectiveGrouping.groupOperands(
-                ClauseCompletion.completeClauses(OperandGrouping.groupOperands(output)));
+                ClauseCompletion.completeClauses(OperandGrouping.groupOperands(PartitionKeys.wrapSubqueries(output))));
     }
 
     Set<SqlParserPos> getGroupsFrames() {
@@ -110,6 +111,8 @@ final class TokenAdapter {
             case VERTICAL_BAR -> token.kind = CARET;
             case CARET ->
                 throw SqlErrors.create(token.beginColumn, "the operator ^ is not supported; use POWER or BIT_XOR");
+            // Without a precision, NUMERIC is no DECIMAL here, so the binder must see its name.
+            case NUMERIC -> token.kind = Keywords.getKind(input, index + 1) == LPAREN ? NUMERIC : IDENTIFIER;
             case RPAREN -> owners.poll();
             case IDENTIFIER -> ForeignSyntax.checkIdentifier(input, index);
             case IGNORE, RESPECT -> {

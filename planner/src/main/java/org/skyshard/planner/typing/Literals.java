@@ -31,7 +31,10 @@ public final class Literals {
             return bindNumber(text.getNumber(number), number.isExact());
         }
         if (literal instanceof SqlUnknownLiteral timestamp) {
-            return Coercions.convertLiteral(Constant.of(timestamp.getValue()), ValueType.TIMESTAMP);
+            Scalar value = Coercions.convertLiteral(Constant.of(timestamp.getValue()), ValueType.TIMESTAMP);
+            return timestamp.tag.equals("DATE")
+                    ? Simplifier.simplify(TimestampFunctions.truncateTimestamp(CalendarUnit.DAY, value))
+                    : value;
         }
         return switch (literal.getTypeName()) {
             case NULL -> Constant.createNull(Types.NULL);
@@ -59,6 +62,9 @@ public final class Literals {
             return TimestampFunctions.truncateTimestamp(
                     CalendarUnit.DAY, Coercions.castExplicitly(value, ValueType.TIMESTAMP));
         }
+        if (name.equalsIgnoreCase("NUMERIC")) {
+            return bindNumericCast(value);
+        }
         ValueType type = switch (name.toUpperCase(Locale.ROOT)) {
             case "BOOLEAN", "BOOL" -> ValueType.BOOLEAN;
             case "SMALLINT", "INT2" -> ValueType.SMALLINT;
@@ -74,6 +80,18 @@ public final class Literals {
                         + " BIGINT, REAL, DOUBLE, DECIMAL, VARCHAR and TIMESTAMP");
         };
         return Coercions.castExplicitly(value, type);
+    }
+
+    /** PostgreSQL's NUMERIC keeps both the fraction and all digits. A DOUBLE does so for integers below 2^53. */
+    private static Scalar bindNumericCast(Scalar value) {
+        Scalar number = Coercions.castExplicitly(value, ValueType.DOUBLE);
+        return Types.isFloatingPoint(value.type())
+                ? number
+                : Scalars.createFailure(
+                        Scalars.createPredicate(
+                                Function.GREATER_OR_EQUAL, Scalars.apply(Function.ABS, number), Constant.of(0x1p53)),
+                        "CAST to NUMERIC would round an integer of 2^53 or more; use DECIMAL to keep its digits, or DOUBLE",
+                        number);
     }
 
     public static long requireInteger(String name, Scalar value) {

@@ -102,7 +102,7 @@ final class GeometryGenerator {
                 createInexact(
                         createAlternatives(
                                 "AREA(CIRCLE(" + position + ", " + size + "))",
-                                "(360 * degrees(1 - cos(radians(" + size + "))))"),
+                                "(360 * degrees(1 - cos(radians(" + size + "))) + 0 * " + position.ra() + ")"),
                         5e4);
             case 3 ->
                 createInexact(
