@@ -5,14 +5,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
-import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.registry.KnownWorkers;
 import org.skyshard.cluster.release.CatalogStore;
 
 /**
  * Distinguishes an empty worker directory that has a new worker ID from a copy of it, whose original may merely be down. Each start
- * stores a random token in the directory and in the metadata store. A copy has another inode, and a disk image has an outdated token.
+ * writes a random text to a file, and stores it with the inode and status change time of that file in the metadata store. No copy of the file keeps
+ * that time, and a disk image has an outdated text.
  */
 record RenameDetector(MetadataStore metadata, Path directory) {
     private static final String TOKEN_FILE_NAME = "skyshard-start";
@@ -23,22 +23,22 @@ record RenameDetector(MetadataStore metadata, Path directory) {
         if (new CatalogStore(metadata).readLatestCatalog().catalog().getReleasesCount() > 0) {
             return;
         }
-        Path file = directory.resolve(TOKEN_FILE_NAME);
-        String suffix = "@" + readInode();
         formerWorkerId
-                .filter(id -> KnownWorkers.findStartToken(metadata, id)
-                        .equals(Optional.of(DirectoryIdentity.readFile(file) + suffix)))
+                .filter(id -> KnownWorkers.findStartToken(metadata, id).equals(Optional.of(readToken())))
                 .ifPresent(id -> KnownWorkers.forgetAbsentWorker(metadata, id));
-        String token = UUID.randomUUID().toString();
-        KnownWorkers.recordStartToken(metadata, workerId, token + suffix);
-        DirectoryIdentity.writeFile(file, token);
+        DirectoryIdentity.writeFile(
+                directory.resolve(TOKEN_FILE_NAME), UUID.randomUUID().toString());
+        KnownWorkers.recordStartToken(metadata, workerId, readToken());
     }
 
-    private Object readInode() {
+    /** Returns a token that matches no other if the file is absent, as on a full disk. */
+    private String readToken() {
+        Path file = directory.resolve(TOKEN_FILE_NAME);
         try {
-            return Files.getAttribute(directory, "unix:ino");
-        } catch (IOException failure) {
-            throw LocalFileStore.convertFailure(directory.toString(), failure);
+            return DirectoryIdentity.readFile(file) + " " + Files.getAttribute(file, "unix:ino") + " "
+                    + Files.getAttribute(file, "unix:ctime");
+        } catch (IOException _) {
+            return UUID.randomUUID().toString();
         }
     }
 }

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -267,6 +268,24 @@ class DirectoryIdentityTest {
         cluster.stopNode("worker-1");
         for (Path file : image.keySet()) {
             Files.write(file, image.get(file));
+        }
+        Files.move(directory.resolve("worker-1"), directory.resolve("worker-2"));
+
+        cluster.startNode("worker-2", "worker-0", Map.of());
+
+        assertThat(coordinator.getReleaseCatalog().createReplicaPolicy().listMissingWorkers())
+                .containsExactly("worker-1");
+    }
+
+    /** The root directories of two volumes have the same inode number, so this test copies the files within one directory. */
+    @Test
+    void keepsFailureDomainOfWorkerWhoseFilesWereCopiedToAnotherVolume() throws IOException {
+        ClusterRuntime coordinator = cluster.startNode("coordinator-0");
+        cluster.startWorkers(2);
+        cluster.stopNode("worker-1");
+        for (Path file : listTopLevelFiles("worker-1")) {
+            Path original = Files.move(file, directory.resolve(file.getFileName()));
+            Files.copy(original, file, StandardCopyOption.COPY_ATTRIBUTES);
         }
         Files.move(directory.resolve("worker-1"), directory.resolve("worker-2"));
 
