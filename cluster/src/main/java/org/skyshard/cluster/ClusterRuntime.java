@@ -34,7 +34,7 @@ import org.skyshard.cluster.release.CatalogStore;
 import org.skyshard.cluster.release.LeasedReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseServices;
-import org.skyshard.cluster.replica.ReplicaReconciler;
+import org.skyshard.cluster.replica.ReconcilerSupervisor;
 import org.skyshard.cluster.replica.WorkerReleases;
 import org.skyshard.cluster.rpc.CounterService;
 import org.skyshard.cluster.rpc.GrpcChannels;
@@ -75,7 +75,7 @@ public class ClusterRuntime implements AutoCloseable {
     private final ZooKeeperStore metadata;
     private final ReleaseServices services;
     private volatile @Nullable LeasedReleaseCatalog releaseCatalog;
-    private volatile @Nullable ReplicaReconciler reconciler;
+    private volatile @Nullable ReconcilerSupervisor reconciler;
     private volatile @Nullable NodeRegistration registration;
 
     /** Opens the data directory, starts the RPC server, and waits without a timeout for a metadata quorum. */
@@ -307,7 +307,7 @@ public class ClusterRuntime implements AutoCloseable {
 
     private void startReleaseComponents() {
         if (configuration.role() == NodeRole.WORKER) {
-            ReplicaReconciler created = retryUntilAvailable(() -> new ReplicaReconciler(services));
+            ReconcilerSupervisor created = retryUntilAvailable(() -> new ReconcilerSupervisor(services));
             resources.push(created::close);
             server.addDiskBoundService(created.createService());
             resources.push(services.replicatedFiles()

@@ -44,8 +44,9 @@ public final class LocalFileStore implements FileStore {
     private final List<DataDirectory> directories;
     private final long reservedBytes;
 
-    /** Two moves of one name to different disks would otherwise delete each other's file. */
-    private final Striped<Lock> nameLocks = Striped.lock(64);
+    /** Two moves of one name to different disks would otherwise delete each other's file. The key includes the responsive disks,
+     * so that a move which is blocked on a hung one delays no later move. */
+    private final Striped<Lock> nameLocks = Striped.lazyWeakLock(1 << 16);
 
     private final AtomicLong temporaryFileCount = new AtomicLong();
 
@@ -172,7 +173,7 @@ public final class LocalFileStore implements FileStore {
 
     @Override
     public void moveFile(Path temporaryPath, String name) throws IOException {
-        Lock lock = nameLocks.get(name);
+        Lock lock = nameLocks.get(List.of(name, listResponsiveDirectories()));
         lock.lock();
         try {
             replaceFile(temporaryPath, name);

@@ -2,14 +2,12 @@ package org.skyshard.cluster.replica;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
-import io.grpc.BindableService;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -32,10 +30,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A worker's {@link WorkerReleases}. One thread follows the catalog: it deletes dropped releases, keeps a {@link
+ * Maintains a worker's replicas. One thread follows the catalog: it deletes dropped releases, keeps a {@link
  * ReplicaInventory} of each other release, and passes the missing and damaged replicas to the {@link CopyScheduler}.
  */
-public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
+final class ReplicaReconciler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
     private static final Duration FULL_PASS_INTERVAL = Duration.ofSeconds(30);
@@ -44,7 +42,8 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
     private final CatalogStore store;
     private final CatalogFiles catalogFiles;
     private final Map<String, ReplicaInventory> inventoriesByHash = new ConcurrentHashMap<>();
-    private final List<Consumer<String>> invalidationListeners = new CopyOnWriteArrayList<>();
+    private final Consumer<String> invalidationListener;
+    private final ReplicaService service;
     private final BackgroundTask task = new BackgroundTask("replica-reconciler", RETRY_INTERVAL, this::runPass);
     private final CopyScheduler copies;
     private final ReplicaScrubber scrubber;
@@ -59,7 +58,8 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
     private volatile boolean firstPassFinished;
     private long nextFullPassNanos = System.nanoTime() + FULL_PASS_INTERVAL.toNanos();
 
-    public ReplicaReconciler(ReleaseServices services) {
+    ReplicaReconciler(ReleaseServices services, Consumer<String> invalidationListener) {
+        this.invalidationListener = invalidationListener;
         this.services = services;
         store = new CatalogStore(services.metadata());
         catalogFiles = new CatalogFiles(services);
@@ -79,27 +79,31 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
                 this::recordDamage,
                 this::scrubCatalogFiles);
         deleter = new SurplusReplicaDeleter(services, inventoriesByHash.values(), copies, this::invalidateFile);
+        service = new ReplicaService(services, catalogFiles, this);
         task.start();
         task.requestRun();
     }
 
-    /** Waits until the inventory was compared with the catalog and repaired. A longer repair continues afterwards. */
-    public void awaitFirstPass(Duration timeout) {
+    /** Waits until the inventory was compared with the catalog. */
+    void awaitInventory(Duration timeout) {
+        var _ = Concurrency.waitUntil(() -> firstPassFinished, timeout);
+    }
+
+    void awaitFirstPass(Duration timeout) {
         if (!Concurrency.waitUntil(() -> firstPassFinished && copies.isIdle(), timeout)) {
             LOG.info("{} files are still being restored", countMissingFiles());
         }
     }
 
-    public BindableService createService() {
-        return new ReplicaService(services, catalogFiles, this);
+    ReplicaService getService() {
+        return service;
     }
 
-    public boolean isDraining(String workerId) {
+    boolean isDraining(String workerId) {
         return snapshot.catalog().getDrainingWorkerIdsList().contains(workerId);
     }
 
-    @Override
-    public ReleaseManifest getManifest(String manifestHash) {
+    ReleaseManifest getManifest(String manifestHash) {
         ReleaseManifest cached = catalogFiles.findCachedManifest(manifestHash);
         if (cached != null) {
             return cached;
@@ -107,8 +111,7 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
         return catalogFiles.loadManifest(getRecord(manifestHash));
     }
 
-    @Override
-    public Placement getPlacement(String manifestHash) {
+    Placement getPlacement(String manifestHash) {
         return catalogFiles.loadPlacement(getRecord(manifestHash).getPlacement());
     }
 
@@ -117,17 +120,6 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
                 .or(() -> store.readLatestCatalog().findByHash(manifestHash))
                 .orElseThrow(() -> new SkyshardException(
                         ErrorCode.UNAVAILABLE, "the release with manifest hash " + manifestHash + " was dropped"));
-    }
-
-    @Override
-    public void reportDamagedFile(String manifestHash, String fileName) {
-        recordDamage(fileName);
-    }
-
-    @Override
-    public Subscription addInvalidationListener(Consumer<String> listener) {
-        invalidationListeners.add(listener);
-        return () -> invalidationListeners.remove(listener);
     }
 
     @Override
@@ -204,7 +196,7 @@ public final class ReplicaReconciler implements WorkerReleases, AutoCloseable {
     }
 
     private void invalidateFile(String name) {
-        invalidationListeners.forEach(listener -> listener.accept(name));
+        invalidationListener.accept(name);
     }
 
     private void runPass() {
