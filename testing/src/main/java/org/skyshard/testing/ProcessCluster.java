@@ -150,6 +150,13 @@ public final class ProcessCluster implements AutoCloseable {
         restartWithSettings(changedSettings, nodeId);
     }
 
+    /** Stops all workers, and starts them with some settings replaced; returns when they serve. */
+    public void restartWorkers(Map<String, String> changedSettings) throws IOException {
+        String[] workerIds = listNodeIds(NodeRole.WORKER).toArray(String[]::new);
+        stopNodes(workerIds);
+        restartWithSettings(changedSettings, workerIds);
+    }
+
     /** Like {@link #restartNodes}, with some settings replaced. */
     public synchronized void restartWithSettings(Map<String, String> changedSettings, String... nodeIds)
             throws IOException {

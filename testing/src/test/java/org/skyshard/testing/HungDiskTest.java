@@ -31,8 +31,8 @@ class HungDiskTest {
 
     @BeforeEach
     void startCluster() throws Exception {
-        cluster = ProcessCluster.startCluster(
-                directory.resolve("cluster"), 1, 2, 1, Map.of("disk.timeout", "4s"), NodeDebugger.AGENT_OPTION);
+        cluster =
+                ProcessCluster.startCluster(directory.resolve("cluster"), 1, 2, 1, Map.of(), NodeDebugger.AGENT_OPTION);
         client = new TapClient(cluster.getUrl(0));
     }
 
@@ -70,6 +70,8 @@ class HungDiskTest {
 
     @Test
     void leavesTheMembershipUntilItsDiskResponds() throws Exception {
+        cluster.stopNodes("coordinator-0");
+        cluster.restartNode("coordinator-0", Map.of("disk.timeout", "4s"));
         publishRelease();
         try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
             debugger.addBreakpoint("cluster.DiskWatchdog.writeProbe");
@@ -95,7 +97,7 @@ class HungDiskTest {
         }
         cluster.stopNodes("worker-0");
         cluster.restartWithSettings(
-                Map.of("disk.extra_directories", disk.getParent().toString()), "worker-0");
+                Map.of("disk.extra_directories", disk.getParent().toString(), "disk.timeout", "4s"), "worker-0");
         await().atMost(TIMEOUT)
                 .until(() -> new ObjectMapper()
                                 .readTree(client.getText("/admin/counters"))

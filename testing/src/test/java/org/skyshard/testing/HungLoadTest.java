@@ -15,9 +15,15 @@ import org.skyshard.coordinator.release.LoadOptions;
 class HungLoadTest {
     @Test
     void namesTheHangIfAUnitHangsOnOneWorkerAfterAnother(@TempDir Path directory) throws Exception {
-        try (ProcessCluster cluster = ProcessCluster.startCluster(
-                        directory, 1, 1, 3, Map.of("disk.timeout", "4s"), NodeDebugger.AGENT_OPTION);
-                TapClient client = new TapClient(cluster.getUrl(0));
+        try (ProcessCluster cluster =
+                ProcessCluster.startCluster(directory, 1, 1, 3, Map.of(), NodeDebugger.AGENT_OPTION)) {
+            cluster.restartWorkers(Map.of("disk.timeout", "4s"));
+            assertHangIsNamed(cluster);
+        }
+    }
+
+    private static void assertHangIsNamed(ProcessCluster cluster) throws Exception {
+        try (TapClient client = new TapClient(cluster.getUrl(0));
                 NodeDebugger first = new NodeDebugger(cluster.getNode("worker-0"));
                 NodeDebugger second = new NodeDebugger(cluster.getNode("worker-1"));
                 NodeDebugger third = new NodeDebugger(cluster.getNode("worker-2"))) {

@@ -68,7 +68,7 @@ class HungMemberDiskTest {
 
     @Test
     void replacesLeaderWhoseDiskHangs() throws Exception {
-        try (ProcessCluster cluster = ProcessCluster.startCluster(directory, 3, 1, 1, Map.of("disk.timeout", "12s"))) {
+        try (ProcessCluster cluster = ProcessCluster.startCluster(directory, 3, 1, 1, Map.of("disk.timeout", "30s"))) {
             int index = fetchPhases(cluster).indexOf(MemberPhase.MEMBER_PHASE_LEADING);
 
             var _ = blockProbe(cluster, index);

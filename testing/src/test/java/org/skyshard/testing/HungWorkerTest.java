@@ -35,12 +35,8 @@ class HungWorkerTest {
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException {
         cluster = ProcessCluster.startCluster(
-                directory,
-                1,
-                1,
-                3,
-                Map.of("query.progress_timeout", "4s", "disk.timeout", "4s"),
-                NodeDebugger.AGENT_OPTION);
+                directory, 1, 1, 3, Map.of("query.progress_timeout", "4s"), NodeDebugger.AGENT_OPTION);
+        cluster.restartWorkers(Map.of("disk.timeout", "4s"));
         client = new TapClient(cluster.getUrl(0));
         loadRelease("dr1");
         expectedRows = client.fetchRows(SCAN);

@@ -219,6 +219,14 @@ public final class ClusterCommand {
             idlePollCount = isMoving || !report.equals(previous) ? 0 : idlePollCount + 1;
             previous = report;
         }
+        for (ReleaseReplication release : previous.getReleasesList()) {
+            if (release.getIsUnreadable()) {
+                throw new SkyshardException(
+                        ErrorCode.CONFLICT,
+                        workerId + " stays draining, and may still hold replicas: "
+                                + HealthCommand.describeUnreadableRelease(release));
+            }
+        }
         throw new SkyshardException(
                 ErrorCode.CONFLICT,
                 workerId

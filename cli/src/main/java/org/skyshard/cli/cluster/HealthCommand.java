@@ -170,7 +170,9 @@ final class HealthCommand implements Callable<Integer> {
                 .filter(worker -> !worker.getHungFile().isEmpty() && !worker.getDraining())
                 .forEach(worker -> problems.add("file " + worker.getHungFile() + " hangs on " + worker.getId()));
         for (ReleaseReplication release : report.getReleasesList()) {
-            if (release.getUnavailableUnitCount() > 0) {
+            if (release.getIsUnreadable()) {
+                problems.add(describeUnreadableRelease(release));
+            } else if (release.getUnavailableUnitCount() > 0) {
                 problems.add("release " + release.getName() + " has " + release.getUnavailableUnitCount()
                         + " unavailable chunks");
             } else if (release.getUnsafeUnitCount() > 0) {
@@ -179,6 +181,11 @@ final class HealthCommand implements Callable<Integer> {
             }
         }
         return problems;
+    }
+
+    static String describeUnreadableRelease(ReleaseReplication release) {
+        return "no live node has the manifest or placement of release " + release.getName()
+                + "; start the workers that are down, or drop the release and wait for its jobs to end";
     }
 
     private static Optional<String> joinWorkerIds(ReplicationReport report, Predicate<WorkerReplication> filter) {

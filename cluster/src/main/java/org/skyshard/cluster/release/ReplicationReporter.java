@@ -27,6 +27,7 @@ import org.skyshard.cluster.proto.ReplicationReport;
 import org.skyshard.cluster.proto.ReplicationServiceGrpc;
 import org.skyshard.cluster.proto.WorkerReplication;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.SkyshardException;
 
 /** Counts the verified replicas of each unit, for operators and metrics. Thread-safe. */
 final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServiceImplBase {
@@ -74,6 +75,11 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
                 membership.getWorkers(), Set.copyOf(snapshot.catalog().getDrainingWorkerIdsList())::contains, metadata);
         ReplicationReport.Builder result = report.toBuilder();
         for (ReleaseReplication.Builder replication : result.getReleasesBuilderList()) {
+            if (replication.getIsUnreadable()) {
+                // A drain waits for this flag, since any worker may hold the release's units.
+                replication.setHasUnsafeReplicatedTables(true);
+                continue;
+            }
             ReleaseRecord release = snapshot.getByName(replication.getName());
             Placement placement = catalogFiles.loadPlacement(release.getPlacement());
             ReplicaIndex index = poll.getIndex(release);
@@ -105,7 +111,8 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
         List<NodeInfo> liveWorkers = membership.getWorkers();
         List<Object> inputs = List.of(
                 snapshot.version(), liveWorkers, Maps.transformValues(poll.statuses(), ReplicaStatus::getFingerprint));
-        if (!inputs.equals(lastInputs)) {
+        if (!inputs.equals(lastInputs)
+                || lastReport.getReleasesList().stream().anyMatch(ReleaseReplication::getIsUnreadable)) {
             SortedMap<String, WorkerReplication.Builder> workers = new TreeMap<>();
             for (NodeInfo worker : liveWorkers) {
                 ReplicaStatus status = poll.statuses().getOrDefault(worker, ReplicaStatus.getDefaultInstance());
@@ -120,14 +127,33 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
                     .forEach(id -> getWorker(workers, id).setDraining(true));
             ReplicationReport.Builder report = ReplicationReport.newBuilder();
             for (ReleaseRecord release : snapshot.listCompleteReleases()) {
-                report.addReleases(describeRelease(release, poll.getIndex(release)));
-                addWorkerCounts(release, poll, workers);
+                report.addReleases(describeReleaseAndWorkers(release, poll, workers));
             }
             workers.values().forEach(report::addWorkers);
             lastReport = report.build();
             lastInputs = inputs;
         }
         return lastReport;
+    }
+
+    private ReleaseReplication describeReleaseAndWorkers(
+            ReleaseRecord release, ReplicaMonitor.PollResult poll, Map<String, WorkerReplication.Builder> workers) {
+        try {
+            ReleaseReplication replication = describeRelease(release, poll.getIndex(release));
+            addWorkerCounts(release, poll, workers);
+            return replication;
+        } catch (SkyshardException failure) {
+            if (!failure.getCode().isRetryable()) {
+                throw failure;
+            }
+            return ReleaseReplication.newBuilder()
+                    .setName(release.getName())
+                    .setUnitCount(release.getUnitCount())
+                    .setReplicationFactor(release.getReplicationFactor())
+                    .setUnavailableUnitCount(release.getUnitCount())
+                    .setIsUnreadable(true)
+                    .build();
+        }
     }
 
     private long sumOverReleases(ToLongFunction<ReleaseReplication> field) {

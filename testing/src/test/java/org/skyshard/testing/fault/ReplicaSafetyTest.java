@@ -217,6 +217,29 @@ class ReplicaSafetyTest {
         assertThat(table).isRegularFile();
     }
 
+    /** A restore gives this state if the release was dropped after the backup. */
+    @Test
+    void namesReleaseWithoutManifestAndConfirmsNoDrainUntilItIsDropped() throws IOException {
+        startCluster(3, 2);
+        publishRelease(100, 2);
+        String[] nodeIds = {"coordinator-0", "worker-0", "worker-1", "worker-2"};
+        cluster.stopNodes(nodeIds);
+        for (String id : nodeIds) {
+            LocalFileStore.deleteTree(cluster.getNode(id).getDataDirectory().resolve("files/releases"));
+        }
+        cluster.restartNodes(nodeIds);
+
+        ProcessCluster.CommandResult health = runClusterCommand("health");
+        assertThat(health.errorOutput()).contains("manifest or placement of release dr1");
+        assertThat(health.output()).contains("worker-2");
+        assertThat(runClusterCommand("drain", "worker-0").errorOutput())
+                .contains("stays draining", "manifest or placement of release dr1");
+
+        ProcessCluster.runCommand("release", "drop", "dr1", "--url=" + cluster.getUrl(0))
+                .getSuccessfulOutput();
+        drainWorker("worker-0");
+    }
+
     @Test
     void loadsWithoutWorkerWhoseDiskIsNotWritable() throws IOException {
         startCluster(4, 2);
