@@ -3,12 +3,13 @@ package org.skyshard.tap.security;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -23,14 +24,16 @@ final class PasswordChecker implements AutoCloseable {
     private static final int THREAD_COUNT_PER_ADDRESS = 2;
     private static final int MAX_QUEUED_CHECKS_PER_NAME = 1024;
 
-    /** Each queued check holds a connection, also after its client has closed it. */
-    private static final int MAX_QUEUED_CHECKS_PER_ADDRESS = 2 * MAX_QUEUED_CHECKS_PER_NAME;
+    /** Each waiting request holds a connection, also after its client has closed it. */
+    private static final int MAX_WAITING_REQUESTS_PER_ADDRESS = 2 * MAX_QUEUED_CHECKS_PER_NAME;
 
-    /** Beyond this number, only an address without a waiting check gets another. */
-    private static final int MAX_QUEUED_CHECKS = 2 * MAX_QUEUED_CHECKS_PER_ADDRESS;
+    /** Beyond this number, only an address without a waiting request gets another. */
+    private static final int MAX_WAITING_REQUESTS = 2 * MAX_WAITING_REQUESTS_PER_ADDRESS;
 
     private final BiPredicate<String, String> verifier;
-    private final AtomicInteger queuedCount = new AtomicInteger();
+
+    /** The address of each request that waits for a check. Guarded by itself. */
+    private final Multiset<String> waitingAddresses = HashMultiset.create();
 
     /** One address leaves a thread free for another address. */
     private final AdmissionQueue addressQueue = new AdmissionQueue(() -> THREAD_COUNT, THREAD_COUNT_PER_ADDRESS);
@@ -63,21 +66,54 @@ final class PasswordChecker implements AutoCloseable {
     }
 
     CompletableFuture<Boolean> startCheck(String clientAddress, String name, String password) {
-        return outcomesByHash.get(Passwords.hashToken(name + ":" + password), (_, _) -> {
+        String hash = Passwords.hashToken(name + ":" + password);
+        CompletableFuture<Boolean> known = outcomesByHash.getIfPresent(hash);
+        if (known != null && known.isDone()) {
+            return known;
+        }
+        addWaitingRequest(clientAddress);
+        try {
+            return joinOrQueueCheck(hash, clientAddress, name, password)
+                    .whenComplete((_, _) -> removeWaitingRequest(clientAddress));
+        } catch (RuntimeException e) {
+            removeWaitingRequest(clientAddress);
+            throw e;
+        }
+    }
+
+    private void addWaitingRequest(String clientAddress) {
+        synchronized (waitingAddresses) {
+            if (waitingAddresses.count(clientAddress)
+                    >= (waitingAddresses.size() < MAX_WAITING_REQUESTS ? MAX_WAITING_REQUESTS_PER_ADDRESS : 1)) {
+                throw createOverloadError();
+            }
+            waitingAddresses.add(clientAddress);
+        }
+    }
+
+    private void removeWaitingRequest(String clientAddress) {
+        synchronized (waitingAddresses) {
+            waitingAddresses.remove(clientAddress);
+        }
+    }
+
+    private static SkyshardException createOverloadError() {
+        return new SkyshardException(ErrorCode.UNAVAILABLE, "too many password checks are queued; retry later");
+    }
+
+    private CompletableFuture<Boolean> joinOrQueueCheck(
+            String hash, String clientAddress, String name, String password) {
+        return outcomesByHash.get(hash, (_, _) -> {
             AdmissionQueue nameQueue = nameQueuesByAddress.get(clientAddress);
-            if (nameQueue.getWaitingCount(name) >= MAX_QUEUED_CHECKS_PER_NAME
-                    || nameQueue.getWaitingCount()
-                            >= (queuedCount.get() < MAX_QUEUED_CHECKS ? MAX_QUEUED_CHECKS_PER_ADDRESS : 1)) {
-                throw new SkyshardException(ErrorCode.UNAVAILABLE, "too many password checks are queued; retry later");
+            if (nameQueue.getWaitingCount(name) >= MAX_QUEUED_CHECKS_PER_NAME) {
+                throw createOverloadError();
             }
             CompletableFuture<Boolean> outcome = new CompletableFuture<>();
-            queuedCount.incrementAndGet();
             var _ = nameQueue.enqueue(
                     name,
                     nameTicket -> addressQueue.enqueue(
                             clientAddress,
                             addressTicket -> executor.execute(() -> {
-                                queuedCount.decrementAndGet();
                                 try (nameTicket;
                                         addressTicket) {
                                     outcome.complete(verifier.test(name, password));

@@ -78,13 +78,13 @@ class PasswordCheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 2100", "10, 4200"})
-    void boundsTheQueuedChecksOfManyNames(int addressCount, int maximumCount) {
+    @CsvSource({"1, 10000, 2100", "10, 10000, 4200", "1, 1, 2100"})
+    void boundsTheWaitingRequests(int addressCount, int nameCount, int maximumCount) {
         CompletableFuture<Boolean> wrongOutcome = new CompletableFuture<>();
         try (PasswordChecker checker = new PasswordChecker((_, _) -> wrongOutcome.join())) {
             long acceptedCount = IntStream.range(0, 10_000)
-                    .filter(index -> catchThrowable(() ->
-                                    checker.startCheck("192.0.2." + index % addressCount, "user" + index, "wrong"))
+                    .filter(index -> catchThrowable(() -> checker.startCheck(
+                                    "192.0.2." + index % addressCount, "user" + index % nameCount, "wrong"))
                             == null)
                     .count();
             assertThat(acceptedCount).isBetween(2000L, (long) maximumCount);
