@@ -1,5 +1,8 @@
 package org.skyshard.ingest.reader;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
@@ -17,7 +20,7 @@ import org.skyshard.ingest.reader.column.TextValues;
  *
  * @param datatype as the file declares it
  * @param nullText the attribute {@code null} of VALUES, or empty
- * @param isUnpaddedText whether STIL reads the FIELD's text as an array of UTF-16 code units, for {@link #decodeText}
+ * @param isUnpaddedText whether STIL reads the FIELD's text as an array of code units, for {@link #decodeText}
  */
 record VoTableField(String datatype, String nullText, boolean isArray, boolean isUnpaddedText) {
     private static final Splitter WORD_SPLITTER =
@@ -59,10 +62,12 @@ record VoTableField(String datatype, String nullText, boolean isArray, boolean i
         for (int index = 0; index < codeUnits.length && codeUnits[index] != 0; index++) {
             value.append((char) codeUnits[index]);
         }
+        String decoded =
+                datatype.equals("char") ? new String(value.toString().getBytes(ISO_8859_1), UTF_8) : value.toString();
         if (!hasNullFlags) {
-            return CharMatcher.is(' ').trimTrailingFrom(value);
+            return CharMatcher.is(' ').trimTrailingFrom(decoded);
         }
-        return value.isEmpty() ? StilFormat.EMPTY_TEXT : value.toString();
+        return decoded.isEmpty() ? StilFormat.EMPTY_TEXT : decoded;
     }
 
     private @Nullable ArrayText parseArray(String text) {

@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
@@ -64,6 +66,12 @@ final class VoTableFormat extends StilFormat {
                     }
                 }
             });
+            reader.setProperty("http://xml.org/sax/properties/lexical-handler", new DefaultHandler2() {
+                @Override
+                public void comment(char[] text, int start, int length) {
+                    filter.isFromAstropy |= new String(text, start, length).contains("Produced with astropy");
+                }
+            });
             filter.setParent(reader);
             filter.parse(new InputSource(stream));
         } catch (ParserConfigurationException | SAXException e) {
@@ -107,6 +115,7 @@ final class VoTableFormat extends StilFormat {
         private final boolean addsEmptyData;
         private final Map<String, TableDeclaration> declarationsById = new HashMap<>();
         private final Map<String, String> nullTextsById = new HashMap<>();
+        private final Set<Attributes> unpaddedFields = Sets.newIdentityHashSet();
         private final List<VoTableField> fields = new ArrayList<>();
         private TableDeclaration declaration = new TableDeclaration("");
         private TableDeclaration firstDeclaration = declaration;
@@ -139,6 +148,7 @@ final class VoTableFormat extends StilFormat {
         private boolean isInCell;
         private boolean isTextTable;
         private boolean hasNullFlags;
+        private boolean isFromAstropy;
         private int tableCount;
         private long rowCount;
 
@@ -165,6 +175,9 @@ final class VoTableFormat extends StilFormat {
                 case "FIELD" -> {
                     isInField = true;
                     declaration.fields().add(new AttributesImpl(attributes));
+                    if (isUnpaddedText(attributes)) {
+                        unpaddedFields.add(declaration.fields().getLast());
+                    }
                 }
                 case "VALUES" -> addNullText(attributes);
                 case "BINARY", "BINARY2" -> {
@@ -236,24 +249,32 @@ final class VoTableFormat extends StilFormat {
 
         /**
          * Astropy writes a scalar bit as 0x08, and STIL tests only 0x80, so the whole byte is read instead. STIL also removes
-         * the trailing spaces of text, so its UTF-16 code units are read instead.
+         * the trailing spaces of text, so its code units are read instead.
          */
-        private static Attributes replaceDatatype(Attributes field) {
+        private Attributes replaceDatatype(Attributes field) {
             boolean isBit = "bit".equals(field.getValue("datatype"))
                     && Objects.toString(field.getValue("arraysize"), "1").equals("1");
             if (!isBit && !isUnpaddedText(field)) {
                 return field;
             }
             AttributesImpl replacement = new AttributesImpl(field);
-            replacement.setValue(field.getIndex("datatype"), isBit ? "unsignedByte" : "short");
+            replacement.setValue(
+                    field.getIndex("datatype"),
+                    "unicodeChar".equals(field.getValue("datatype")) ? "short" : "unsignedByte");
             return replacement;
         }
 
-        /** Returns true for the type in which Skyshard writes VARCHAR. */
-        private static boolean isUnpaddedText(Attributes field) {
-            return "unicodeChar".equals(field.getValue("datatype"))
+        /**
+         * Returns true for text as in a result of Skyshard. Other writers pad text or write NULL as an empty string, as astropy
+         * does when it saves such a result again.
+         */
+        private boolean isUnpaddedText(Attributes field) {
+            String datatype = field.getValue("datatype");
+            return declaration.name().equals("result")
+                    && !isFromAstropy
+                    && ("unicodeChar".equals(datatype) || "char".equals(datatype))
                     && "*".equals(field.getValue("arraysize"))
-                    && !"timestamp".equals(field.getValue("xtype"));
+                    && field.getValue("xtype") == null;
         }
 
         @Override
@@ -323,7 +344,8 @@ final class VoTableFormat extends StilFormat {
                     if (datatype.equals("bit") && column.getContentClass() == Short.class) {
                         column.setContentClass(Boolean.class);
                     }
-                    boolean isText = isUnpaddedText(declaration.fields().get(index));
+                    boolean isText =
+                            unpaddedFields.contains(declaration.fields().get(index));
                     if (isText) {
                         column.setContentClass(String.class);
                     }

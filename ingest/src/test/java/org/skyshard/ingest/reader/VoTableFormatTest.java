@@ -155,23 +155,31 @@ class VoTableFormatTest {
         }
     }
 
-    @Test
-    void keepsEmptyStringsAndTrailingSpacesOfBinary2() {
-        String field = "<FIELD name='s' datatype='unicodeChar' arraysize='*'/>";
-        List<String> cells = List.of("00000000", "0000000200610020", "00000002d83ddd2d", "000000030061" + "00000000");
-        assertThat(readRows(formatBinaryTable(
-                        field, "BINARY2", HexFormat.of().parseHex("00" + String.join("00", cells) + "8000000000"))))
+    @ParameterizedTest
+    @CsvSource({
+        "unicodeChar, 00000000 0000000200610020 00000002d83ddd2d 00000003006100000000",
+        "char, 00000000 000000026120 00000004f09f94ad 00000003610000"
+    })
+    void keepsEmptyStringsAndTrailingSpacesOfAResult(String datatype, String cells) {
+        String field = "<FIELD name='s' datatype='" + datatype + "' arraysize='*'/>";
+        String symbol = Character.toString(0x1f52d);
+        String table = formatBinaryTable(
+                field, "BINARY2", HexFormat.of().parseHex("00" + cells.replace(" ", "00") + "8000000000"));
+        String result = table.replace("<TABLE>", "<TABLE name='result'>");
+        assertThat(readRows(result)).map(List::getFirst).containsExactly("", "a ", symbol, "a", null);
+        for (String other : List.of(table, "<!-- Produced with astropy.io.votable version 7.1 -->" + result)) {
+            assertThat(readRows(other)).map(List::getFirst).containsExactly(null, "a", symbol, "a", null);
+        }
+        assertThat(readRows(formatBinaryTable(field, "BINARY", HexFormat.of().parseHex(cells.replace(" ", "")))
+                        .replace("<TABLE>", "<TABLE name='result'>")))
                 .map(List::getFirst)
-                .containsExactly("", "a ", Character.toString(0x1f52d), "a", null);
-        assertThat(readRows(formatBinaryTable(field, "BINARY", HexFormat.of().parseHex(String.join("", cells)))))
-                .map(List::getFirst)
-                .containsExactly(null, "a", Character.toString(0x1f52d), "a");
+                .containsExactly(null, "a", symbol, "a");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"", " ", " a b ", "?", "NaN", "12", "\n a\n"})
     void readsUnicodeCellsOfTabledataAsCharCells(String text) {
-        String table = "<TABLE><FIELD name='c' datatype='char' arraysize='*'/>"
+        String table = "<TABLE name='result'><FIELD name='c' datatype='char' arraysize='9*'/>"
                 + "<FIELD name='u' datatype='unicodeChar' arraysize='*'><VALUES null='x'/></FIELD>" + ID_FIELD
                 + "<DATA><TABLEDATA><TR><TD>" + text + "</TD><TD>" + text + "</TD><TD>7</TD></TR></TABLEDATA></DATA>"
                 + "</TABLE>";
