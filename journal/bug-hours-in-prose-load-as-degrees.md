@@ -5,7 +5,7 @@
 | symptom | cause | fix | test in `CsvFormatTest` |
 | --- | --- | --- | --- |
 | Under `# RA in hours`, or the name `RA (h)`, hours loaded as degrees. | Only rows of units were read. | `DescribedUnits` gives hours or radians to the nearest subject of their sentence, so that the load is refused as for other formats. A quantity (`two hours`) is no unit, and one value beyond the full circle refutes the statement. | `readsHoursAndRadiansFromProseAndColumnNames` |
-| A first value `-+-` was dropped. So was any first value of a single text column whose second was `---`. | They were taken for a rule, and for a unit above one. | A `+` in a rule stands for a delimiter, so a complete row with one is data. So is a row before mostly other symbols, and a word that is no unit in a single text column. | `keepsLeadingValuesThatResembleARule` |
+| A first value `-+-` was dropped. So was any first value of a single text column whose second was `---`. | They were taken for a rule, and for a unit above one. | A `+` in a rule stands for a delimiter, so a complete row with one is data. So is a row before mostly other symbols, and a word that is no unit above exactly `---` in a single text column. | `keepsLeadingValuesThatResembleARule` |
 | R's exact ID `1.2345e+10` was refused. | C's `%g` gives that text for 12345012345 too. | `AbbreviatedIntegers` accepts the notation where it is the shorter one, and another value of the split with at least that length has all its digits, which `%g` never writes. | `readsAnAbbreviatedIntegerIfAnotherOfItsLengthHasAllDigits` |
 
 A second such test found that the first fix refused degrees under `h = 0.7`, `h^-1 Mpc`, `rad=0.5` or another angle's radians. Now `h` and `rad` must end a clause, a statement of degrees wins,

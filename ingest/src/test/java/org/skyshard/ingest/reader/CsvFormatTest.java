@@ -515,6 +515,7 @@ class CsvFormatTest {
             'note,unit~ok,arcsec~---,~bad,mag' | [[ok, arcsec], [---, null], [bad, mag]]
             '"note"~"---"~"ok"' | [[---], [ok]]
             'note~---~ok~bad~---~ok' | [[---], [ok], [bad], [---], [ok]]
+            'SpType~MK~------~G2V' | [[G2V]]
             'name~----~Vega~Deneb' | [[Vega], [Deneb]]
             'ra~hms~---~1.5' | [[1.5]]
             """)

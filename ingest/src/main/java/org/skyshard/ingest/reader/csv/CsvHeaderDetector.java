@@ -154,7 +154,7 @@ public final class CsvHeaderDetector {
         CsvRow names = new CsvRow(lineOffset + row.lineNumber(), row.fields(), row.quoted());
         CsvRow lastRow = row;
         List<String> units = List.of();
-        if (hasRuleAt(index + 2, row) && mayBeUnitRow(rows.get(index + 1))) {
+        if (hasRuleAt(index + 2, row) && mayBeUnitRow(rows.get(index + 1), rows.get(index + 2))) {
             units = HeaderRows.parseUnits(rows.get(index + 1));
             lastRow = rows.get(index + 2);
         } else if (index + 1 < rows.size() && isDecoration(rows.get(index + 1))) {
@@ -285,12 +285,12 @@ public final class CsvHeaderDetector {
                 || delimiter.isSpace() && HeaderRows.isShortRule(row);
     }
 
-    /** Applies to a row between the names and a rule. In a single column of text, both may be values. */
-    private boolean mayBeUnitRow(CsvRow row) {
+    /** Applies to a row between the names and {@code rule}. In a single column of text, a word and {@code ---} are values. */
+    private boolean mayBeUnitRow(CsvRow row, CsvRow rule) {
         return row.fields().stream().noneMatch(TextValues::isNumber)
                 && (row.fields().size() > 1
                         || sample.isTyped(0)
-                        || row.quoted().get(0) && row.getField(0).contains(":")
+                        || !TextValues.isNullValue(rule.getField(0))
                         || HeaderRows.hasOnlyUnits(row));
     }
 
