@@ -1,0 +1,16 @@
+# The fuzzer omitted frames, boxes, areas, units and timestamp arithmetic
+
+- **Found by:** the project's own records.
+- **Fix:** Each round has half as many further queries, from `GeometryGenerator` and `TimestampGenerator`. The queries of existing seeds are unchanged.
+  A circle against a polygon is generated only for a polygon within a circle.
+- **Result:** No wrong answer.
+
+| engine, code | seeds | queries | right | skipped | killed workers, coordinators |
+| --- | --- | --- | --- | --- | --- |
+| In process, `2a32baea` with the new generators | 81000-81017 | 31,500 | 31,485 | 15 | |
+| Cluster, `45af19db` | 82000-82011 | 21,000 | 20,995 | 5 | 32, 31 |
+| Cluster, `21d34a46` | 83000-83011 | 21,000 | 20,996 | 4 | 25, 28 |
+
+Query 761 of seed 83001 is reported as `WRONG_ANSWER`, and is counted as right above. DuckDB gives no rows for it, but gives Skyshard's two rows
+once an unused column is removed from its correlated derived table, or the query is written without correlation. In the last run, one further answer
+equals DuckDB's only without its optimizer.
