@@ -14,12 +14,13 @@ batches of their own, so a scan task that joins more than 64 columns first reser
 
 The first version made every wide scan reserve in that way. An independent model-run test showed that 40 selective scans then took 86 s instead of 13 s, since only five shared a pass.
 The second exempted top-N scans too. `WideScanTest` then lost a worker of 512 MB in one of two full runs. A heap histogram of a repetition showed the cause: every operator gets 1 MiB beyond the
-budget, a few wide rows fill it, and 72 sorts on two threads held 184 MB of floats. A wide sort therefore reserves 2 MiB for each core, an eighth of what a join of 1,000 columns needs.
-With that, three rounds of 72 such jobs completed on workers with `--worker-memory=512m`, whose live heap peaked at 186 MiB. 200 narrow top-N scans of 50,000 rows completed on
+budget, a few wide rows fill it, and 72 sorts on two threads held 184 MB of floats.
+A third version reserved only 2 MiB for each core of a wide sort. That test's jobs then completed, but an independent model-run test ended a worker of 512 MB with 60 jobs of
+`TOP 10 ... OFFSET 2500`, so the version was undone: wide sorts reserve like joins. 200 narrow top-N scans of 50,000 rows completed on
 workers of 1 GB. With 512 MB, 120 completed too, but one task exhausted the heap and was repeated.
 
 One worker of that repetition exited without a log line, since logging needs heap. `FatalErrorHandler` now writes a prepared line (`FatalErrorTest.reportsAnExitThatCannotBeLogged`).
 
-**Cost.** Few wide joins share a pass: with 1,000 columns, 3 of one user on a worker of 1 GB and two cores, and by the same formula 10 with a heap of 14 GiB and 16 cores. Further ones wait on the worker. For top-N scans the numbers are eight times as high.
+**Cost.** Few wide joins and top-N scans share a pass: with 1,000 columns, 3 of one user on a worker of 1 GB and two cores, and by the same formula 10 with a heap of 14 GiB and 16 cores. Further ones wait on the worker.
 
 **Tests.** `OutputPartitionerTest.keepsNoMoreRowsThanItsMemoryBudgetAllows`, `UserSharesTest`, `PartPackerTest`, and on real processes `WideScanTest.completesManyWideScansAtOnce`.

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.ErrorCode;
@@ -64,11 +63,7 @@ public final class RunningTask implements FragmentContext {
             PlanNode.KindCase.FILTER,
             PlanNode.KindCase.PROJECT,
             PlanNode.KindCase.AGGREGATE,
-            PlanNode.KindCase.SORT,
             PlanNode.KindCase.LIMIT);
-
-    /** For each thread. A few wide rows fill the mebibyte that a sort gets beyond the budget, and its builders need some more. */
-    private static final int WIDE_SORT_MEBIBYTES = 2;
 
     /** The window of a block's stream, and the queue of its sender. */
     private static final long MAXIMUM_STREAM_BYTES = 10 << 20;
@@ -154,13 +149,12 @@ public final class RunningTask implements FragmentContext {
                 .mapToInt(PlanNode::getOutputTypesCount)
                 .max()
                 .orElseThrow();
-        Set<PlanNode.KindCase> kinds =
-                Stages.streamNodes(stage.getRoot()).map(PlanNode::getKindCase).collect(Collectors.toSet());
-        int threadMebibytes = !SHARED_BATCH_KINDS.containsAll(kinds)
-                ? columnCount / SCAN_COLUMNS_PER_MEBIBYTE
-                : kinds.contains(PlanNode.KindCase.SORT) ? WIDE_SORT_MEBIBYTES : 0;
-        if (columnCount > SCAN_COLUMNS_PER_MEBIBYTE && threadMebibytes > 0) {
-            wideBatchPermit = acquirePermits(executor.wideScanMemory, executor.coreCount * threadMebibytes);
+        if (columnCount > SCAN_COLUMNS_PER_MEBIBYTE
+                && !Stages.streamNodes(stage.getRoot())
+                        .map(PlanNode::getKindCase)
+                        .allMatch(SHARED_BATCH_KINDS::contains)) {
+            wideBatchPermit = acquirePermits(
+                    executor.wideScanMemory, executor.coreCount * columnCount / SCAN_COLUMNS_PER_MEBIBYTE);
         }
         scanPermit = acquirePermits(executor.scanPermits, 1);
     }

@@ -39,7 +39,6 @@ import org.skyshard.plan.Join;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Scan;
-import org.skyshard.plan.Sort;
 import org.skyshard.plan.Stage;
 
 /** One user's tasks ask for more permits than a node has, and keep them. */
@@ -192,17 +191,5 @@ class UserSharesTest {
                                 .build())
                 .build();
         return new RunningTask(executor, taskRequest, _ -> {});
-    }
-
-    @Test
-    void reservesOnlyTheBuffersOfWideSorts() {
-        stage = Stage.newBuilder()
-                .setRoot(PlanNode.newBuilder()
-                        .setSort(Sort.getDefaultInstance())
-                        .addInputs(PlanNode.newBuilder().setScan(Scan.getDefaultInstance()))
-                        .addAllOutputTypes(Collections.nCopies(1000, PlanTypes.toValueType(DataType.REAL))))
-                .build();
-        createTask("alice", 0).acquireScanPermit();
-        assertThat(executor.wideScanMemory.getUsedSlotCount()).isEqualTo(2 * executor.coreCount);
     }
 }
