@@ -177,3 +177,6 @@ SELECT ROUND(0.437::numeric, 2), CAST(COUNT(*) AS NUMERIC) / 40, '2.5'::NUMERIC,
 SELECT DATE '2024-01-31 12:00:00' = TIMESTAMP '2024-01-31 00:00:00'
 SELECT dec > 0 IS TRUE = (ra > 100), (dec > 0) = NOT ra > 100 FROM object
 =SELECT ((dec > 0) IS TRUE) = (ra > 100), (dec > 0) = (NOT ra > 100) FROM object
+-- NaN means NULL where NULL is a useful operand, and is ordinary text.
+SELECT object_id, NULLIF(flux, 'NaN'), flux IS DISTINCT FROM 'NaN', class <> 'NaN', CAST('2024-01-01' AS TIMESTAMP(6)) = DATE '2024-01-01' FROM object
+= SELECT object_id, flux, flux IS NOT NULL, class <> 'NaN', TRUE FROM object

@@ -95,7 +95,7 @@ public final class TapServer implements AutoCloseable {
         TapServer server = new TapServer(
                 options,
                 new ClusterBackend(
-                        runtime.getLocalNode().id(),
+                        runtime.getLocalNode(),
                         runtime.getMembership(),
                         runtime.getReleaseCatalog(),
                         coordinator.getQueryService(),

@@ -1,11 +1,13 @@
 package org.skyshard.planner.binding;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlWindow;
+import org.skyshard.plan.ValueType;
 import org.skyshard.plan.WindowCall;
 import org.skyshard.planner.logical.WindowFunction;
 import org.skyshard.planner.scalar.Constant;
@@ -15,10 +17,25 @@ import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.Intervals;
 
 /** Binds window frames. */
 final class FrameBinder {
     private FrameBinder() {}
+
+    /**
+     * Returns true for a RANGE frame whose key or offset is a duration, and which is therefore computed in microseconds. In days, the key
+     * and the offset would both be rounded, and rows at the frame's boundary would be lost.
+     */
+    static boolean usesMicros(ExpressionBinder expressions, SqlWindow window, List<WindowBinder.SortExpression> order) {
+        if (window.isRows() || order.size() != 1 || order.getFirst().value().type() != ValueType.DOUBLE) {
+            return false;
+        }
+        return Stream.of(window.getLowerBound(), window.getUpperBound())
+                .anyMatch(bound -> bound instanceof SqlCall call
+                        && (Intervals.isDuration(order.getFirst().value())
+                                || Intervals.isDuration(expressions.bind(call.operand(0)))));
+    }
 
     /** Returns a call with only the frame set. */
     static WindowCall.Builder bindFrame(
@@ -35,9 +52,10 @@ final class FrameBinder {
                             && expressions.getQueries().isGroupsKeyword(operand.getParserPosition()));
             call.setFrameUnit(isGroups ? WindowCall.FrameUnit.GROUPS : WindowCall.FrameUnit.ROWS);
         }
-        call.setStart(bindBound(expressions, lower, call.getFrameUnit(), order));
+        boolean usesMicros = usesMicros(expressions, window, order);
+        call.setStart(bindBound(expressions, lower, call.getFrameUnit(), order, usesMicros));
         if (upper != null) {
-            call.setEnd(bindBound(expressions, upper, call.getFrameUnit(), order));
+            call.setEnd(bindBound(expressions, upper, call.getFrameUnit(), order, usesMicros));
         }
         if (call.getStart().getKind() == WindowCall.Bound.Kind.UNBOUNDED_FOLLOWING
                 || call.getEnd().getKind() == WindowCall.Bound.Kind.UNBOUNDED_PRECEDING
@@ -53,7 +71,8 @@ final class FrameBinder {
             ExpressionBinder expressions,
             SqlNode node,
             WindowCall.FrameUnit unit,
-            List<WindowBinder.SortExpression> order) {
+            List<WindowBinder.SortExpression> order,
+            boolean usesMicros) {
         WindowCall.Bound.Builder bound = WindowCall.Bound.newBuilder();
         if (!(node instanceof SqlCall call)) {
             return bound.setKind(
@@ -69,6 +88,8 @@ final class FrameBinder {
         } else if (order.size() != 1
                 || !Types.isNumeric(order.getFirst().value().type())) {
             throw SqlErrors.create(node, "a RANGE frame with an offset needs exactly one numeric ORDER BY expression");
+        } else if (usesMicros) {
+            offset = Intervals.roundToMicros(Coercions.toDouble("a RANGE frame", offset));
         } else if (Types.isFloatingPoint(order.getFirst().value().type()) || !Types.isInteger(offset.type())) {
             offset = Coercions.toDouble("a RANGE frame", offset);
         } else {

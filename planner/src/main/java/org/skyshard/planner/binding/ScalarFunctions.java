@@ -98,7 +98,7 @@ final class ScalarFunctions {
                 2,
                 2,
                 (_, arguments) -> Scalars.createCase(
-                        Coercions.compare(Function.EQUAL, arguments.get(0), arguments.get(1)),
+                        Coercions.compareNullable(Function.EQUAL, arguments.get(0), arguments.get(1)),
                         Constant.createNull(arguments.get(0).type()),
                         arguments.get(0)));
 

@@ -28,6 +28,7 @@ import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.Intervals;
 import org.skyshard.planner.typing.InvalidCallException;
 import org.skyshard.planner.typing.Literals;
 
@@ -120,8 +121,15 @@ final class WindowBinder {
                     .filter(definition -> definition.getLowerBound() != null)
                     .findFirst()
                     .orElse(definitions.getFirst());
-            return bindFunction(
-                    over.operand(0), specification, FrameBinder.bindFrame(expressions, frame, specification.order()));
+            WindowCall.Builder call = FrameBinder.bindFrame(expressions, frame, specification.order());
+            if (FrameBinder.usesMicros(expressions, frame, specification.order())) {
+                SortExpression key = specification.order().getFirst();
+                specification = new Specification(
+                        specification.partition(),
+                        List.of(new SortExpression(
+                                Intervals.roundToMicros(key.value()), key.descending(), key.nullsFirst())));
+            }
+            return bindFunction(over.operand(0), specification, call);
         });
     }
 

@@ -45,6 +45,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ILIKE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.INNER;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.INTERSECT;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.INTERVAL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.JOIN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LAST;
@@ -238,6 +239,7 @@ final class Keywords {
                 || next == BETWEEN
                 || next == UNBOUNDED
                 || next == CURRENT
+                || next == INTERVAL
                 || next == UNSIGNED_INTEGER_LITERAL
                 || next == APPROX_NUMERIC_LITERAL;
         boolean followsSpecification = switch (previous) {

@@ -78,11 +78,32 @@ public final class Coercions {
 
     /** As {@link #unify}, but a BOOLEAN also compares with an integer, as 1 or 0. The result type is never NULL. */
     public static List<Scalar> unifyForComparison(String name, List<Scalar> values) {
-        return unify(name, values, true);
+        List<Scalar> converted = unify(name, values, true);
+        if (Types.isFloatingPoint(converted.getFirst().type())
+                && values.stream().anyMatch(Coercions::isNanLiteral)) {
+            throw new InvalidCallException(
+                    "NaN is NULL, so " + name + " with it is never true; use IS NULL or IS NOT NULL");
+        }
+        return converted;
+    }
+
+    /** Returns true for the text NaN, with or without casts. */
+    private static boolean isNanLiteral(Scalar value) {
+        Call cast = Scalars.matchCall(value, Function.CAST);
+        return cast != null
+                ? isNanLiteral(cast.getArgument(0))
+                : value instanceof Constant(var _, String text) && text.strip().equalsIgnoreCase("NaN");
+    }
+
+    /** As {@link #compare}, for the operations in which a NaN literal means NULL. */
+    public static Scalar compareNullable(Function comparison, Scalar left, Scalar right) {
+        return new Call(comparison, ValueType.BOOLEAN, unify("a comparison", List.of(left, right), true));
     }
 
     public static Scalar compare(Function comparison, Scalar left, Scalar right) {
-        return new Call(comparison, ValueType.BOOLEAN, unifyForComparison("a comparison", List.of(left, right)));
+        return comparison == Function.IS_NOT_DISTINCT_FROM
+                ? compareNullable(comparison, left, right)
+                : new Call(comparison, ValueType.BOOLEAN, unifyForComparison("a comparison", List.of(left, right)));
     }
 
     /** Compares two rows: all pairs for equality, and lexicographically otherwise. */

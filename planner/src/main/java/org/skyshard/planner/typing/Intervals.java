@@ -76,6 +76,20 @@ public final class Intervals {
                 dividend != null && micros.type() == ValueType.BIGINT ? micros : toMicros(days, CalendarUnit.DAY));
     }
 
+    /** Returns true for an interval or a difference of timestamps. */
+    public static boolean isDuration(Scalar days) {
+        return findMicros(days) != null;
+    }
+
+    /** Returns a DOUBLE number of days as BIGINT microseconds. The whole days are converted apart, so that their product rounds nothing. */
+    public static Scalar roundToMicros(Scalar days) {
+        Scalar wholeDays = Scalars.apply(Function.FLOOR, days);
+        return Scalars.apply(
+                Function.ADD,
+                toMicros(wholeDays, CalendarUnit.DAY),
+                toMicros(Scalars.apply(Function.SUBTRACT, days, wholeDays), CalendarUnit.DAY));
+    }
+
     /**
      * Returns {@code arithmetic} with the division by the length of a day last, if it adds or scales durations. Equal durations
      * then round alike: {@code 5 * (1 / 24.0)} is less than {@code 5 / 24.0}.

@@ -24,6 +24,8 @@ import org.skyshard.planner.syntax.SqlErrors;
 public final class Literals {
     private static final int DECIMAL_PRECISION = 38;
 
+    private static final int TIMESTAMP_DIGIT_COUNT = 6;
+
     private Literals() {}
 
     public static Scalar bindLiteral(QueryText text, SqlLiteral literal) {
@@ -61,6 +63,14 @@ public final class Literals {
         if (name.equalsIgnoreCase("DATE")) {
             return TimestampFunctions.truncateTimestamp(
                     CalendarUnit.DAY, Coercions.castExplicitly(value, ValueType.TIMESTAMP));
+        }
+        if (name.equalsIgnoreCase("TIMESTAMP")
+                && typeNode instanceof SqlDataTypeSpec type
+                && type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec basic
+                && basic.getPrecision() > 0
+                && text.getNumber(basic.getPrecision()).compareTo(BigDecimal.valueOf(TIMESTAMP_DIGIT_COUNT)) < 0) {
+            throw new InvalidCallException("a TIMESTAMP has " + TIMESTAMP_DIGIT_COUNT
+                    + " decimal places; for fewer, use DATE_TRUNC with 'second' or 'millisecond'");
         }
         if (name.equalsIgnoreCase("NUMERIC")) {
             return bindNumericCast(value);

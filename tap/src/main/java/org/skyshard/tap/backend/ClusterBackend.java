@@ -23,7 +23,7 @@ import org.skyshard.storage.release.ReleaseManifest;
 
 /** The backend of a running coordinator. Releases and nodes come from its caches, without metadata requests. */
 public final class ClusterBackend implements TapBackend {
-    private final String nodeId;
+    private final NodeInfo localNode;
     private final Membership membership;
     private final ReleaseCatalog catalog;
     private final QueryService queryService;
@@ -32,12 +32,12 @@ public final class ClusterBackend implements TapBackend {
             Caffeine.newBuilder().maximumSize(4).build();
 
     public ClusterBackend(
-            String nodeId,
+            NodeInfo localNode,
             Membership membership,
             ReleaseCatalog catalog,
             QueryService queryService,
             JobService jobService) {
-        this.nodeId = nodeId;
+        this.localNode = localNode;
         this.membership = membership;
         this.catalog = catalog;
         this.queryService = queryService;
@@ -126,7 +126,10 @@ public final class ClusterBackend implements TapBackend {
         List<String> problems = new ArrayList<>();
         if (!membership.isConnected()) {
             problems.add("the coordinator is not connected to a metadata quorum");
-        } else if (membership.findNode(nodeId).isEmpty()) {
+        } else if (membership
+                .findNode(localNode.id())
+                .filter(node -> node.incarnation() == localNode.incarnation())
+                .isEmpty()) {
             problems.add(
                     "the coordinator is not registered: it is starting or stopping, or its disk has exceeded disk.timeout");
         }

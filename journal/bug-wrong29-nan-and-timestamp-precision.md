@@ -1,0 +1,13 @@
+# WRONG29: comparisons with NaN, frames on timestamps and `TIMESTAMP(0)`
+
+**Found by** an independent model-run test of SQL functions against PostgreSQL and DuckDB.
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| `WHERE gmag != 'NaN'` selected no rows. | NaN is NULL, so the condition was `gmag <> NULL`. | A comparison or `IN` with that literal is an error that names `IS NULL`. `NULLIF` and `IS DISTINCT FROM` still take it. |
+| A `RANGE` frame of one hour on `TIMESTAMP_TO_MJD(t)` lost a third of the neighbors of hourly rows. | The key and the offset were each rounded to days in a DOUBLE. | If either is a duration, both are converted to microseconds. The key is derived from the DOUBLE, so that it also works through a subquery and `GROUP BY`. |
+| `CAST(t AS TIMESTAMP(0))` kept all digits. | The precision was ignored. | It is an error that names `DATE_TRUNC`. |
+
+**Limit.** A DOUBLE holds an MJD to the microsecond only until 2038. Later timestamps can be 1 microsecond off in such a frame; `EXTRACT(EPOCH FROM t)` is an exact key for whole seconds.
+
+**Tests.** `QueryErrorsTest`, and `windows.sql` and `expressions.sql` of `SqlSemanticsTest`.
