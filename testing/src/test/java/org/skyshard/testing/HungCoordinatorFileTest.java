@@ -82,4 +82,28 @@ class HungCoordinatorFileTest {
                     .isEqualTo(expectedRows);
         }
     }
+
+    /** A breakpoint stands for a deletion that never returns. */
+    @Test
+    void followsMovedReplicasWhileDeletionOfDroppedReleasesHangs() throws Exception {
+        try (ProcessCluster cluster =
+                        ProcessCluster.startCluster(directory, 1, 1, 2, Map.of(), NodeDebugger.AGENT_OPTION);
+                TapClient client = new TapClient(cluster.getUrl(0));
+                NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
+            ReleaseClient releases = new ReleaseClient(client);
+            releases.generateRelease(
+                    GenerateRequest.createDefault("dr1", 1000, new LoadOptions(1, 300_000L, null)), _ -> {});
+            releases.publishRelease("dr1");
+            debugger.addBreakpoint("cluster.release.CatalogStore.deleteDroppedDirectories");
+            debugger.waitForBreakpoint("deleteDroppedDirectories");
+            debugger.keepThreadSuspended();
+
+            ProcessCluster.runCommand("cluster", "drain", "worker-0", "--dir=" + directory)
+                    .getSuccessfulOutput();
+            cluster.stopNodes("worker-0");
+
+            assertThat(client.fetchRows("SELECT COUNT(*) FROM object WHERE ra + dec > -100"))
+                    .containsExactly(List.of("1000"));
+        }
+    }
 }

@@ -75,6 +75,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         ReplicationManager replication = new ReplicationManager(services, catalogFiles, monitor, reporter, roles);
         tasks = List.of(
                 loader,
+                new BackgroundTask("release-cleanup", MAINTENANCE_INTERVAL, this::deleteUnusedFiles),
                 new BackgroundTask("maintenance-roles", MAINTENANCE_INTERVAL, roles::updateFlags),
                 new BackgroundTask(
                         "release-maintenance",
@@ -318,7 +319,12 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
                 .keySet()
                 .removeIf(hash -> lease.getSnapshot().findByHash(hash).isEmpty());
         waitStartNanosByHash.keySet().removeAll(placements.keySet());
-        catalogFiles.evictUnreferenced(lease.getSnapshot());
+    }
+
+    /** Has its own thread, so that a hung disk does not stop the loading of placements. */
+    private void deleteUnusedFiles() {
+        CatalogSnapshot snapshot = lease.getSnapshot();
+        catalogFiles.evictUnreferenced(snapshot);
         if (services.membership().isConnected()) {
             new CatalogStore(services.metadata()).deleteDroppedDirectories(snapshot, services.files());
         }
