@@ -13,5 +13,6 @@ It also showed that a leading comment turned the error "one column or two" into 
 **Cost.** Such a file needs its header without `#`, or its comment removed.
 
 **Not covered.** Without a typed column, a common name among the first values, such as `ra` in a column of parameter names, still makes that row the header. Text in a first row above numbers does too.
+The same bytes are a comment above a header, so this remains a known issue, with the test `keepsAFirstRowThatResemblesAHeader`.
 
 **Tests.** The cases with `otype`, `role` and `list` in `CsvFormatTest`.

@@ -141,7 +141,7 @@ class MetadataFaultTest {
 
     /** The crashed member cannot prove that its disk is current; see journal/bug-k11-restart-while-a-member-is-down.md. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void resumesAfterACrashWhileAnotherMemberIsDown() throws IOException {
         try (ProcessCluster cluster = ProcessCluster.startCluster(directory, 3, 1, 1, Map.of());
                 MemberClient client =

@@ -254,6 +254,23 @@ class CsvFormatTest {
         assertThat(rows).hasSize(3);
     }
 
+    /** Known issue: the same bytes are a comment above a header. */
+    @Test
+    @ExpectedToFail(value = "INPUT15", withExceptions = AssertionError.class)
+    void keepsAFirstRowThatResemblesAHeader() throws IOException {
+        assertThat(getRows(readTable(
+                        "# parameter meaning\nra position\nmag brightness\n".getBytes(StandardCharsets.UTF_8))))
+                .hasSize(2);
+    }
+
+    /** Known issue: the same bytes are a header above a rule. */
+    @Test
+    @ExpectedToFail(value = "INPUT15", withExceptions = AssertionError.class)
+    void keepsAFirstRowThatResemblesARule() throws IOException {
+        assertThat(getRows(readTable("a,b\n---,---\nx,y\n".getBytes(StandardCharsets.UTF_8))))
+                .hasSize(2);
+    }
+
     /** Known issue: astropy writes a table of two text columns with the same bytes. */
     @Test
     @ExpectedToFail(value = "K2", withExceptions = AssertionError.class)
