@@ -106,7 +106,7 @@ public final class MemberStorage {
         return DataDirectoryRecovery.keepReplacedCopy(current);
     }
 
-    /** See {@link StartupPolicy#isDataRedundant}. */
+    /** For data that {@link StartupPolicy#isDataRedundant} accepts, or of which {@link #keepReplacedData} has made a copy. */
     void deleteRedundantData() throws IOException {
         deleteTree(current);
     }

@@ -357,6 +357,12 @@ public final class MetadataMember implements AutoCloseable {
         }
         wasAheadOfLeader = false;
         if (missedForcedStart) {
+            if (leader.getForceId() != 0 && StartupPolicy.LOG_ORDER.compare(storedState, leader) > 0) {
+                // An interrupted catch-up would restore this log, which would then win an election under the leader's
+                // force ID.
+                storage.deleteRedundantData();
+                storedState = storage.recoverState();
+            }
             recordForceId(leader.getForceId());
         }
     }

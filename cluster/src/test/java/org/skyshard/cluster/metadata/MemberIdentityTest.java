@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -150,8 +152,8 @@ class MemberIdentityTest extends MemberFixture {
         assertRestartRecovers("new", "old");
     }
 
-    @Test
-    void waitsIfLaterForcedStartHasLowerEpoch() throws IOException {
+    /** Leaves the members stopped, with a forced start on member 0 and a later one, with a lower epoch, on the others. */
+    private void forceTwoStartsWithDescendingEpochs() throws IOException {
         createStore("old");
         stopAllMembers();
         // The first forced start gets the epoch of a clock that is far ahead of that of the second.
@@ -166,6 +168,30 @@ class MemberIdentityTest extends MemberFixture {
         createEntry(2, "/jobs/new");
         stopAllMembers();
         mountDirectories("own", 0);
+    }
+
+    @Test
+    void interruptedCatchUpDoesNotRestoreOmittedLogWithHigherEpoch() throws IOException {
+        forceTwoStartsWithDescendingEpochs();
+        startMembers(1, 2);
+        forceStart();
+        // The occupied port ends each catch-up of member 0 after its preparation.
+        try (ServerSocket _ = new ServerSocket(
+                configureMember(0).getOwnAddress().clientPort(), 1, InetAddress.getLoopbackAddress())) {
+            startMembers(0);
+            await().atMost(TIMEOUT)
+                    .until(() -> members.get(0).getState().getForceId()
+                            == members.get(1).getState().getForceId());
+            stopAllMembers();
+        }
+
+        assertRestartRecovers("new", "old");
+        assertThat(configureMember(0).dataDirectory().resolve("replaced")).isNotEmptyDirectory();
+    }
+
+    @Test
+    void waitsIfLaterForcedStartHasLowerEpoch() throws IOException {
+        forceTwoStartsWithDescendingEpochs();
 
         startMembers(0, 1, 2);
 
