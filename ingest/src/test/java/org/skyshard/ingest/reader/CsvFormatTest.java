@@ -514,6 +514,10 @@ class CsvFormatTest {
             '# Coordinates are J2000, h = 0.7~id,ra,dec~1,2.5,0.5' | [, , ]
             '# Field centre RA (h:m:s) = 00:42:44~id,ra,dec~1,2.5,0.5' | [, , ]
             '# logm: halo mass in h^-1 Msun~id,logm,x~1,2.5,0.5' | [, , ]
+            '# Coordinates in radians; position errors in degrees~id,ra,dec~1,2.5,0.5' | [, rad, rad]
+            '# RA in hours (multiply by 15 to get RA in degrees)~id,ra,dec~1,2.5,0.5' | [, h, ]
+            '# RA and Dec in rad (J2000)~id,ra,dec~1,2.5,0.5' | [, rad, rad]
+            '# ra in h~# dec in deg~id,ra,dec~1,2.5,0.5' | [, h, ]
             'id,ra_h,dec_h~1,2.5,0.5' | [, , ]
             """)
     void readsHoursAndRadiansFromProseAndColumnNames(String text, String units) throws IOException {

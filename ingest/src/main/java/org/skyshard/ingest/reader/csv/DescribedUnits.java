@@ -21,11 +21,11 @@ import org.skyshard.ingest.reader.input.TableFile;
  * nearest subject before it in its sentence, or else to a position that follows. A value outside the unit's range refutes the statement.
  */
 public final class DescribedUnits {
-    /** Of equally specific statements, the later constant wins. */
+    /** Of equally specific statements, the later constant wins, so that a conflict is never read as degrees. */
     private enum AngleUnit {
+        DEGREES(""),
         HOURS("h"),
-        RADIANS("rad"),
-        DEGREES("");
+        RADIANS("rad");
 
         final String symbol;
 
@@ -70,7 +70,7 @@ public final class DescribedUnits {
     private static final Pattern UNIT_PREFIX = Pattern.compile("(?i)in|as|is|are|uses?|decimal|fractional|[,:=(\\[]");
 
     /** The symbols h and rad also name variables, as in "h = 0.7" or "h^-1 Mpc", so they must end a clause. */
-    private static final Pattern CLAUSE_END = Pattern.compile("\\s*+([)\\],;]|\\.(?!\\S)|and\\b|$)");
+    private static final Pattern CLAUSE_END = Pattern.compile("\\s*+([()\\],;#]|\\.(?!\\S)|and\\b|$)");
 
     private final List<String> names;
     private final Map<String, Integer> columnsByName = new HashMap<>();
