@@ -50,6 +50,7 @@ class QueryErrorsTest {
             SELECT 1 FROM object WHERE flux != 'NaN' | use IS NULL or IS NOT NULL
             SELECT 1 FROM object WHERE flux = 'nan'::float8 | use IS NULL or IS NOT NULL
             SELECT 1 FROM object WHERE flux NOT IN ('NaN', 99) | use IS NULL or IS NOT NULL
+            SELECT 1 FROM object WHERE flux <> 'NaN'::numeric | use IS NULL or IS NOT NULL
             SELECT CAST('2024-01-01' AS TIMESTAMP(0)) | use DATE_TRUNC
             SELECT '2024-01-01'::timestamp(3) | use DATE_TRUNC
             SELECT 1 >> FROM object | syntax error

@@ -1,13 +1,11 @@
 package org.skyshard.planner.binding;
 
 import java.util.List;
-import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlWindow;
-import org.skyshard.plan.ValueType;
 import org.skyshard.plan.WindowCall;
 import org.skyshard.planner.logical.WindowFunction;
 import org.skyshard.planner.scalar.Constant;
@@ -24,17 +22,14 @@ final class FrameBinder {
     private FrameBinder() {}
 
     /**
-     * Returns true for a RANGE frame whose key or offset is a duration, and which is therefore computed in microseconds. In days, the key
-     * and the offset would both be rounded, and rows at the frame's boundary would be lost.
+     * Returns true for a RANGE frame with an offset whose key is a duration, and which is therefore computed in microseconds. In days,
+     * the key and the offset would both be rounded, and rows at the frame's boundary would be lost.
      */
-    static boolean usesMicros(ExpressionBinder expressions, SqlWindow window, List<WindowBinder.SortExpression> order) {
-        if (window.isRows() || order.size() != 1 || order.getFirst().value().type() != ValueType.DOUBLE) {
-            return false;
-        }
-        return Stream.of(window.getLowerBound(), window.getUpperBound())
-                .anyMatch(bound -> bound instanceof SqlCall call
-                        && (Intervals.isDuration(order.getFirst().value())
-                                || Intervals.isDuration(expressions.bind(call.operand(0)))));
+    static boolean usesMicros(SqlWindow window, List<WindowBinder.SortExpression> order) {
+        return !window.isRows()
+                && (window.getLowerBound() instanceof SqlCall || window.getUpperBound() instanceof SqlCall)
+                && order.size() == 1
+                && Intervals.isDuration(order.getFirst().value());
     }
 
     /** Returns a call with only the frame set. */
@@ -52,7 +47,7 @@ final class FrameBinder {
                             && expressions.getQueries().isGroupsKeyword(operand.getParserPosition()));
             call.setFrameUnit(isGroups ? WindowCall.FrameUnit.GROUPS : WindowCall.FrameUnit.ROWS);
         }
-        boolean usesMicros = usesMicros(expressions, window, order);
+        boolean usesMicros = usesMicros(window, order);
         call.setStart(bindBound(expressions, lower, call.getFrameUnit(), order, usesMicros));
         if (upper != null) {
             call.setEnd(bindBound(expressions, upper, call.getFrameUnit(), order, usesMicros));
@@ -89,7 +84,8 @@ final class FrameBinder {
                 || !Types.isNumeric(order.getFirst().value().type())) {
             throw SqlErrors.create(node, "a RANGE frame with an offset needs exactly one numeric ORDER BY expression");
         } else if (usesMicros) {
-            offset = Intervals.roundToMicros(Coercions.toDouble("a RANGE frame", offset));
+            offset = Intervals.fromDays(Coercions.toDouble("a RANGE frame", offset))
+                    .micros();
         } else if (Types.isFloatingPoint(order.getFirst().value().type()) || !Types.isInteger(offset.type())) {
             offset = Coercions.toDouble("a RANGE frame", offset);
         } else {

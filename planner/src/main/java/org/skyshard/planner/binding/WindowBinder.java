@@ -122,7 +122,7 @@ final class WindowBinder {
                     .findFirst()
                     .orElse(definitions.getFirst());
             WindowCall.Builder call = FrameBinder.bindFrame(expressions, frame, specification.order());
-            if (FrameBinder.usesMicros(expressions, frame, specification.order())) {
+            if (FrameBinder.usesMicros(frame, specification.order())) {
                 SortExpression key = specification.order().getFirst();
                 specification = new Specification(
                         specification.partition(),

@@ -88,7 +88,7 @@ public final class Coercions {
     }
 
     /** Returns true for the text NaN, with or without casts. */
-    private static boolean isNanLiteral(Scalar value) {
+    static boolean isNanLiteral(Scalar value) {
         Call cast = Scalars.matchCall(value, Function.CAST);
         return cast != null
                 ? isNanLiteral(cast.getArgument(0))

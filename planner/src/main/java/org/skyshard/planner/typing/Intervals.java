@@ -68,7 +68,7 @@ public final class Intervals {
     }
 
     /** Returns the interval of a number of days, without rounding if the number came from {@link Interval#toDays}. */
-    static Interval fromDays(Scalar days) {
+    public static Interval fromDays(Scalar days) {
         Scalar dividend = findMicros(days);
         Scalar micros = dividend == null ? days : Scalars.removeWideningCasts(dividend);
         return new Interval(
@@ -76,9 +76,10 @@ public final class Intervals {
                 dividend != null && micros.type() == ValueType.BIGINT ? micros : toMicros(days, CalendarUnit.DAY));
     }
 
-    /** Returns true for an interval or a difference of timestamps. */
+    /** Returns true for an interval or a difference of timestamps, unless it has been scaled and so may be in another unit. */
     public static boolean isDuration(Scalar days) {
-        return findMicros(days) != null;
+        Scalar micros = findMicros(days);
+        return micros != null && Scalars.removeWideningCasts(micros).type() == ValueType.BIGINT;
     }
 
     /** Returns a DOUBLE number of days as BIGINT microseconds. The whole days are converted apart, so that their product rounds nothing. */
@@ -86,7 +87,10 @@ public final class Intervals {
         Scalar wholeDays = Scalars.apply(Function.FLOOR, days);
         return Scalars.apply(
                 Function.ADD,
-                toMicros(wholeDays, CalendarUnit.DAY),
+                Scalars.apply(
+                        Function.MULTIPLY,
+                        Scalars.cast(wholeDays, ValueType.BIGINT),
+                        Constant.of(CalendarUnit.DAY.micros)),
                 toMicros(Scalars.apply(Function.SUBTRACT, days, wholeDays), CalendarUnit.DAY));
     }
 

@@ -95,7 +95,7 @@ public final class Literals {
     /** PostgreSQL's NUMERIC keeps both the fraction and all digits. A DOUBLE does so for integers below 2^53. */
     private static Scalar bindNumericCast(Scalar value) {
         Scalar number = Coercions.castExplicitly(value, ValueType.DOUBLE);
-        return Types.isFloatingPoint(value.type())
+        return Types.isFloatingPoint(value.type()) || Coercions.isNanLiteral(value)
                 ? number
                 : Scalars.createFailure(
                         Scalars.createPredicate(
