@@ -6,5 +6,6 @@
   The threads that copy, scrub, verify and delete replicas could be caught in the same way.
 - **Fix.** When a disk is marked, `ReconcilerSupervisor` abandons the reconciler with all its threads and locks, and starts another, which never accesses that disk.
   A blocked rename no longer holds the lock of later ones.
+  The successor is created first: a model-run test of this fix found that a worker without a quorum otherwise kept only a closed reconciler.
 - **Cost.** Running copies start again, and the worker lists its files and parses the manifests once more. Blocked threads stay until the disk responds.
-- **Test.** `HungExtraDiskTest`.
+- **Tests.** `HungExtraDiskTest`, `ReplicaRepairTest.repairsAfterDiskHasHungDuringMetadataOutage`.

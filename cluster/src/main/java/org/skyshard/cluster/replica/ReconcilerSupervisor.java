@@ -50,9 +50,10 @@ public final class ReconcilerSupervisor implements WorkerReleases, AutoCloseable
     private void checkDisks() {
         List<Path> directories = services.files().listDataDirectories();
         if (!directories.containsAll(responsiveDirectories)) {
-            reconciler.close();
+            // The constructor fails without a metadata quorum, and the disk may return before the next attempt.
             ReplicaReconciler successor = new ReplicaReconciler(services, this::invalidateFile);
             try {
+                reconciler.close();
                 successor.awaitInventory(INVENTORY_TIMEOUT);
             } finally {
                 reconciler = successor;

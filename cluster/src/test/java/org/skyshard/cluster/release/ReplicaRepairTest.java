@@ -1,5 +1,7 @@
 package org.skyshard.cluster.release;
 
+import java.nio.file.StandardCopyOption;
+import java.io.RandomAccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -287,6 +289,33 @@ class ReplicaRepairTest {
         FileStore store = cluster.startNode("worker-0").getFileStore();
         waitUntil(() -> files.stream()
                 .allMatch(file -> store.computeFileInfo(file.name()).equals(CatalogFiles.describeFile(file))));
+    }
+
+    /** A named pipe without a reader blocks the disk's probe. */
+    @Test
+    void repairsAfterDiskHasHungDuringMetadataOutage() throws Exception {
+        startCluster(2, 2, Map.of());
+        Path disk = Files.createDirectory(directory.resolve("disk"));
+        cluster.stopNode("worker-0");
+        FileStore store = cluster.startNode(
+                        "worker-0", Map.of("disk.extra_directories", disk.toString(), "disk.timeout", "3s"))
+                .getFileStore();
+        cluster.stopMetadata();
+        Path pipe = disk.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        Path probe = Files.move(pipe, disk.resolve("worker-0/tmp/skyshard-probe"), StandardCopyOption.ATOMIC_MOVE);
+        waitUntil(() -> store.listDataDirectories().size() == 1);
+        // An attempt to replace the reconciler fails within this time.
+        Thread.sleep(Duration.ofSeconds(15));
+        try (RandomAccessFile _ = new RandomAccessFile(probe.toFile(), "rw")) {
+            waitUntil(() -> store.listDataDirectories().size() == 2);
+            Thread.sleep(Duration.ofSeconds(15));
+            cluster.startMetadata();
+            Files.delete(store.resolvePath(getFileName(0)));
+
+            waitUntil(() -> store.containsFile(getFileName(0)));
+        }
     }
 
     @Test
