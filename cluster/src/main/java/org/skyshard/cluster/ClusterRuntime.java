@@ -115,8 +115,11 @@ public class ClusterRuntime implements AutoCloseable {
                     remoteFiles,
                     new FileFetcher(files, remoteFiles),
                     new WorkerReplicatedFiles(remoteFiles, membership, metadata, this::isDraining, configuration.id()));
-            server.addDiskBoundService(
-                    new FileService(files, services.fetcher(), settings.getValue(NodeSettings.REPAIR_DELETION_DELAY)));
+            server.addDiskBoundService(new FileService(
+                    files,
+                    services.fetcher(),
+                    settings.getValue(NodeSettings.REPAIR_DELETION_DELAY),
+                    () -> disks.countFailedDirectories() > 0 && !files.isReadOnly()));
             server.addService(new CounterService(counters));
             registerGauges(files);
             // A worker starts to store replicas under its ID before it registers.

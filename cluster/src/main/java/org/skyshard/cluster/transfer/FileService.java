@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,11 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
     private final FileFetcher fetcher;
     private final DamageMarkers markers;
     private final Duration deletionDelay;
+    private final BooleanSupplier hasFailedDisk;
 
-    public FileService(LocalFileStore store, FileFetcher fetcher, Duration deletionDelay) {
+    public FileService(
+            LocalFileStore store, FileFetcher fetcher, Duration deletionDelay, BooleanSupplier hasFailedDisk) {
+        this.hasFailedDisk = hasFailedDisk;
         this.deletionDelay = deletionDelay;
         this.store = store;
         this.fetcher = fetcher;
@@ -145,13 +149,18 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
     public void verifyFile(VerifyFileRequest request, StreamObserver<VerifyFileResponse> observer) {
         RpcErrors.sendResponse(observer, () -> {
             FileInfo file = FileInfo.fromMessage(request.getFile());
+            // Read before and after the check, during which a disk can fail or return.
+            boolean hadFailedDisk = hasFailedDisk.getAsBoolean();
             boolean intact = request.getVerifyChecksum()
                     ? store.isIntact(file, parseIoClass(request.getIoClass()), _ -> {})
                     : store.hasExpectedSize(file) && !markers.isMarked(file.name());
             if (request.getVerifyChecksum()) {
                 markers.recordCheck(file.name(), intact);
             }
-            return VerifyFileResponse.newBuilder().setIntact(intact).build();
+            return VerifyFileResponse.newBuilder()
+                    .setIntact(intact)
+                    .setMayBeOnFailedDisk(!intact && (hadFailedDisk || hasFailedDisk.getAsBoolean()))
+                    .build();
         });
     }
 
@@ -168,6 +177,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
         RpcErrors.sendResponse(
                 observer,
                 () -> FileListing.newBuilder()
+                        .setHasFailedDisk(hasFailedDisk.getAsBoolean())
                         .addAllNames(streamFileNames(request.getDirectory()).toList())
                         .setDeletionDelayMillis(deletionDelay.toMillis())
                         .build());

@@ -24,6 +24,7 @@ import org.skyshard.cluster.proto.FileServiceGrpc;
 import org.skyshard.cluster.proto.ListFilesRequest;
 import org.skyshard.cluster.proto.ReadFileRequest;
 import org.skyshard.cluster.proto.VerifyFileRequest;
+import org.skyshard.cluster.proto.VerifyFileResponse;
 import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.rpc.NodeCalls;
 import org.skyshard.cluster.rpc.RpcChannels;
@@ -135,6 +136,10 @@ public final class GrpcRemoteFiles implements RemoteFiles {
     }
 
     boolean verifyFile(NodeInfo node, FileInfo file, boolean verifyChecksum, IoClass ioClass) {
+        return fetchVerification(node, file, verifyChecksum, ioClass).getIntact();
+    }
+
+    VerifyFileResponse fetchVerification(NodeInfo node, FileInfo file, boolean verifyChecksum, IoClass ioClass) {
         VerifyFileRequest request = VerifyFileRequest.newBuilder()
                 .setIoClass(ioClass.name())
                 .setFile(file.toMessage())
@@ -142,9 +147,8 @@ public final class GrpcRemoteFiles implements RemoteFiles {
                 .build();
         Duration timeout = computeTimeout(verifyChecksum ? file.sizeBytes() : 0);
         return NodeCalls.callWhileAvailable(
-                        () -> checkAvailable(node),
-                        () -> createStub(node).withDeadlineAfter(timeout).verifyFile(request))
-                .getIntact();
+                () -> checkAvailable(node),
+                () -> createStub(node).withDeadlineAfter(timeout).verifyFile(request));
     }
 
     @Override

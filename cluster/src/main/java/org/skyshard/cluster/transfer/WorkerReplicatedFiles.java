@@ -40,6 +40,7 @@ import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.placement.ReplicaPolicy;
 import org.skyshard.cluster.proto.FileListing;
 import org.skyshard.cluster.proto.ReadFileRequest;
+import org.skyshard.cluster.proto.VerifyFileResponse;
 import org.skyshard.cluster.registry.KnownWorkers;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -257,19 +258,28 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
 
     private Inspection inspectReplicas(FileReference reference, boolean verifyChecksums) {
         Set<String> damagedIds = ConcurrentHashMap.newKeySet();
+        Set<String> uncertainIds = ConcurrentHashMap.newKeySet();
         List<NodeInfo> answeringHolders = selectSuccessful(
                 findLiveNodes(reference.holderIds()),
                 holder -> {
-                    if (!remoteFiles.verifyFile(holder, reference.file(), verifyChecksums, IoClass.REPAIR)) {
+                    VerifyFileResponse response =
+                            remoteFiles.fetchVerification(holder, reference.file(), verifyChecksums, IoClass.REPAIR);
+                    if (!response.getIntact()) {
                         damagedIds.add(holder.id());
+                    }
+                    if (response.getMayBeOnFailedDisk()) {
+                        uncertainIds.add(holder.id());
                     }
                 },
                 new ConcurrentHashMap<>());
-        return new Inspection(
-                answeringHolders.stream()
-                        .filter(holder -> !damagedIds.contains(holder.id()))
-                        .toList(),
-                damagedIds);
+        List<NodeInfo> intactHolders = answeringHolders.stream()
+                .filter(holder -> !damagedIds.contains(holder.id()))
+                .toList();
+        if (intactHolders.isEmpty()) {
+            // A failed disk may return with the last replica, so its worker counts as down.
+            damagedIds.removeAll(uncertainIds);
+        }
+        return new Inspection(intactHolders, damagedIds);
     }
 
     private RepairOutcome restoreReplicas(FileReference reference, Inspection inspection, int replicaCount) {

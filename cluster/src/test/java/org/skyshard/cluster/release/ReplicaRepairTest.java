@@ -1,14 +1,14 @@
 package org.skyshard.cluster.release;
 
-import java.nio.file.StandardCopyOption;
-import java.io.RandomAccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +30,8 @@ import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.file.ReplicaState;
+import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
@@ -316,6 +318,29 @@ class ReplicaRepairTest {
 
             waitUntil(() -> store.containsFile(getFileName(0)));
         }
+    }
+
+    @Test
+    void countsFileAsLostOnlyIfItsHolderHasAllItsDisks() throws IOException {
+        startCluster(2, 2, Map.of());
+        ReplicatedFiles files = cluster.getNode("coordinator-0").getReplicatedFiles();
+        FileReference reference = files.writeFile("jobs/job/part", new byte[1], 2);
+        cluster.getNode("worker-1").getFileStore().deleteByPrefix("jobs");
+        cluster.stopNode("worker-0");
+        Path disk = directory.resolve("disk");
+        Files.move(
+                directory.resolve("worker-0/files/jobs"),
+                Files.createDirectories(directory.resolve("unmounted/worker-0/files"))
+                        .resolve("jobs"));
+        Map<String, String> settings = Map.of("disk.extra_directories", disk.toString());
+        cluster.startNode("worker-0", settings);
+
+        assertThat(files.maintainFile(reference, 2, false).state()).isEqualTo(ReplicaState.UNSAFE);
+
+        cluster.stopNode("worker-0");
+        Files.createDirectory(disk);
+        cluster.startNode("worker-0", settings);
+        assertThat(files.maintainFile(reference, 2, false).state()).isEqualTo(ReplicaState.LOST);
     }
 
     @Test

@@ -13,6 +13,7 @@ import org.skyshard.cluster.proto.DrainProgress;
 import org.skyshard.cluster.proto.DrainRequest;
 import org.skyshard.cluster.proto.DrainServiceGrpc;
 import org.skyshard.cluster.proto.EmptyMessage;
+import org.skyshard.cluster.proto.FileListing;
 import org.skyshard.cluster.proto.JobReplication;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.coordinator.job.store.JobFiles;
@@ -69,13 +70,13 @@ final class DrainReporter extends DrainServiceGrpc.DrainServiceImplBase {
         NodeInfo worker = context.membership().findNode(workerId).orElse(null);
         return knownCount
                 + (int) possibleIds.stream()
-                        .filter(id -> worker == null
-                                || context.files()
-                                                .getReplicatedFiles()
-                                                .listFiles(worker, JobFiles.getDirectory(id))
-                                                .getNamesCount()
-                                        > 0)
+                        .filter(id -> worker == null || mayHoldFiles(worker, id))
                         .count();
+    }
+
+    private boolean mayHoldFiles(NodeInfo worker, String jobId) {
+        FileListing listing = context.files().getReplicatedFiles().listFiles(worker, JobFiles.getDirectory(jobId));
+        return listing.getNamesCount() > 0 || listing.getHasFailedDisk();
     }
 
     /** Waits for further sweeps while they reduce the number of unsafe jobs. */
