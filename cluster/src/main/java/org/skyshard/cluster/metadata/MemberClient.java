@@ -161,7 +161,10 @@ public final class MemberClient implements AutoCloseable {
 
     /** Lets the reachable members elect a leader; writes that only unreachable members have are lost. */
     public void forceStart() {
-        List<MemberAddress> reachable = findMembers(phase -> phase != MemberPhase.MEMBER_PHASE_UNREACHABLE);
+        forceStart(findMembers(phase -> phase != MemberPhase.MEMBER_PHASE_UNREACHABLE));
+    }
+
+    void forceStart(List<MemberAddress> reachable) {
         if (reachable.size() <= members.size() / 2) {
             throw new SkyshardException(
                     ErrorCode.UNAVAILABLE,
@@ -170,6 +173,8 @@ public final class MemberClient implements AutoCloseable {
         }
         ForceRequest request = ForceRequest.newBuilder()
                 .setForceId(new SecureRandom().nextLong())
+                .addAllReachableIndexes(
+                        reachable.stream().map(MemberAddress::index).toList())
                 .build();
         for (MemberAddress member : reachable) {
             RpcErrors.invokeCall(

@@ -75,6 +75,7 @@ public final class MetadataMember implements AutoCloseable {
     private volatile long forcedUntilNanos = System.nanoTime();
     private final Queue<CompletableFuture<Boolean>> servingWaiters = new ConcurrentLinkedQueue<>();
     private volatile long forceId;
+    private volatile List<Integer> forcedIndexes = List.of();
     private volatile String waitReason = "";
     private volatile boolean replaced;
     private volatile boolean relocated;
@@ -305,7 +306,10 @@ public final class MetadataMember implements AutoCloseable {
         Optional<MemberState> leader = StartupPolicy.findLeader(states);
         wasAheadOfLeader |= leader.filter(state -> StartupPolicy.LOG_ORDER.compare(storedState, state) > 0)
                 .isPresent();
-        boolean forced = System.nanoTime() - forcedUntilNanos < 0;
+        // A member that has just started looks unreachable until the channel to it has reconnected.
+        boolean forced = System.nanoTime() - forcedUntilNanos < 0
+                && forcedIndexes.stream()
+                        .allMatch(index -> index < states.size() && StartupChecks.isReachable(states.get(index)));
         waitReason = StartupChecks.checkMembership(
                         configuration.index(), getState(), states, _ -> true, this::isReachedBy)
                 .or(() -> StartupPolicy.findWaitReason(configuration.index(), states, forced))
@@ -442,6 +446,7 @@ public final class MetadataMember implements AutoCloseable {
                 } catch (IOException failure) {
                     throw SkyshardException.classify(failure);
                 }
+                forcedIndexes = request.getReachableIndexesList();
                 forcedUntilNanos = System.nanoTime() + FORCE_DURATION.toNanos();
                 return EmptyMessage.getDefaultInstance();
             });

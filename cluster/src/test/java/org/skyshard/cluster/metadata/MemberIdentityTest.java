@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,6 +25,7 @@ import org.skyshard.cluster.proto.MemberState;
 import org.skyshard.cluster.proto.ProbeRequest;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.rpc.RpcServer;
+import org.skyshard.common.SkyshardException;
 
 /** Starts members with directories or addresses that are not theirs. */
 class MemberIdentityTest extends MemberFixture {
@@ -132,6 +134,25 @@ class MemberIdentityTest extends MemberFixture {
         assertThat(listJobs(0)).containsExactly("old");
         assertThat(configureMember(0).dataDirectory().resolve("replaced"))
                 .isDirectoryRecursivelyContaining("glob:**/log.*");
+    }
+
+    @Test
+    void forcedStartOmitsNoMemberThatTheCommandHasReached() throws IOException {
+        createStore("own");
+        stopAllMembers();
+        unmountDirectories("own", 0, 1);
+        startMembers(0, 1);
+        try (MemberClient client = openClient()) {
+            assertThatThrownBy(() -> client.forceStart(MemberAddress.parseAddresses(addresses)))
+                    .isInstanceOf(SkyshardException.class);
+        }
+        await().during(Duration.ofSeconds(3))
+                .atMost(TIMEOUT)
+                .until(() -> members.values().stream()
+                        .allMatch(member -> member.getState().getPhase() == MemberPhase.MEMBER_PHASE_WAITING));
+        startMembers(2);
+        forceStart();
+        assertThat(listJobs(0)).containsExactly("own");
     }
 
     @Test
