@@ -5,7 +5,7 @@
 | K8 | the project's own measurements | A new JVM has not compiled its code yet. | Open. Failing `/health/ready` during the warm-up would turn seconds of slow lookups into a longer outage after a restart of all nodes. |
 | K18 | the project's own measurements | At three times the peak rate, two thirds of the lookups must wait or be refused, and both count as misses. | Open, and unavoidable by that argument. The first 10 s are queued so that a burst loses nothing. |
 
-Neither has a test, since each depends on a machine's speed.
+`QueryGateTest.admitsOrRefusesAQueryWithinTwoSecondsOfAnOverload` shows K18. K8 has no test, since it depends on a machine's speed.
 
 K24 is deliberate: without credentials a node listens only on loopback, where it cannot tell local accounts apart, and an operator is trusted with the nodes' files.
 K33 was refuted by a run of the independent test of loads and file readers.

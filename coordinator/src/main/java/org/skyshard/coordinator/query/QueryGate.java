@@ -17,7 +17,7 @@ final class QueryGate {
     /** Each waiting query holds a connection, 7 kB of heap and an input buffer of 8 kB. */
     private static final int MAXIMUM_WAITING_COUNT = 4000;
 
-    private static final Duration BURST_DURATION = Duration.ofSeconds(10);
+    static final Duration BURST_DURATION = Duration.ofSeconds(10);
     private static final int BURST_TO_OVERLOAD_QUEUE_RATIO = 10;
 
     private final AdmissionQueue slots;

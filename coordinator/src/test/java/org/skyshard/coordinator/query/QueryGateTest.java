@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueryGateTest {
     private final LongAdder refusalCount = new LongAdder();
@@ -57,6 +58,19 @@ class QueryGateTest {
         QueryGate gate = new QueryGate(4, 10, Duration.ofHours(1), () -> false, this::waitForProcessor, refusalCount);
         assertThat(gate.awaitTurn("user")).isTrue();
         assertThat(admittedCount.sum()).isZero();
+    }
+
+    /** The processors stay busy, so the query waits for all of {@code BURST_DURATION} on any machine. */
+    @Test
+    @ExpectedToFail(value = "K18", withExceptions = AssertionError.class)
+    void admitsOrRefusesAQueryWithinTwoSecondsOfAnOverload() {
+        QueryGate gate =
+                new QueryGate(4, 10, QueryGate.BURST_DURATION, () -> true, this::waitForProcessor, refusalCount);
+        submitQueries(gate, 3);
+        await().until(() -> admittedCount.sum() == 3);
+        long startNanos = System.nanoTime();
+        var _ = gate.awaitTurn("flooder");
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(2));
     }
 
     private void submitQueries(QueryGate gate, int count) {
