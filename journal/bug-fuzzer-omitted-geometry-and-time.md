@@ -11,6 +11,7 @@
 | Cluster, `45af19db` | 82000-82011 | 21,000 | 20,995 | 5 | 32, 31 |
 | Cluster, `21d34a46` | 83000-83011 | 21,000 | 20,996 | 4 | 25, 28 |
 
-Query 761 of seed 83001 is reported as `WRONG_ANSWER`, and is counted as right above. DuckDB gives no rows for it, but gives Skyshard's two rows
+Query 761 of seed 83001 is reported as `WRONG_ANSWER`, and is counted as right above. PostgreSQL 15 gives the same 205 rows as Skyshard,
+and DuckDB gives 182, with or without its optimizer. For the minimized query, DuckDB gives no rows, but gives Skyshard's two rows
 once an unused column is removed from its correlated derived table, or the query is written without correlation. In the last run, one further answer
 equals DuckDB's only without its optimizer.

@@ -5,7 +5,7 @@
 | symptom | cause | fix |
 | --- | --- | --- |
 | `QUALIFY rn = 1` in a subquery read the `rn` of the enclosing query. | Any visible column hid an alias. | In `QUALIFY`, the alias hides the outer column. `HAVING` keeps the standard's rule. |
-| `ROUND(z::numeric, 2)` was an integer. | Calcite reads `NUMERIC` as `DECIMAL`, which has no fraction here. | Without a precision it is `DOUBLE`, and an error for an integer that would lose digits. |
+| `ROUND(z::numeric, 2)` was an integer. | Calcite reads `NUMERIC` as `DECIMAL`, which has no fraction here. | Without a precision it is `DOUBLE`, except [for integers](bug-wrong30-numeric-rounds-integers.md). |
 | `IN ('r' 'i')` matched `'ri'`. | Calcite requires a line break between the parts only in its validator. | An error. |
 | `ORDER BY 1.0` did not sort. | It was a constant key. | An error. |
 | `x > 0 IS DISTINCT FROM y > 0` was grouped from the left. | Calcite gives these operators one precedence. | An error, as for other chains. |

@@ -13,7 +13,7 @@
   keep it, and the others are errors. Long sums took cubic time to bind, so the derivation caches what it knows of each term.
 - **Cost:** `DISTANCE(ra, dec, l + dx, b + dy)`, which 202bcee answered wrongly, and `DISTANCE(ra, dec, alpha, delta + b)`, which it answered rightly,
   both need a declared system.
-- **Tests:** `AmbiguousFrameTest`.
+- **Tests:** `AmbiguousFrameTest`. `CoordinateBinderTest` counts the operands that the derivation reads in a long sum.
 
 ## A union of both axes was marked as mixed
 `SELECT l ... UNION SELECT b` had the UCD `pos;pos.frame`, because the merge compared axes instead of systems. It now has `pos.galactic`

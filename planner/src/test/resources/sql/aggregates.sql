@@ -72,3 +72,12 @@ SELECT band, MIN_BY(visit_id, SIN(detection_id)) FILTER (WHERE flux > 0), ARG_MA
 SELECT ARG_MAX(total, total), ARG_MIN(visit_id, total) FROM (SELECT visit_id, SUM(detection_id) AS total FROM detection GROUP BY visit_id) t
 SELECT ARG_MIN(detection_id, 1), ARG_MAX(band, 'a'), ARG_MIN(NULL, mjd) FROM detection
 =SELECT MIN(detection_id), MAX(band), NULL FROM detection
+-- Two items of the select list with one value are two keys.
+SELECT class AS a, class AS b, COUNT(*), GROUPING(a, b) FROM object GROUP BY CUBE (a, b) HAVING GROUPING(b) = 0 OR a IS NOT NULL
+= SELECT a, b, COUNT(*), GROUPING(a, b) FROM (SELECT class AS a, class AS b FROM object) GROUP BY CUBE (a, b) HAVING GROUPING(b) = 0 OR a IS NOT NULL
+SELECT flags + 1, flags + 1, flags + 1, SUM(flags + 1), RANK() OVER (ORDER BY COUNT(*)) FROM object GROUP BY ROLLUP (3, 1, 2)
+= SELECT a, b, c, SUM(a), RANK() OVER (ORDER BY COUNT(*)) FROM (SELECT flags + 1 AS a, flags + 1 AS b, flags + 1 AS c FROM object) GROUP BY ROLLUP (c, a, b)
+SELECT class, class AS b, COUNT(*) FROM object GROUP BY GROUPING SETS (b, class)
+= SELECT class, b, COUNT(*) FROM (SELECT class, class AS b FROM object) GROUP BY GROUPING SETS (b, class)
+SELECT class AS a, class AS b, COUNT(*) FROM object GROUP BY ROLLUP (b, b)
+= SELECT class, class, COUNT(*) FROM object GROUP BY ROLLUP (class, class)

@@ -180,3 +180,21 @@ SELECT dec > 0 IS TRUE = (ra > 100), (dec > 0) = NOT ra > 100 FROM object
 -- NaN means NULL where NULL is a useful operand, and is ordinary text.
 SELECT object_id, NULLIF(flux, 'NaN'), flux IS DISTINCT FROM 'NaN', class <> 'NaN', CAST('2024-01-01' AS TIMESTAMP(6)) = DATE '2024-01-01' FROM object
 = SELECT object_id, flux, flux IS NOT NULL, class <> 'NaN', TRUE FROM object
+-- No number equals NaN.
+SELECT object_id, flux = 'NaN', 'nan'::float8 <> flux, flux IN ('NaN'), flags * 0.5e0 NOT IN ('NaN', 1), CASE flux WHEN 'NaN' THEN 0 ELSE flux END, '-Infinity'::float8 = 'NaN' FROM object
+SELECT object_id FROM object WHERE flux = 'NaN' OR flux IS NULL
+SELECT object_id FROM object WHERE flux != 'NaN' AND ra != 'NaN' AND dec <> 'NaN' AND NOT dec = 'NaN'
+SELECT object_id FROM object WHERE ra = 'NaN' OR dec = 'NaN'
+-- TIMESTAMP(p) rounds.
+SELECT t::timestamp(0) = s::timestamp, CAST(t AS TIMESTAMP(3)) = m::timestamp FROM (VALUES ('2024-12-31 23:59:59.5', '2025-01-01', '2024-12-31 23:59:59.5'), ('1960-01-01 00:00:01.499999', '1960-01-01 00:00:01', '1960-01-01 00:00:01.5'), ('2024-01-01 00:00:00.0004', '2024-01-01', '2024-01-01'), (NULL, NULL, NULL)) v (t, s, m)
+= VALUES (TRUE, TRUE), (TRUE, TRUE), (TRUE, TRUE), (NULL, NULL)
+-- NUMERIC keeps all digits of an integer, and the fraction of its quotient.
+SELECT (visit_id + 4000000000000001)::numeric * 3 || '', 9007199254740993::numeric + visit_id || '', '9007199254740993'::numeric || '', visit_id / 2 FROM visit
+= SELECT ((visit_id + 4000000000000001) * 3)::text, (9007199254740993 + visit_id)::text, '9007199254740993', visit_id // 2 FROM visit
+SELECT SUM((visit_id + 9007199254740993)::numeric) || '' FROM visit
+= SELECT SUM(visit_id + 9007199254740993)::text FROM visit
+SELECT n / 7, total / 7, 1 / NULLIF(n, 0) FROM (SELECT COUNT(*)::numeric AS n, SUM(visit_id::numeric) AS total FROM visit)
+= SELECT COUNT(*) / 7e0, SUM(visit_id) / 7e0, 1e0 / COUNT(*) FROM visit
+-- A comment may contain /* if no */ can belong to it.
+SELECT COUNT(*) FROM object /* data/*.csv */ WHERE dec > 0 /* /* */ AND ra > 10 /* c */
+= SELECT COUNT(*) FROM object WHERE dec > 0 AND ra > 10

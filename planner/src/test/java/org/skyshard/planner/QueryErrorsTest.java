@@ -47,12 +47,12 @@ class QueryErrorsTest {
             SELECT 1 FROM object ASOF LEFT JOIN detection d ON mjd > flux | ASOF JOIN is not supported
             SELECT flux ISNULL FROM object | ISNULL is not supported; use IS NULL
             SELECT flags FROM object WHERE flags = '2.5' | '2.5' is not a valid INTEGER
-            SELECT 1 FROM object WHERE flux != 'NaN' | use IS NULL or IS NOT NULL
-            SELECT 1 FROM object WHERE flux = 'nan'::float8 | use IS NULL or IS NOT NULL
-            SELECT 1 FROM object WHERE flux NOT IN ('NaN', 99) | use IS NULL or IS NOT NULL
-            SELECT 1 FROM object WHERE flux <> 'NaN'::numeric | use IS NULL or IS NOT NULL
-            SELECT CAST('2024-01-01' AS TIMESTAMP(0)) | use DATE_TRUNC
-            SELECT '2024-01-01'::timestamp(3) | use DATE_TRUNC
+            SELECT 1 FROM object WHERE flux < 'NaN' | use IS NULL or IS NOT NULL
+            SELECT 1 FROM object WHERE flux >= 'nan'::float8 | use IS NULL or IS NOT NULL
+            SELECT 1 FROM object WHERE flux BETWEEN 99 AND 'NaN' | use IS NULL or IS NOT NULL
+            SELECT 1 FROM object WHERE flux < 'NaN'::numeric | use IS NULL or IS NOT NULL
+            SELECT 1 FROM object /* a /* b */ WHERE ra > 1 -- */ | line 1, column 22: comments do not nest
+            SELECT 1 /* a */ FROM object /* a /* b */ c */ | line 1, column 30: comments do not nest
             SELECT 1 >> FROM object | syntax error
             SELECT EPOCH_PROP_POS(1, 2, 3) | target_epoch), not 3 argument(s)
             SELECT ra FROM object TABLESAMPLE SYSTEM (101) | must be in [0, 100], not 101
@@ -158,7 +158,7 @@ class QueryErrorsTest {
     @Test
     void failsACastToNumericThatWouldLoseDigits() {
         assertThatThrownBy(() -> PlanRunner.execute(
-                        TestCatalog.WITH_ORPHANS, PlannerOptions.DEFAULT, "SELECT 9007199254740993::numeric", 0))
+                        TestCatalog.WITH_ORPHANS, PlannerOptions.DEFAULT, "SELECT 9007199254740993::numeric / 2", 0))
                 .hasMessageContaining("use DECIMAL");
     }
 

@@ -197,7 +197,7 @@ final class ExpressionBinder {
         if (identifier.isStar()) {
             throw new InvalidCallException("* is valid only in a select list and in COUNT(*)");
         }
-        Scalar aliasedValue = mapAlias(identifier, this::bind);
+        Scalar aliasedValue = mapAlias(identifier, node -> scope.separateKeys.getOrDefault(node, bind(node)));
         if (aliasedValue != null) {
             return aliasedValue;
         }

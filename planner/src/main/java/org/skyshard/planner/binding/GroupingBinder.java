@@ -41,6 +41,7 @@ final class GroupingBinder {
     private final Map<Scalar, Scalar> deferredKeys = new HashMap<>();
 
     private final Set<Scalar> writtenOutKeys = new HashSet<>();
+    private final Set<SelectList.Item> groupedItems = new HashSet<>();
     private List<Set<Scalar>> groupingSets = List.of(Set.of());
 
     GroupingBinder(ExpressionBinder expressions, SelectList selectList) {
@@ -61,6 +62,7 @@ final class GroupingBinder {
     }
 
     void bindGroupBy(SqlNodeList items) {
+        groupingSets = List.of(Set.of());
         boolean distinct = items.size() == 1 && items.get(0).getKind() == SqlKind.GROUP_BY_DISTINCT;
         for (SqlNode item : distinct ? ((SqlCall) items.get(0)).getOperandList() : items) {
             groupingSets = multiply(groupingSets, bindItem(item));
@@ -68,6 +70,29 @@ final class GroupingBinder {
         if (distinct) {
             groupingSets = groupingSets.stream().distinct().toList();
         }
+    }
+
+    /**
+     * Gives select list items with equal values a key each, since a grouping set can omit one of them. A key that GROUP BY writes out
+     * denotes the first item. Returns true if GROUP BY and the select list must be bound again.
+     */
+    boolean separateEqualKeys(List<SelectList.Output> outputs) {
+        Map<Scalar, Scalar> lastKeys = new HashMap<>();
+        Set<Scalar> earlierValues = new HashSet<>();
+        for (int index = 0; groupingSets.size() > 1 && index < outputs.size(); index++) {
+            SelectList.Item item = selectList.getItems().get(index);
+            Scalar value = outputs.get(index).value();
+            boolean isWrittenOut = earlierValues.add(value) && writtenOutKeys.contains(value);
+            if ((isWrittenOut || groupedItems.contains(item))
+                    && outputs.get(index).geometry() == null) {
+                // COALESCE of one argument changes no value, but is another expression.
+                Scalar key = lastKeys.merge(value, value, (last, _) -> Scalars.apply(Function.COALESCE, last));
+                if (key != value && item.node() != null) {
+                    scope.separateKeys.put(item.node(), key);
+                }
+            }
+        }
+        return !scope.separateKeys.isEmpty();
     }
 
     /** Aggregates the input, and returns the builder for the clauses that follow. */
@@ -246,6 +271,9 @@ final class GroupingBinder {
             SelectList.Output output = selectList.bindItem(item == null ? new SelectList.Item("", node, null) : item);
             Geometry geometry = output.geometry();
             boolean isWrittenOut = item == null;
+            if (item != null) {
+                groupedItems.add(item);
+            }
             return Relations.concatenate(List.of(output.value()), geometry == null ? List.of() : geometry.components())
                     .stream()
                     .map(key -> addKey(key, isWrittenOut))

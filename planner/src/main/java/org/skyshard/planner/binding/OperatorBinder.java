@@ -61,7 +61,11 @@ final class OperatorBinder {
             case PLUS -> bindSum(Function.ADD, call);
             case MINUS -> bindSum(Function.SUBTRACT, call);
             case TIMES -> bindArithmetic(Function.MULTIPLY, call);
-            case DIVIDE -> bindArithmetic(Function.DIVIDE, call);
+            case DIVIDE -> {
+                Scalar quotient = bindArithmetic(Function.DIVIDE, call);
+                expressions.getQueries().getNumericCasts().recordDivision(quotient);
+                yield quotient;
+            }
             case MOD -> bindArithmetic(Function.MOD, call);
             case MINUS_PREFIX -> bindArithmetic(Function.NEGATE, call);
             case PLUS_PREFIX -> Coercions.requireNumber("+", expressions.bind(call.operand(0)));
@@ -96,7 +100,10 @@ final class OperatorBinder {
                 yield geometry != null
                         ? geometry.formatText()
                         : Literals.bindCast(
-                                expressions.getQueries().getText(), expressions.bind(call.operand(0)), call.operand(1));
+                                expressions.getQueries().getText(),
+                                expressions.getQueries().getNumericCasts(),
+                                expressions.bind(call.operand(0)),
+                                call.operand(1));
             }
             case TRIM -> bindTrim(call);
             case LITERAL_CHAIN ->
@@ -288,10 +295,13 @@ final class OperatorBinder {
 
     private Scalar bindInList(Scalar value, SqlNodeList list) {
         List<Scalar> values = expressions.bindAll(list);
+        List<Scalar> disjuncts = new ArrayList<>();
+        if (Types.isFloatingPoint(value.type()) && values.removeIf(Coercions::isNanLiteral)) {
+            disjuncts.add(Coercions.compare(Function.EQUAL, value, Constant.of("NaN")));
+        }
         values.addFirst(value);
         values = Coercions.unifyForComparison("IN", values);
         Set<Scalar> constants = new LinkedHashSet<>();
-        List<Scalar> disjuncts = new ArrayList<>();
         for (Scalar item : values.subList(1, values.size())) {
             if (Scalars.getColumns(item).isEmpty() && Simplifier.simplify(item) instanceof Constant constant) {
                 constants.add(constant);

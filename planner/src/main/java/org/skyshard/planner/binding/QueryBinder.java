@@ -29,6 +29,7 @@ import org.skyshard.planner.syntax.QueryText;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.Literals;
+import org.skyshard.planner.typing.NumericCasts;
 
 /** Binds one statement: WITH, set operations and VALUES here, and SELECT through {@link SelectBinder}. */
 public final class QueryBinder {
@@ -38,6 +39,7 @@ public final class QueryBinder {
     private final TableResolver tables;
     private final IdentityHashMap<SqlCall, Integer> randomCallIndexes = new IdentityHashMap<>(2);
     private final SelectedColumns selectedColumns = new SelectedColumns();
+    private final NumericCasts numericCasts = new NumericCasts();
     private int depth;
 
     public QueryBinder(QueryText text, ParsedStatement statement, PlanningContext context) {
@@ -48,6 +50,11 @@ public final class QueryBinder {
     }
 
     public BoundQuery bindStatement() {
+        BoundQuery query = bindRootQuery();
+        return numericCasts.switchToDoubleIfDivided() ? bindRootQuery() : query;
+    }
+
+    private BoundQuery bindRootQuery() {
         return bindQuery(
                 statement.query(),
                 new SelectBinder.Suffix(List.of(), Relation.Sort.NO_LIMIT, 0, true),
@@ -64,6 +71,10 @@ public final class QueryBinder {
 
     QueryText getText() {
         return text;
+    }
+
+    NumericCasts getNumericCasts() {
+        return numericCasts;
     }
 
     SelectedColumns getSelectedColumns() {

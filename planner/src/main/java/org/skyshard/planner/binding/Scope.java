@@ -56,6 +56,9 @@ final class Scope {
     /** For each placeholder of a deferred value, an expression that is equal for values that are written alike. */
     final Map<Column, Supplier<Scalar>> signatures = new HashMap<>();
 
+    /** The values of the select list items that need a grouping key of their own, although an earlier item is equal. */
+    final IdentityHashMap<SqlNode, Scalar> separateKeys = new IdentityHashMap<>(2);
+
     /** The columns that GROUP BY references. */
     final Set<Column> groupedColumns = new HashSet<>();
     /** A reference to each column outside aggregates, for the error about an ungrouped column. */

@@ -84,9 +84,11 @@ final class SelectBinder {
         if (groupBy != null) {
             grouping.bindGroupBy(groupBy);
         }
-        List<SelectList.Output> outputs = scope.bindInClause(
-                Clause.SELECT,
-                () -> selectList.getItems().stream().map(selectList::bindItem).toList());
+        List<SelectList.Output> outputs = bindOutputs(selectList);
+        if (groupBy != null && grouping.separateEqualKeys(outputs)) {
+            grouping.bindGroupBy(groupBy);
+            outputs = bindOutputs(selectList);
+        }
         expressions.getQueries().getSelectedColumns().addSelect(select, scope, outputs);
         Scalar having = expressions.bindCondition(Clause.HAVING, select.getHaving());
         Scalar qualify = expressions.bindCondition(Clause.QUALIFY, select.getQualify());
@@ -101,6 +103,12 @@ final class SelectBinder {
         boolean inheritsOrder = order.isEmpty() && !aggregated && !select.isDistinct();
         return buildOutput(
                 builder, outputs, select.isDistinct() ? select : null, inheritsOrder ? inheritedOrder : order, suffix);
+    }
+
+    private List<SelectList.Output> bindOutputs(SelectList selectList) {
+        return scope.bindInClause(
+                Clause.SELECT,
+                () -> selectList.getItems().stream().map(selectList::bindItem).toList());
     }
 
     private List<WindowBinder.SortExpression> bindOrder(

@@ -55,6 +55,12 @@ final class SelectList {
     }
 
     Output bindItem(Item item) {
+        Output output = bindExpression(item);
+        Scalar key = expressions.getScope().separateKeys.get(item.node());
+        return key == null ? output : new Output(output.name(), key, null, output.source());
+    }
+
+    private Output bindExpression(Item item) {
         SqlNode node = item.node();
         if (node == null) {
             Field field = Objects.requireNonNull(item.field());

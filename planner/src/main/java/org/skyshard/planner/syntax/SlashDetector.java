@@ -11,11 +11,16 @@ import org.skyshard.common.SkyshardException;
  * skips block comments, because Calcite reads some as hints or documentation, and can then miss their end.
  */
 final class SlashDetector extends SimpleCharStream {
+    private final String sql;
     private @Nullable SkyshardException error;
+
+    /** False after a comment that would be unterminated if comments nested. The text then has only one valid reading. */
+    private boolean mayNestComments = true;
 
     /** {@code sql} ends with a line end. */
     SlashDetector(String sql) {
         super(new StringReader(sql), 1, 1, sql.length() + 1);
+        this.sql = sql;
     }
 
     /** The lexer calls this at the start of each token and comment, and never inside a string or a comment. */
@@ -39,6 +44,7 @@ final class SlashDetector extends SimpleCharStream {
     }
 
     private void skipComment() throws IOException {
+        int start = bufpos + 1;
         try {
             char previous = readChar();
             for (char current = readChar(); previous != '*' || current != '/'; current = readChar()) {
@@ -48,6 +54,30 @@ final class SlashDetector extends SimpleCharStream {
             recordError("syntax error: unterminated comment");
             throw endOfText;
         }
+        if (mayNestComments && error == null) {
+            int nestedEnd = findNestedEnd(start);
+            mayNestComments = nestedEnd >= 0;
+            if (nestedEnd > bufpos) {
+                recordError("comments do not nest; remove the inner /* and */, or use --");
+            }
+        }
+    }
+
+    /** Returns the index of the last character of the comment whose text begins at {@code start}, if comments nested; -1 if it has no end. */
+    private int findNestedEnd(int start) {
+        int depth = 1;
+        for (int index = start; index < sql.length(); index++) {
+            if (sql.startsWith("/*", index)) {
+                depth++;
+                index++;
+            } else if (sql.startsWith("*/", index)) {
+                index++;
+                if (--depth == 0) {
+                    return index;
+                }
+            }
+        }
+        return -1;
     }
 
     private void recordError(String message) {

@@ -88,7 +88,7 @@ public final class Coercions {
     }
 
     /** Returns true for the text NaN, with or without casts. */
-    static boolean isNanLiteral(Scalar value) {
+    public static boolean isNanLiteral(Scalar value) {
         Call cast = Scalars.matchCall(value, Function.CAST);
         return cast != null
                 ? isNanLiteral(cast.getArgument(0))
@@ -101,6 +101,17 @@ public final class Coercions {
     }
 
     public static Scalar compare(Function comparison, Scalar left, Scalar right) {
+        if ((comparison == Function.EQUAL || comparison == Function.NOT_EQUAL)
+                && isNanLiteral(left) != isNanLiteral(right)) {
+            Scalar operand = unify("a comparison", List.of(left, right), true).get(isNanLiteral(left) ? 1 : 0);
+            if (Types.isFloatingPoint(operand.type())) {
+                // No number equals NaN, just as none is less than -Infinity. The result is NULL for NULL.
+                return compare(
+                        comparison == Function.EQUAL ? Function.LESS : Function.GREATER_OR_EQUAL,
+                        operand,
+                        Constant.of(Double.NEGATIVE_INFINITY));
+            }
+        }
         return comparison == Function.IS_NOT_DISTINCT_FROM
                 ? compareNullable(comparison, left, right)
                 : new Call(comparison, ValueType.BOOLEAN, unifyForComparison("a comparison", List.of(left, right)));

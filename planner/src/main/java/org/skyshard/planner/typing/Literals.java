@@ -47,7 +47,7 @@ public final class Literals {
         };
     }
 
-    public static Scalar bindCast(QueryText text, Scalar value, SqlNode typeNode) {
+    public static Scalar bindCast(QueryText text, NumericCasts numericCasts, Scalar value, SqlNode typeNode) {
         String name =
                 typeNode instanceof SqlDataTypeSpec type ? type.getTypeName().toString() : "INTERVAL";
         if (typeNode instanceof SqlDataTypeSpec type
@@ -69,11 +69,13 @@ public final class Literals {
                 && type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec basic
                 && basic.getPrecision() > 0
                 && text.getNumber(basic.getPrecision()).compareTo(BigDecimal.valueOf(TIMESTAMP_DIGIT_COUNT)) < 0) {
-            throw new InvalidCallException("a TIMESTAMP has " + TIMESTAMP_DIGIT_COUNT
-                    + " decimal places; for fewer, use DATE_TRUNC with 'second' or 'millisecond'");
+            int omittedDigitCount =
+                    TIMESTAMP_DIGIT_COUNT - text.getNumber(basic.getPrecision()).intValue();
+            return TimestampFunctions.roundTimestamp(
+                    Math.powExact(10L, omittedDigitCount), Coercions.castExplicitly(value, ValueType.TIMESTAMP));
         }
         if (name.equalsIgnoreCase("NUMERIC")) {
-            return bindNumericCast(value);
+            return numericCasts.bindCast(value);
         }
         ValueType type = switch (name.toUpperCase(Locale.ROOT)) {
             case "BOOLEAN", "BOOL" -> ValueType.BOOLEAN;
@@ -90,18 +92,6 @@ public final class Literals {
                         + " BIGINT, REAL, DOUBLE, DECIMAL, VARCHAR and TIMESTAMP");
         };
         return Coercions.castExplicitly(value, type);
-    }
-
-    /** PostgreSQL's NUMERIC keeps both the fraction and all digits. A DOUBLE does so for integers below 2^53. */
-    private static Scalar bindNumericCast(Scalar value) {
-        Scalar number = Coercions.castExplicitly(value, ValueType.DOUBLE);
-        return Types.isFloatingPoint(value.type()) || Coercions.isNanLiteral(value)
-                ? number
-                : Scalars.createFailure(
-                        Scalars.createPredicate(
-                                Function.GREATER_OR_EQUAL, Scalars.apply(Function.ABS, number), Constant.of(0x1p53)),
-                        "CAST to NUMERIC would round an integer of 2^53 or more; use DECIMAL to keep its digits, or DOUBLE",
-                        number);
     }
 
     public static long requireInteger(String name, Scalar value) {

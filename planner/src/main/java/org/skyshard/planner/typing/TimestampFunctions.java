@@ -84,6 +84,14 @@ public final class TimestampFunctions {
         return unit.months > 1 ? new Intervals.Interval(months, ZERO).negate().addTo(firstDay) : firstDay;
     }
 
+    /** Rounds to a multiple of {@code unitMicros}, which divides a day. Ties round to the later time. */
+    static Scalar roundTimestamp(long unitMicros, Scalar timestamp) {
+        Scalar remainder = compute(
+                Function.MOD, compute(Function.ADD, getField("MICRO_OF_DAY", timestamp), unitMicros / 2), unitMicros);
+        return new Intervals.Interval(ZERO, Scalars.apply(Function.SUBTRACT, Constant.of(unitMicros / 2), remainder))
+                .addTo(timestamp);
+    }
+
     static Scalar toMicros(Scalar timestamp) {
         return Call.of(Function.TIMESTAMP_MICROSECONDS, ValueType.BIGINT, timestamp);
     }
