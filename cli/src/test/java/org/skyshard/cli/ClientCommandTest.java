@@ -85,6 +85,25 @@ class ClientCommandTest {
         assertThat(requestBodies).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "query --upload t=FILE --upload t=FILE SQL",
+                "query --upload FILE SQL",
+                "query --detach -o FILE SQL",
+                "job result --connections 2 1234",
+                "job list --running --limit 2"
+            })
+    void refusesAnOptionThatWouldHaveNoEffect(String command) throws IOException {
+        startServer(ClientCommandTest::sendResult);
+        String file = Files.writeString(directory.resolve("t.csv"), "n\n1\n").toString();
+        assertThat(runCommand(Stream.of(command.split(" "))
+                        .map(argument -> argument.replace("FILE", file))
+                        .toArray(String[]::new)))
+                .isNotZero();
+        assertThat(requestBodies).isEmpty();
+    }
+
     @Test
     void readsOnlyUtf8FromStandardInput() throws Exception {
         startServer(ClientCommandTest::sendResult);

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ public final class JobCommand {
         private @Nullable Path outputDirectory;
 
         @Option(names = "--connections", paramLabel = "N", description = "Parts to download at once; default: 8.")
-        private int connectionCount = 8;
+        private @Nullable Integer connectionCount;
     }
 
     @Command(
@@ -52,18 +53,21 @@ public final class JobCommand {
             description = "List your jobs, newest first. An operator also sees all running queries.")
     void listJobs(
             @Mixin ConnectionOptions connection,
-            @Option(names = "--limit", paramLabel = "N", defaultValue = "100", description = "Default: 100.") int limit,
+            @Option(names = "--limit", paramLabel = "N", description = "Default: 100.") @Nullable Integer limit,
             @Option(
                             names = "--running",
                             description = "List only the running queries of all users, with their costs (operators).")
                     boolean listsRunning)
             throws IOException {
+        if (listsRunning && limit != null) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, "--limit and --running exclude each other");
+        }
         try (TapClient client = connection.createClient()) {
             if (listsRunning) {
                 RunningQueries.printListing(new RunningQueries(client).fetchListing());
                 return;
             }
-            List<List<String>> rows = client.listJobs(limit).stream()
+            List<List<String>> rows = client.listJobs(Objects.requireNonNullElse(limit, 100)).stream()
                     .map(job -> List.of(job.id(), job.phase(), job.creationTime(), job.runId()))
                     .toList();
             TextTable.printRows(List.of("ID", "PHASE", "CREATED", "RUN ID"), rows, System.out);
@@ -109,16 +113,20 @@ public final class JobCommand {
             @Mixin DirectoryOptions parts,
             @Mixin JobArgument argument)
             throws IOException, InterruptedException {
-        if (parts.connectionCount < 1) {
+        if (parts.connectionCount != null && parts.outputDirectory == null) {
+            throw new SkyshardException(ErrorCode.INVALID_INPUT, "--connections requires --output-directory");
+        }
+        int connectionCount = Objects.requireNonNullElse(parts.connectionCount, 8);
+        if (connectionCount < 1) {
             throw new SkyshardException(
-                    ErrorCode.INVALID_INPUT, "--connections must be at least 1, but is " + parts.connectionCount);
+                    ErrorCode.INVALID_INPUT, "--connections must be at least 1, but is " + connectionCount);
         }
         if (parts.outputDirectory != null) {
             PartDownloader downloader =
                     new PartDownloader(argument.getJobId(), output.getPartFormat(), parts.outputDirectory);
             try (TapClient client = connection.createClient()) {
                 JobWaiter.waitForCompletion(client, argument.getJobId());
-                ResultPartList list = downloader.downloadParts(client, parts.connectionCount);
+                ResultPartList list = downloader.downloadParts(client, connectionCount);
                 OutputOptions.printSummary(list.release(), list.rowCount(), list.overflow());
             }
             return;

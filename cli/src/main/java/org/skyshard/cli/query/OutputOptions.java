@@ -41,6 +41,10 @@ public final class OutputOptions {
                     "Write to this file, which appears only once it is complete (a link or pipe is written directly).")
     private @Nullable Path outputFile;
 
+    boolean hasOutputFile() {
+        return outputFile != null;
+    }
+
     /** Returns the value of RESPONSEFORMAT, after checking that the output can be written. */
     public String getResponseFormat() {
         if (outputFile != null

@@ -6,7 +6,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Stack;
 import java.util.concurrent.Callable;
@@ -21,7 +22,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code skyshard query}. */
 @Command(
@@ -41,6 +44,9 @@ public final class QueryCommand implements Callable<Integer> {
         }
     }
 
+    @Spec
+    private CommandSpec specification = CommandSpec.create();
+
     @Mixin
     private ConnectionOptions connection = new ConnectionOptions();
 
@@ -59,13 +65,18 @@ public final class QueryCommand implements Callable<Integer> {
     private @Nullable Long rowLimit;
 
     @Option(names = "--upload", paramLabel = "NAME=FILE", description = "Attach a file as the table TAP_UPLOAD.NAME.")
-    private Map<String, Path> uploads = new LinkedHashMap<>();
+    private List<String> uploads = new ArrayList<>();
 
     @Parameters(paramLabel = "SQL", description = "The query, or - to read it from standard input.")
     private String sql = "";
 
     @Override
     public Integer call() throws IOException {
+        if (detached && output.hasOutputFile()) {
+            throw new ParameterException(
+                    specification.commandLine(),
+                    "--detach and --output exclude each other; use --async, or pass --output to 'skyshard job result'");
+        }
         TapQuery query = createQuery();
         try (TapClient client = connection.createClient()) {
             if (detached) {
@@ -85,8 +96,17 @@ public final class QueryCommand implements Callable<Integer> {
     private TapQuery createQuery() throws IOException {
         String responseFormat = output.getResponseFormat();
         TapQuery query = new TapQuery(sql.equals("-") ? readStandardInput() : sql, responseFormat);
-        for (Map.Entry<String, Path> upload : uploads.entrySet()) {
-            query = query.withUpload(upload.getKey(), upload.getValue());
+        for (String upload : uploads) {
+            String[] parts = upload.split("=", 2);
+            if (parts.length < 2) {
+                throw new ParameterException(
+                        specification.commandLine(), "--upload must be NAME=FILE, but is '" + upload + "'");
+            }
+            if (query.uploads().containsKey(parts[0])) {
+                throw new ParameterException(
+                        specification.commandLine(), "--upload names the table " + parts[0] + " twice");
+            }
+            query = query.withUpload(parts[0], Path.of(parts[1]));
         }
         return rowLimit == null ? query : query.withParameter("MAXREC", rowLimit.toString());
     }
