@@ -20,7 +20,7 @@ Version 1.1.0 was no alternative: it has the LZ4 faults too, and lacks the two l
 | A read that starts inside a group of eight packed values; filters; page indexes; row readers | None: each page is decoded in one call, and the others are not used. |
 | Delta, byte-stream-split and other bit widths | The masks of the hybrid and delta decoders were read, and are right up to 31 and 64 bits. |
 | A page that declares more values than it holds returns an earlier page's | Only a damaged file without page checksums. Not corrected. |
-| Levels in the deprecated encoding BIT_PACKED | Only files of writers before format 2.0, which fail or get wrong NULLs. Not corrected. |
+| Levels in the deprecated encoding BIT_PACKED | Only files of writers before format 2.0, which [are refused](bug-parquet-bit-packed-levels.md). |
 | A lost wake-up of a virtual thread on JDK 25.0.0 to 25.0.2 (JDK-8369227) | A read can hang there. JDK 25.0.3 has the correction. |
 
 **Test.** `HardwoodPatchesTest`.

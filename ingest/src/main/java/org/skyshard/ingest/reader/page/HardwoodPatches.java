@@ -7,19 +7,22 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Corrects three classes of Hardwood 1.0.1 that return wrong values. The library has no hook for them, and no release has all three
+ * Corrects four classes of Hardwood 1.0.1 that return wrong values. The library has no hook for them, and no release has all
  * corrections (journal/bug-wrong20-parquet-library-misreads.md). {@code HardwoodPatchesTest} shows whether another version needs them.
  */
 public final class HardwoodPatches {
@@ -36,6 +39,7 @@ public final class HardwoodPatches {
                 "NestedLevelComputer",
                 transformMethod("walkLayersToLeaf", createThresholdPatch()));
         defineClass(Lz4RawDecompressor.class, "Lz4Decompressor", createLz4Patch());
+        defineClass(HardwoodContextImpl.class, "PageDecoder", transformMethod("parseDataPage", createLevelCheck()));
     }
 
     /** The mask {@code (1 << bitWidth) - 1} is 0 for 32 bits. The shift becomes {@code 1 << bitWidth - 1 << 1}. */
@@ -76,6 +80,27 @@ public final class HardwoodPatches {
                                 .areturn());
             } else {
                 builder.with(element);
+            }
+        };
+    }
+
+    /** The library ignores the encoding of the levels that a page header declares. */
+    private static CodeTransform createLevelCheck() {
+        ClassDesc column = ClassDesc.of("dev.hardwood.schema.ColumnSchema");
+        MethodTypeDesc type = MethodTypeDesc.of(
+                ConstantDescs.CD_void, column, ClassDesc.of("dev.hardwood.internal.metadata.DataPageHeader"));
+        return new CodeTransform() {
+            @Override
+            public void atStart(CodeBuilder code) {
+                code.aload(0)
+                        .getfield(ClassDesc.of("dev.hardwood.internal.reader.PageDecoder"), "column", column)
+                        .aload(1)
+                        .invokestatic(ClassDesc.of(LevelEncodings.class.getName()), "checkLevels", type);
+            }
+
+            @Override
+            public void accept(CodeBuilder code, CodeElement element) {
+                code.with(element);
             }
         };
     }

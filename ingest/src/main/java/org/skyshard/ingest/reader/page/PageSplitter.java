@@ -44,6 +44,12 @@ final class PageSplitter {
         totalValueCount = getValueCount(header);
         page.order(LITTLE_ENDIAN);
         DataPageHeaderV2 version2 = header.getData_page_header_v2();
+        if (version2 == null) {
+            LevelEncodings.checkLevels(
+                    column,
+                    header.getData_page_header().getRepetition_level_encoding() == Encoding.BIT_PACKED,
+                    header.getData_page_header().getDefinition_level_encoding() == Encoding.BIT_PACKED);
+        }
         repetitionReader = version2 == null
                 ? openLevels(page, column.maxRepetitionLevel())
                 : openLevels(page, column.maxRepetitionLevel(), version2.getRepetition_levels_byte_length());

@@ -2,8 +2,14 @@ package org.skyshard.ingest.reader.page;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import com.google.common.primitives.Bytes;
+import dev.hardwood.metadata.FieldPath;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RepetitionType;
+import dev.hardwood.schema.ColumnSchema;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -112,6 +118,42 @@ class HardwoodPatchesTest {
         byte[] page = createPage(4, Encoding.PLAIN, body.length, body);
         assertThat(readColumn(List.of(group, COLUMN), CompressionCodec.UNCOMPRESSED, 3, 4, page))
                 .containsExactly("[1, 2]", "[]", "[3]");
+    }
+
+    /** The 32 levels of this page are also the length 2 of an RLE section, whose bytes would be taken from the only value. */
+    @Test
+    void refusesBitPackedLevels() throws IOException {
+        byte[] page = createPageWithBitPackedLevels(32, encodeIntegers(2, 64));
+        SchemaElement column = COLUMN.deepCopy().setRepetition_type(FieldRepetitionType.OPTIONAL);
+        assertThatThrownBy(() -> readColumn(List.of(column), CompressionCodec.UNCOMPRESSED, 32, 32, page))
+                .hasMessageContaining("column x has levels in the deprecated encoding BIT_PACKED");
+    }
+
+    @Test
+    void readsARequiredColumnThatDeclaresBitPackedLevels() throws IOException {
+        byte[] page = createPageWithBitPackedLevels(2, encodeIntegers(2, 64));
+        assertThat(readColumn(List.of(COLUMN), CompressionCodec.UNCOMPRESSED, 2, 2, page))
+                .containsExactly(2, 64);
+    }
+
+    @Test
+    void splitsNoPageWithBitPackedLevels() throws IOException {
+        ByteBuffer page = ByteBuffer.wrap(createPageWithBitPackedLevels(32, encodeIntegers(2, 64)));
+        PageHeader header = Util.readPageHeader(new ByteBufferBackedInputStream(page));
+        ColumnSchema column =
+                new ColumnSchema(FieldPath.of("x"), PhysicalType.INT32, RepetitionType.OPTIONAL, null, 0, 1, 0, null);
+        assertThatThrownBy(() -> new PageSplitter(column, header, page)).hasMessageContaining("BIT_PACKED");
+    }
+
+    private static byte[] createPageWithBitPackedLevels(int valueCount, byte[] body) throws IOException {
+        ByteArrayOutputStream page = new ByteArrayOutputStream();
+        Util.writePageHeader(
+                new PageHeader(PageType.DATA_PAGE, body.length, body.length)
+                        .setData_page_header(new DataPageHeader(
+                                valueCount, Encoding.PLAIN, Encoding.BIT_PACKED, Encoding.BIT_PACKED)),
+                page);
+        page.write(body);
+        return page.toByteArray();
     }
 
     private static byte[] encodeIntegers(int... values) {

@@ -9,6 +9,8 @@ import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Random;
+import net.jpountz.lz4.LZ4Factory;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.junit.jupiter.api.Test;
@@ -26,5 +28,32 @@ class MappedPagesTest {
             assertThat(page.remaining()).isZero();
         }
         assertThat(input.read()).isEqualTo(42);
+    }
+
+    /** Parquet-java's LZ4 pages are Hadoop's frames, each with one or more blocks. */
+    @Test
+    void readsALargePageOfLz4Frames(@TempDir Path directory) throws IOException {
+        int blockBytes = 256 << 10;
+        int frameBytes = 2 * blockBytes;
+        ByteBuffer expected = ByteBuffer.allocate(20 * frameBytes);
+        new Random(1).ints(expected.capacity() / Integer.BYTES, 0, 1000).forEach(expected::putInt);
+        ByteBuffer frames = ByteBuffer.allocate(2 * expected.capacity());
+        for (int start = 0; start < expected.capacity(); start += blockBytes) {
+            if (start % frameBytes == 0) {
+                frames.putInt(frameBytes);
+            }
+            byte[] block = LZ4Factory.safeInstance().fastCompressor().compress(expected.array(), start, blockBytes);
+            frames.putInt(block.length).put(block);
+        }
+        PageHeader header = new PageHeader(PageType.DATA_PAGE, expected.capacity(), frames.position());
+        try (Arena arena = Arena.ofConfined()) {
+            ByteBuffer page = MappedPages.decompressPage(
+                    new ByteArrayInputStream(frames.array()),
+                    header,
+                    CompressionCodec.LZ4,
+                    directory.resolve("page"),
+                    arena);
+            assertThat(page.mismatch(expected.flip())).isEqualTo(-1);
+        }
     }
 }
