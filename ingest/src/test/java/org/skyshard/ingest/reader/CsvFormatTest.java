@@ -160,7 +160,18 @@ class CsvFormatTest {
             x;y~1,2;1~5;1 => [x, y] [[1.2, 1], [5.0, 1]]
             id,found~1,2020-01-01~2,2020-01-02~3,2021 => [id, found] [[1, 2020-01-01], [2, 2020-01-02], [3, 2021]]
             Observer: Smith~Epoch = 2000~id,ra,dec~1,10.5,-5.5 => [id, ra, dec] [[1, 10.5, -5.5]]
-            |name|ra|~|----+--|~|Vega|1.5| => [col1, name, ra] [[null, Vega, 1.5]]
+            |name|ra|~|----+--|~|Vega|1.5| => [name, ra] [[Vega, 1.5]]
+            |   name |  ra |~| NGC 22 | 1.5 |~|    M33 |     | => [name, ra] [[NGC 22, 1.5], [M33, null]]
+            |    | name |~|---:|:-----|~|  0 | Vega | => [col1, name] [[0, Vega]]
+            | # | name |~|---|---|~| #1 | Vega |~| #2 | "a|b" | => [#, name] [[#1, Vega], [#2, a|b]]
+            |name|~|----|~|M 33| => [name] [[M 33]]
+            |id|n|~|--|-|~|12|4| => [id, n] [[12, 4]]
+            name   kind~-----------~Vega   star~M31    galaxy => [name, kind] [[Vega, star], [M31, galaxy]]
+            obs date~--------~    G2 V => [obs date] [[G2 V]]
+            band~----~  -- => [band] [[--]]
+            main_id~M   31~NGC  7 => [main_id] [[M   31], [NGC  7]]
+            ` id  ra~    deg~--- ---~  1 1.5` => [id, ra] [[1, 1.5]]
+            kind   n   mag~QS   0   14.03~QS   1   14.05 => [kind, n, mag] [[QS, 0, 14.03], [QS, 1, 14.05]]
             a,b~4000000000000000000.0,4000000000000000000.0~4000000000000000001.0,1.0 => [a, b] [[4000000000000000000, 4.0E18], [4000000000000000001, 1.0]]
             Vega~yes~no => [Vega] [[yes], [no]]
             a,b,c~007,-00,-05.5~12,-05,010.25 => [a, b, c] [[007, -00, -5.5], [12, -05, 10.25]]
@@ -370,6 +381,13 @@ class CsvFormatTest {
                 "` name~------~ Vega~(1 row)~` | t: the file is the output of psql",
                 "Stars~<table>~<tr><td>Vega</td></tr>~</table> | t: the file is a document with markup",
                 "version https://git-lfs.github.com/spec/v1~size 12 | t: the file is a Git LFS pointer",
+                "`    sp    des~------ ------~K0 III 3C 273` | t: the columns from line 1 are aligned by spaces",
+                "`host obs date~ M33    early~ M31     late` | t: the columns from line 1 are aligned by spaces",
+                "name     kind~-------------~NGC 224  galaxy~Vega     star | t: the columns from line 1 are aligned",
+                "`  band~0    z~1    g` | t: the columns from line 1 are aligned by spaces",
+                "`     id  g mag~0   210   12.5~1  1847    9.2` | t: the columns from line 1 are aligned by spaces",
+                "`    des g mag~------- -----~Leo Dwf  12.5` | t: the columns from line 1 are aligned by spaces",
+                "`# host \"obs date\"~M33 early~M31 late` | t: the column names may be in the comment at line 1 or at line 2",
                 "a,a~1,2 | t: two columns are named a",
                 "a;b~1;1,234 | t, row 1, column b: '1,234' may have a thousands separator",
                 "a,b~1,\"1,234.5\"~2,7.5 | t, row 1, column b: '1,234.5' may have a thousands separator",

@@ -7,6 +7,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.ingest.reader.column.TextValues;
 import org.skyshard.ingest.reader.csv.CsvHeader.SkippedRows;
@@ -73,15 +74,44 @@ public final class CsvHeaderDetector {
             throw file.createError("the file holds NUL bytes, and is not Parquet, FITS or VOTable");
         }
         UnsupportedTextFormats.checkSupported(file, text);
-        Candidate best = EnumSet.complementOf(EnumSet.of(Delimiter.SPACES)).stream()
+        Candidate best = EnumSet.complementOf(EnumSet.of(Delimiter.SPACES, Delimiter.BORDERED_PIPE)).stream()
                 .map(delimiter -> new CsvHeaderDetector(file, text, lineOffset, delimiter).findCandidate(comments))
                 .filter(Objects::nonNull)
                 .max(RANKING)
                 .orElseThrow(() -> file.createError("the file has no header with column names"));
+        if (best.header().delimiter() == Delimiter.PIPE && hasBorders(text)) {
+            best = Objects.requireNonNullElse(
+                    new CsvHeaderDetector(file, text, lineOffset, Delimiter.BORDERED_PIPE).findCandidate(comments),
+                    best);
+        }
         if (best.problem() != null) {
             throw file.createError(best.problem());
         }
+        checkAlignment(file, text, lineOffset, best);
         return best.header();
+    }
+
+    private static boolean hasBorders(String text) {
+        return text.lines()
+                .map(String::strip)
+                .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+                .allMatch(line -> line.startsWith("|") && line.endsWith("|"));
+    }
+
+    private static void checkAlignment(TableFile file, String text, long lineOffset, Candidate candidate) {
+        Delimiter delimiter = candidate.header().delimiter();
+        long lineNumber = candidate.header().names().lineNumber();
+        boolean mayBeAligned = candidate.getFieldCount() == 1
+                ? delimiter != Delimiter.BORDERED_PIPE && !file.hasExtension("[ct]sv")
+                : delimiter == Delimiter.WHITESPACE;
+        if (mayBeAligned
+                && lineNumber > lineOffset
+                && new AlignedColumns(text, lineOffset, candidate.header())
+                        .contradictsFields(candidate.getFieldCount())) {
+            throw file.createError("the columns from line " + lineNumber
+                    + " are aligned by spaces, but a name or value has a space or is blank; save the table as CSV"
+                    + (candidate.getFieldCount() == 1 ? ", or name the file .csv if it has one column" : ""));
+        }
     }
 
     /** Fills {@code comments} and {@code lines}, and returns the number of lines that precede the latter. */
@@ -123,7 +153,9 @@ public final class CsvHeaderDetector {
             long rowNameCount = HeaderRows.countCommonNames(row);
             if (HeaderRows.countCommonNames(names) <= rowNameCount && !hasQuotedNull(row)) {
                 if (rowNameCount > 0 && !mayBeData(row, names)
-                        || names.fields().stream().anyMatch(name -> name.contains(" "))) {
+                        || IntStream.range(0, names.fields().size())
+                                .anyMatch(column -> !names.quoted().get(column)
+                                        && names.getField(column).contains(" "))) {
                     return null;
                 }
                 problem = "the column names may be in the comment at line " + names.lineNumber() + " or at line "
@@ -282,7 +314,7 @@ public final class CsvHeaderDetector {
     private boolean isDecoration(CsvRow row) {
         return HeaderRows.isRdbTypeRow(row)
                         && (hasRdbExtension || delimiter == Delimiter.TAB && sample.countLabels(row) > 0)
-                || delimiter.isSpace() && HeaderRows.isShortRule(row);
+                || (delimiter.isSpace() || delimiter == Delimiter.BORDERED_PIPE) && HeaderRows.isShortRule(row);
     }
 
     /** Applies to a row between the names and {@code rule}. In a single column of text, a word and {@code ---} are values. */
@@ -327,8 +359,17 @@ public final class CsvHeaderDetector {
             return true;
         }
         return candidate.problem() == null
-                ? isRectangular || hasMeasurements
+                ? isRectangular || hasMeasurements || isRectangularExceptForRule(candidate)
                 : isRectangular && (lineOffset == 0 || mayHaveOneColumn(names))
                         || hasMeasurements && (rows.getFirst().fields().size() > 1 || !hasPlainFirstRow);
+    }
+
+    /** Returns whether padded names stand above one unbroken rule, and every other row has a field for each. */
+    private boolean isRectangularExceptForRule(Candidate candidate) {
+        return rows.size() > 1
+                && candidate.matchingRowCount() == rows.size() - 1
+                && rows.get(1).fields().size() == 1
+                && HeaderRows.isRule(rows.get(1))
+                && AlignedColumns.hasWideGap(text.lines().findFirst().orElse(""));
     }
 }

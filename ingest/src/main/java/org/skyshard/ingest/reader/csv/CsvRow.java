@@ -116,7 +116,22 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
 
         @Override
         protected CsvRow buildRecord() {
+            if (delimiter == Delimiter.BORDERED_PIPE) {
+                removeBorders();
+            }
             return new CsvRow(getStartingLineNumber(), fields.isEmpty() ? List.of("") : fields, quotedFields);
+        }
+
+        private void removeBorders() {
+            if (fields.size() > 1 && fields.getLast().isEmpty() && !quotedFields.get(fields.size() - 1)) {
+                fields.removeLast();
+            }
+            if (fields.size() > 1 && fields.getFirst().isEmpty() && !quotedFields.get(0)) {
+                quotedFields = quotedFields.get(1, fields.size());
+                fields.removeFirst();
+                // As after a quote, # after the border starts no comment.
+                quotedFields.set(0, quotedFields.get(0) || fields.getFirst().startsWith("#"));
+            }
         }
     }
 }

@@ -86,12 +86,13 @@ final class CsvSample {
                 });
     }
 
-    /** Returns whether most rows after {@code row} have no letter or digit, as in a column of signs. */
+    /** Returns whether most rows after {@code row} have no letter or digit, as in a column of signs. Astropy's NULL {@code --} is no sign. */
     boolean hasMostlySymbolsAfter(CsvRow row) {
         List<CsvRow> laterRows = rows.stream()
                 .filter(other -> other.lineNumber() > row.lineNumber())
                 .toList();
         long symbolRowCount = laterRows.stream()
+                .filter(other -> !other.fields().stream().allMatch("--"::equals))
                 .filter(other -> String.join("", other.fields()).codePoints().noneMatch(Character::isLetterOrDigit))
                 .count();
         return typedColumns.isEmpty() && 2 * symbolRowCount > laterRows.size();

@@ -6,6 +6,8 @@ enum Delimiter {
     TAB('\t'),
     SEMICOLON(';'),
     PIPE('|'),
+    /** As {@link #PIPE}, with a further one at both ends of a line, as in Markdown. */
+    BORDERED_PIPE('|'),
     /** Any run of spaces and tabs. */
     WHITESPACE(' '),
     /** Exactly one space, so that two spaces enclose an empty field, as pandas writes it. */
