@@ -62,6 +62,8 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     private final Peer peer;
     private final FailStopTransactionLog log;
     private volatile boolean hasServed;
+    private volatile boolean expectsForcedEpoch;
+    private volatile boolean hasRefusedEpoch;
     private volatile @Nullable ShutdownRecord shutdown;
 
     /** Returns once the data is loaded and the election has begun. */
@@ -93,6 +95,16 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     /** Returns whether this run has been part of an established quorum, however briefly. */
     boolean hasServed() {
         return hasServed;
+    }
+
+    /** Lets this run follow the leader of a forced start that includes it, until it is part of a quorum again. */
+    void expectForcedEpoch() {
+        expectsForcedEpoch = true;
+    }
+
+    /** Returns whether a leader had the epoch of a forced start that this run was not part of. Only a new run can follow it. */
+    boolean hasRefusedEpoch() {
+        return hasRefusedEpoch;
     }
 
     MemberState getState() {
@@ -220,6 +232,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         public void setZabState(ZabState state) {
             if (state == ZabState.BROADCAST) {
                 hasServed = true;
+                expectsForcedEpoch = false;
             }
             super.setZabState(state);
         }
@@ -234,6 +247,12 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         public void setAcceptedEpoch(long epoch) throws IOException {
             // A forced start may have omitted this member while it ran. The leader's state is about to replace its own.
             if (hasServed && epoch - getAcceptedEpoch() > StartupPolicy.MIN_FORCED_EPOCH_INCREMENT / 2) {
+                // After a wrong clock, the leader may instead be the omitted member. The startup checks decide that.
+                if (!expectsForcedEpoch && getPeerState() == ServerState.FOLLOWING) {
+                    hasRefusedEpoch = true;
+                    throw new IOException(
+                            "the leader's epoch " + epoch + " is from a forced start without this member");
+                }
                 LOG.warn(
                         "the store was started by force; this member's earlier log is kept in {}",
                         DataDirectoryRecovery.keepReplacedCopy(

@@ -179,8 +179,8 @@ public final class MetadataMember implements AutoCloseable {
             EmbeddedZooKeeper running = zooKeeper;
             if (running == null) {
                 startIfAllowed();
-            } else if (replaced || !running.isRunning()) {
-                LOG.warn("ZooKeeper stopped, or this member was replaced");
+            } else if (replaced || !running.isRunning() || running.hasRefusedEpoch()) {
+                LOG.warn("ZooKeeper stopped, or this member was replaced or has missed a forced start");
                 stopZooKeeper(running);
             } else if (running.hasServed()) {
                 if (isServing(running.getState())) {
@@ -237,6 +237,8 @@ public final class MetadataMember implements AutoCloseable {
      */
     private void detectReplacement() {
         if (zooKeeper != null && !replaced) {
+            // A member that catches up has no vote, and reports the epoch of the log that it replaces.
+            long epoch = catchingUp ? 0 : getState().getEpoch();
             List<MemberState> states = client.fetchStates(POLL_TIMEOUT);
             smallestHeapBytes = states.stream()
                     .mapToLong(MemberState::getHeapBytes)
@@ -251,6 +253,15 @@ public final class MetadataMember implements AutoCloseable {
                     .toList();
             if (reasons.size() > (leader.isPresent() ? 0 : states.size() / 2)) {
                 LOG.error("leaving the quorum: {}", reasons.getFirst());
+                replaced = true;
+                supervisor.requestRun();
+            } else if (states.stream()
+                            .filter(state -> isServing(state) && state.getEpoch() < epoch)
+                            .count()
+                    > states.size() / 2) {
+                // A majority had left all lower epochs before the poll, so only a forced start or a restore can have
+                // returned it to one.
+                LOG.error("not voting: a majority serves an epoch below this member's epoch {}", epoch);
                 replaced = true;
                 supervisor.requestRun();
             }
@@ -446,6 +457,7 @@ public final class MetadataMember implements AutoCloseable {
                 } catch (IOException failure) {
                     throw SkyshardException.classify(failure);
                 }
+                Optional.ofNullable(zooKeeper).ifPresent(EmbeddedZooKeeper::expectForcedEpoch);
                 forcedIndexes = request.getReachableIndexesList();
                 forcedUntilNanos = System.nanoTime() + FORCE_DURATION.toNanos();
                 return EmptyMessage.getDefaultInstance();

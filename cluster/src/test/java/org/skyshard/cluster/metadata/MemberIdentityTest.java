@@ -224,6 +224,29 @@ class MemberIdentityTest extends MemberFixture {
         assertRestartRecovers("new", "old");
     }
 
+    /** A ZooKeeper without a {@link MetadataMember} votes at once, like a member that has run throughout a partition. */
+    @Test
+    void followsNoRunningMemberThatLaterForcedStartWithLowerEpochHasOmitted() throws IOException {
+        forceTwoStartsWithDescendingEpochs();
+        startMembers(1, 2);
+        forceStart();
+        stopMember(2);
+        long epoch = members.get(1).getState().getEpoch();
+        try (EmbeddedZooKeeper _ = new EmbeddedZooKeeper(
+                configureMember(0), configureMember(0).dataDirectory().resolve("current"))) {
+            MemberState state = await().atMost(TIMEOUT)
+                    .until(
+                            members.get(1)::getState,
+                            current -> current.getPhase() == MemberPhase.MEMBER_PHASE_WAITING
+                                    || current.getEpoch() > epoch);
+            assertThat(state.getEpoch()).isEqualTo(epoch);
+        }
+
+        startMembers(2);
+        forceStart();
+        assertThat(listJobs(1)).containsExactlyInAnyOrder("new", "old");
+    }
+
     @Test
     void waitsIfItsLogIsAheadOfTheLeaders() throws IOException {
         createStore("old");
