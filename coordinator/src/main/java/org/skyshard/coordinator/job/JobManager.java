@@ -27,6 +27,7 @@ import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.cluster.release.CatalogStore;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcServer;
@@ -222,11 +223,13 @@ public final class JobManager implements JobService, AutoCloseable {
         if (needsFiles) {
             placeholder.createRecord(builder.build());
         }
-        Consumer<JobRecord> commit = needsFiles ? placeholder::replaceRecord : store::createRecord;
         try (Subscription _ = registerWrite()) {
-            JobRecord record = builder.setRequest(
-                            files.writePayload(id, JobRequests.createRequest(files, id, parameters, uploads)))
-                    .build();
+            JobRequest request = JobRequests.createRequest(files, id, parameters, uploads);
+            JobRecord record =
+                    builder.setRequest(files.writePayload(id, request)).build();
+            checkHolders(request, record.getRequest());
+            Consumer<JobRecord> commit = needsFiles ? placeholder::replaceRecord : store::createRecord;
+            commit = commit.andThen(_ -> checkHolders(request, record.getRequest()));
             if (start) {
                 supervisor.createAndStartJob(record, commit);
             } else {
@@ -244,6 +247,33 @@ public final class JobManager implements JobService, AutoCloseable {
     /** Makes a drain wait for the files of a request. */
     private Subscription registerWrite() {
         return files.getPendingWrites().registerWrite(context.catalog().getDrainingWorkerIds());
+    }
+
+    /**
+     * Fails if an upload of {@code request} or the file of {@code payload} is only on draining workers, which may be destroyed
+     * already: a drain does not wait for the writes of a coordinator that has left the membership. Call this before the commit, and
+     * again after it; a later drain finds the record.
+     */
+    private void checkHolders(JobRequest request, Payload payload) {
+        List<FileReferenceMessage> references = new ArrayList<>(request.getUploadsList());
+        if (payload.hasFile()) {
+            references.add(payload.getFile());
+        }
+        if (references.isEmpty()) {
+            return;
+        }
+        List<String> drainingIds = new CatalogStore(context.metadataStore())
+                .readCatalog()
+                .catalog()
+                .getDrainingWorkerIdsList();
+        for (FileReferenceMessage file : references) {
+            if (drainingIds.containsAll(file.getHolderIdsList())) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        "the holders of file " + file.getName() + ", " + file.getHolderIdsList()
+                                + ", were drained during the request; send it again");
+            }
+        }
     }
 
     private void enqueueJob(JobRecord.Builder record, Map<String, String> parameters) {
@@ -327,7 +357,7 @@ public final class JobManager implements JobService, AutoCloseable {
     private void mergeRequest(String jobId, JobRequest update) {
         List<FileReferenceMessage> replacedFiles = new ArrayList<>();
         try {
-            store.updateCurrentRecord(jobId, record -> {
+            JobRecord updated = store.updateCurrentRecord(jobId, record -> {
                 checkPending(record, UPDATE_ACTION);
                 JobRequest earlier = files.readRequest(record.build());
                 // An attempt with an unknown outcome may have been applied.
@@ -347,7 +377,9 @@ public final class JobManager implements JobService, AutoCloseable {
                 record.setRequest(files.writePayload(jobId, merged))
                         .clearFormerHolderIds()
                         .addAllFormerHolderIds(holderIds);
+                checkHolders(update, record.getRequest());
             });
+            checkHolders(update, updated.getRequest());
         } catch (SkyshardException e) {
             if (e.getCode() == ErrorCode.LIMIT_EXCEEDED || e.getCode() == ErrorCode.NOT_FOUND) {
                 update.getUploadsList().forEach(files::deleteFile);
