@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.DataDirectory;
@@ -67,6 +68,8 @@ public class ClusterRuntime implements AutoCloseable {
     /** Bounds the repair before registration. A file that is still missing afterwards is read from another replica. */
     private static final Duration INITIAL_REPAIR_TIMEOUT = Duration.ofSeconds(20);
 
+    private static final Duration DELETION_INTERVAL = Duration.ofSeconds(10);
+
     private final NodeConfiguration configuration;
     private final Counters counters = new Counters();
     private final Deque<Subscription> resources = new ConcurrentLinkedDeque<>();
@@ -115,11 +118,12 @@ public class ClusterRuntime implements AutoCloseable {
                     remoteFiles,
                     new FileFetcher(files, remoteFiles),
                     new WorkerReplicatedFiles(remoteFiles, membership, metadata, this::isDraining, configuration.id()));
-            server.addDiskBoundService(new FileService(
+            FileService fileService = new FileService(
                     files,
                     services.fetcher(),
                     settings.getValue(NodeSettings.REPAIR_DELETION_DELAY),
-                    () -> disks.countFailedDirectories() > 0 && !files.isReadOnly()));
+                    this::hasFailedDisk);
+            server.addDiskBoundService(fileService);
             server.addService(new CounterService(counters));
             registerGauges(files);
             // A worker starts to store replicas under its ID before it registers.
@@ -133,6 +137,10 @@ public class ClusterRuntime implements AutoCloseable {
                     renames.recordStart(configuration.id(), disks.findFormerWorkerId());
                     return renames;
                 });
+                BackgroundTask deletions =
+                        new BackgroundTask("pending-deletions", DELETION_INTERVAL, fileService::repeatDeletions);
+                resources.push(deletions);
+                deletions.startWithRun();
             }
             if (configuration.role() == NodeRole.COORDINATOR) {
                 VersionCheck.checkWorkers(
@@ -310,7 +318,8 @@ public class ClusterRuntime implements AutoCloseable {
 
     private void startReleaseComponents() {
         if (configuration.role() == NodeRole.WORKER) {
-            ReconcilerSupervisor created = retryUntilAvailable(() -> new ReconcilerSupervisor(services));
+            ReconcilerSupervisor created =
+                    retryUntilAvailable(() -> new ReconcilerSupervisor(services, this::hasFailedDisk));
             resources.push(created::close);
             server.addDiskBoundService(created.createService());
             resources.push(services.replicatedFiles()
@@ -343,6 +352,10 @@ public class ClusterRuntime implements AutoCloseable {
         counters.registerGauge("disk_available_bytes", files::getAvailableBytes);
         counters.registerGauge("disks_failed", disks::countFailedDirectories);
         IoScheduler.registerGauges(counters::registerGauge);
+    }
+
+    private boolean hasFailedDisk() {
+        return disks.countFailedDirectories() > 0 && !services.files().isReadOnly();
     }
 
     private boolean isDraining(String workerId) {

@@ -1,11 +1,9 @@
 package org.skyshard.testing;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
@@ -67,31 +65,6 @@ class KnownIssuesTest {
             }
             fail("an edited file was refused", failure);
         }
-    }
-
-    /** Each {@code cluster health} causes a sweep. */
-    @Test
-    @ExpectedToFail(value = "FAIL26", withExceptions = AssertionError.class)
-    void deletesTheFilesOfAJobFromADiskThatWasAbsentAtItsDeletion() throws IOException {
-        Path disk = directory.resolve("disk");
-        startCluster(1, Map.of("disk.extra_directories", disk.toString()));
-        String jobId = client.submitJob(new TapQuery("SELECT 1 AS x", "csv"));
-        client.waitForJob(jobId).checkCompleted();
-        Path unmountedDisk = directory.resolve("unmounted");
-        Files.move(
-                cluster.getNode("worker-0").getDataDirectory().resolve("files/jobs/" + jobId),
-                Files.createDirectories(unmountedDisk.resolve("worker-0/files/jobs"))
-                        .resolve(jobId));
-        String[] healthCommand = {"cluster", "health", "--dir=" + cluster.getDirectory()};
-
-        client.deleteJob(jobId);
-        var _ = ProcessCluster.runCommand(healthCommand);
-        cluster.stopNodes("worker-0");
-        Files.move(unmountedDisk, disk);
-        cluster.restartNodes("worker-0");
-        var _ = ProcessCluster.runCommand(healthCommand);
-
-        assertThat(disk.resolve("worker-0/files/jobs/" + jobId)).doesNotExist();
     }
 
     private static String formatFitsHeader(String cards) {

@@ -178,16 +178,30 @@ public final class ClusterCommand {
                         + " may still hold files of jobs, and their number has not changed for 5 minutes; the coordinators' logs name the cause. It stays draining; repeat the command to wait longer");
     }
 
-    /** A worker that is down cannot report the replicas that it still stores of units that have moved. */
+    /** A worker cannot report the replicas of moved units that it still stores while it is down, or that are on a failed disk. */
     private static void checkMovedUnits(ReplicationReport report, String workerId) {
         List<String> releaseNames = report.getReleasesList().stream()
                 .filter(release -> release.getUnavailableUnitCount() > 0)
                 .map(ReleaseReplication::getName)
                 .toList();
-        if (!releaseNames.isEmpty()
-                && findWorker(report, workerId)
-                        .filter(WorkerReplication::getLive)
-                        .isEmpty()) {
+        if (releaseNames.isEmpty()) {
+            return;
+        }
+        WorkerReplication worker = findWorker(report, workerId).orElse(WorkerReplication.getDefaultInstance());
+        if (worker.getHasFailedDisk()) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    workerId + " has a failed disk, which may have the only replica of the unavailable chunks of "
+                            + String.join(", ", releaseNames)
+                            + "; everything else has moved. Restore the disk or the other replicas and repeat the command, or those chunks may be lost");
+        }
+        if (worker.getUnresponsive() || worker.getRequiredSurplusCount() > 0) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    workerId + " may still have the only replica of the unavailable chunks of "
+                            + String.join(", ", releaseNames) + "; it stays draining, so repeat the command");
+        }
+        if (!worker.getLive()) {
             throw new SkyshardException(
                     ErrorCode.CONFLICT,
                     workerId + " is down, and may have the only replica of the unavailable chunks of "

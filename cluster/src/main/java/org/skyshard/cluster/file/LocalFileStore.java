@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -44,9 +45,15 @@ public final class LocalFileStore implements FileStore {
     private final List<DataDirectory> directories;
     private final long reservedBytes;
 
-    /** Two moves of one name to different disks would otherwise delete each other's file. The key includes the responsive disks,
-     * so that a move which is blocked on a hung one delays no later move. */
+    /** Orders the moves of one name. The key includes the responsive disks, so that a move which is blocked on a hung one
+     * delays no later move. */
     private final Striped<Lock> nameLocks = Striped.lazyWeakLock(1 << 16);
+
+    /** The names of which a move may delete the other copies. Two moves with different locks would delete each other's file. */
+    private final Set<String> movingNames = ConcurrentHashMap.newKeySet();
+
+    /** The disk with the current copy of a file whose outdated copy is on another disk, which hung or was absent at the replacement. */
+    private final Map<String, DataDirectory> currentDirectories = new ConcurrentHashMap<>();
 
     private final AtomicLong temporaryFileCount = new AtomicLong();
 
@@ -108,7 +115,8 @@ public final class LocalFileStore implements FileStore {
     @Override
     public Path resolvePath(String name) {
         if (directories.size() > 1) {
-            for (DataDirectory directory : Iterables.concat(listHealthyDirectories(), listResponsiveDirectories())) {
+            for (DataDirectory directory : Iterables.concat(
+                    listCurrentDirectory(name), listHealthyDirectories(), listResponsiveDirectories())) {
                 Path path = resolvePath(directory, name);
                 if (Files.exists(path)) {
                     return path;
@@ -116,6 +124,11 @@ public final class LocalFileStore implements FileStore {
             }
         }
         return resolvePath(listHealthyDirectories().getFirst(), name);
+    }
+
+    private List<DataDirectory> listCurrentDirectory(String name) {
+        DataDirectory current = currentDirectories.get(name);
+        return current == null || current.isHung() ? List.of() : List.of(current);
     }
 
     private static Path resolvePath(DataDirectory directory, String name) {
@@ -175,24 +188,38 @@ public final class LocalFileStore implements FileStore {
     public void moveFile(Path temporaryPath, String name) throws IOException {
         Lock lock = nameLocks.get(List.of(name, listResponsiveDirectories()));
         lock.lock();
+        boolean deletesCopies = movingNames.add(name);
         try {
-            replaceFile(temporaryPath, name);
+            replaceFile(temporaryPath, name, deletesCopies);
         } finally {
+            if (deletesCopies) {
+                movingNames.remove(name);
+            }
             lock.unlock();
         }
     }
 
-    private void replaceFile(Path temporaryPath, String name) throws IOException {
+    private void replaceFile(Path temporaryPath, String name, boolean deletesCopies) throws IOException {
+        if (deletesCopies) {
+            currentDirectories.remove(name);
+        }
         DataDirectory disk = findDirectory(temporaryPath);
         Path destination = resolvePath(disk, name);
         Files.createDirectories(destination.getParent());
         Files.move(temporaryPath, destination, StandardCopyOption.ATOMIC_MOVE);
+        if (!deletesCopies) {
+            currentDirectories.put(name, disk);
+            return;
+        }
         for (DataDirectory other : listHealthyDirectories()) {
             Path replaced = resolvePath(other, name);
             if (other != disk && Files.exists(replaced)) {
                 syncAncestors(destination);
-                Files.deleteIfExists(replaced);
-                syncAncestors(replaced);
+                // A later move may have overtaken this one.
+                if (other != currentDirectories.get(name)) {
+                    Files.deleteIfExists(replaced);
+                    syncAncestors(replaced);
+                }
             }
         }
     }
@@ -220,22 +247,44 @@ public final class LocalFileStore implements FileStore {
 
     /** Returns whether the file exists with the expected size. */
     public boolean hasExpectedSize(FileInfo expected) {
+        return selectCopy(expected.name(), path -> hasSize(path, expected.sizeBytes()));
+    }
+
+    /** Returns whether the file is readable and has the expected checksum; {@code throttle} receives each read's size. */
+    public boolean isIntact(FileInfo expected, IoClass ioClass, IntConsumer throttle) {
+        return selectCopy(expected.name(), path -> {
+            try {
+                return hasSize(path, expected.sizeBytes())
+                        && readFileInfo(expected.name(), path, ioClass, throttle)
+                                .equals(expected);
+            } catch (IOException _) {
+                return false;
+            }
+        });
+    }
+
+    private static boolean hasSize(Path path, long sizeBytes) {
         try {
-            return Files.size(resolvePath(expected.name())) == expected.sizeBytes();
+            return Files.size(path) == sizeBytes;
         } catch (IOException _) {
             return false;
         }
     }
 
-    /** Returns whether the file is readable and has the expected checksum; {@code throttle} receives each read's size. */
-    public boolean isIntact(FileInfo expected, IoClass ioClass, IntConsumer throttle) {
-        try {
-            return hasExpectedSize(expected)
-                    && readFileInfo(expected.name(), resolvePath(expected.name()), ioClass, throttle)
-                            .equals(expected);
-        } catch (IOException _) {
-            return false;
+    /** Returns whether a disk has a copy of {@code name} that {@code isExpected} accepts, and makes it the one that is read. */
+    private boolean selectCopy(String name, Predicate<Path> isExpected) {
+        Path preferredPath = resolvePath(name);
+        if (isExpected.test(preferredPath)) {
+            return true;
         }
+        for (DataDirectory directory : listResponsiveDirectories()) {
+            Path path = resolvePath(directory, name);
+            if (!path.equals(preferredPath) && isExpected.test(path)) {
+                currentDirectories.put(name, directory);
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Makes files durable that were written in place, and their directories. A file whose sync has failed is written again. */

@@ -120,6 +120,7 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
                         .setLive(true)
                         .setReadOnly(status.getReadOnly())
                         .setHungFile(status.getHungFile())
+                        .setHasFailedDisk(status.getHasFailedDisk())
                         .setUnresponsive(!poll.statuses().containsKey(worker));
             }
             snapshot.catalog()

@@ -1,11 +1,14 @@
 package org.skyshard.cluster.replica;
 
+import com.google.common.collect.Sets;
 import io.grpc.BindableService;
 import io.grpc.stub.StreamObserver;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
@@ -33,6 +36,7 @@ public final class ReconcilerSupervisor implements WorkerReleases, AutoCloseable
     private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(20);
 
     private final ReleaseServices services;
+    private final BooleanSupplier hasFailedDisk;
     private final List<Consumer<String>> invalidationListeners = new CopyOnWriteArrayList<>();
     private final BackgroundTask task = new BackgroundTask("reconciler-supervisor", CHECK_INTERVAL, this::checkDisks);
     private volatile ReplicaReconciler reconciler;
@@ -40,10 +44,11 @@ public final class ReconcilerSupervisor implements WorkerReleases, AutoCloseable
     /** The disks that did not hang at the last check. Used by the task's thread only. */
     private List<Path> responsiveDirectories;
 
-    public ReconcilerSupervisor(ReleaseServices services) {
+    public ReconcilerSupervisor(ReleaseServices services, BooleanSupplier hasFailedDisk) {
         this.services = services;
+        this.hasFailedDisk = hasFailedDisk;
         responsiveDirectories = services.files().listDataDirectories();
-        reconciler = new ReplicaReconciler(services, this::invalidateFile);
+        reconciler = new ReplicaReconciler(services, hasFailedDisk, Set.of(), this::invalidateFile);
         task.start();
     }
 
@@ -51,12 +56,16 @@ public final class ReconcilerSupervisor implements WorkerReleases, AutoCloseable
         List<Path> directories = services.files().listDataDirectories();
         if (!directories.containsAll(responsiveDirectories)) {
             // The constructor fails without a metadata quorum, and the disk may return before the next attempt.
-            ReplicaReconciler successor = new ReplicaReconciler(services, this::invalidateFile);
+            ReplicaReconciler predecessor = reconciler;
+            Set<String> suspectNames = predecessor.listSuspectNames();
+            ReplicaReconciler successor =
+                    new ReplicaReconciler(services, hasFailedDisk, suspectNames, this::invalidateFile);
             try {
-                reconciler.close();
+                predecessor.close();
                 successor.awaitInventory(INVENTORY_TIMEOUT);
             } finally {
                 reconciler = successor;
+                Sets.difference(predecessor.listSuspectNames(), suspectNames).forEach(successor::recordDamage);
             }
         }
         responsiveDirectories = directories;

@@ -34,6 +34,7 @@ final class ReplicaInventory {
     private volatile ReleaseRecord release;
     private volatile ReplicaMoves moves;
     private volatile boolean lacksCatalogFiles;
+    private volatile boolean needsSweep;
 
     ReplicaInventory(ReleaseServices services, CatalogFiles catalogFiles, ReleaseRecord release) {
         this.services = services;
@@ -131,6 +132,18 @@ final class ReplicaInventory {
                     .flatMap(_ -> findFile(name.substring(0, name.length() - ReplicaFile.MARKER_SUFFIX.length())))
                     .ifPresentOrElse(
                             ReplicaFile::adoptMarker, () -> services.files().deleteByPrefix(name));
+        }
+    }
+
+    /** Call this when a disk has returned, whose surplus replicas and markers {@link #sweepDirectory} may have missed. */
+    void requestSweep() {
+        needsSweep = true;
+    }
+
+    void sweepDirectoryIfRequested() {
+        if (needsSweep) {
+            sweepDirectory();
+            needsSweep = false;
         }
     }
 

@@ -1,14 +1,18 @@
 package org.skyshard.cluster.replica;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.skyshard.cluster.concurrent.BackgroundTask;
@@ -39,6 +43,11 @@ final class ReplicaReconciler implements AutoCloseable {
     private static final Duration FULL_PASS_INTERVAL = Duration.ofSeconds(30);
 
     private final ReleaseServices services;
+    private final BooleanSupplier hasFailedDisk;
+
+    /** The predecessor's suspect and damaged files that are in no inventory yet. Their sizes would make them count as verified. */
+    private final Set<String> inheritedSuspectNames;
+
     private final CatalogStore store;
     private final CatalogFiles catalogFiles;
     private final Map<String, ReplicaInventory> inventoriesByHash = new ConcurrentHashMap<>();
@@ -54,11 +63,20 @@ final class ReplicaReconciler implements AutoCloseable {
     /** The value of {@link #catalogChangeCount} that all inventories reflect. Guarded by {@code this}. */
     private long loadedChangeCount = -1;
 
+    /** The disks that did not hang at the last {@link #loadCatalogChanges}. Guarded by {@code this}. */
+    private List<Path> responsiveDirectories = List.of();
+
     private volatile CatalogSnapshot snapshot;
     private volatile boolean firstPassFinished;
     private long nextFullPassNanos = System.nanoTime() + FULL_PASS_INTERVAL.toNanos();
 
-    ReplicaReconciler(ReleaseServices services, Consumer<String> invalidationListener) {
+    ReplicaReconciler(
+            ReleaseServices services,
+            BooleanSupplier hasFailedDisk,
+            Set<String> suspectNames,
+            Consumer<String> invalidationListener) {
+        this.hasFailedDisk = hasFailedDisk;
+        inheritedSuspectNames = Sets.newConcurrentHashSet(suspectNames);
         this.invalidationListener = invalidationListener;
         this.services = services;
         store = new CatalogStore(services.metadata());
@@ -132,6 +150,8 @@ final class ReplicaReconciler implements AutoCloseable {
     }
 
     ReplicaStatus reportStatus(ReplicaStatusRequest request) {
+        // Read before and after the check, during which a disk can fail or return.
+        boolean hadFailedDisk = hasFailedDisk.getAsBoolean();
         if (request.getRefresh()) {
             loadCatalogChanges();
             inventoriesByHash.values().forEach(ReplicaInventory::checkFileSizes);
@@ -142,6 +162,7 @@ final class ReplicaReconciler implements AutoCloseable {
         }
         ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
                 .setReadOnly(services.files().isReadOnly())
+                .setHasFailedDisk(hadFailedDisk || hasFailedDisk.getAsBoolean())
                 .setHungFile(services.findHungFile().map(Path::toString).orElse(""));
         inventoriesByHash.values().forEach(inventory -> status.addReleases(inventory.describeReplicas()));
         long fingerprint = Hashing.farmHashFingerprint64()
@@ -166,6 +187,17 @@ final class ReplicaReconciler implements AutoCloseable {
         if (findFile(fileName).map(ReplicaFile::markSuspect).orElse(false)) {
             task.requestRun();
         }
+    }
+
+    /** Returns the files that have failed a read or their checksum. It waits for no lock. */
+    Set<String> listSuspectNames() {
+        Set<String> names = new HashSet<>(inheritedSuspectNames);
+        inventoriesByHash.values().stream()
+                .flatMap(inventory -> inventory.getReplicas().stream())
+                .flatMap(replica -> replica.getFiles().stream())
+                .filter(file -> !file.isVerified() && file.getState() != ReplicaFile.State.MISSING)
+                .forEach(file -> names.add(file.getInfo().name()));
+        return names;
     }
 
     void recordRepair(String fileName) {
@@ -214,6 +246,12 @@ final class ReplicaReconciler implements AutoCloseable {
     }
 
     private synchronized void loadCatalogChanges() {
+        List<Path> directories = services.files().listDataDirectories();
+        if (!responsiveDirectories.containsAll(directories)) {
+            inventoriesByHash.values().forEach(ReplicaInventory::requestSweep);
+            catalogChangeCount.incrementAndGet();
+        }
+        responsiveDirectories = directories;
         long changeCount = catalogChangeCount.get();
         if (changeCount == loadedChangeCount) {
             return;
@@ -240,15 +278,26 @@ final class ReplicaReconciler implements AutoCloseable {
         }
     }
 
+    private void markInheritedSuspects(ReplicaInventory inventory) {
+        for (String name : inheritedSuspectNames) {
+            inventory.findFile(name).ifPresent(file -> {
+                var _ = file.markSuspect();
+                inheritedSuspectNames.remove(name);
+            });
+        }
+    }
+
     private boolean updateInventory(ReleaseRecord release) {
         try {
             ReplicaInventory inventory = inventoriesByHash.get(release.getManifestHash());
             if (inventory == null) {
                 inventory = new ReplicaInventory(services, catalogFiles, release);
                 inventory.sweepDirectory();
+                markInheritedSuspects(inventory);
                 inventoriesByHash.put(release.getManifestHash(), inventory);
             }
             inventory.updatePlacements(release);
+            inventory.sweepDirectoryIfRequested();
             return true;
         } catch (SkyshardException failure) {
             LOG.warn("cannot load release {}: {}", release.getName(), failure.getMessage());

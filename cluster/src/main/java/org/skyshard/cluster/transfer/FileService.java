@@ -44,6 +44,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
     private final LocalFileStore store;
     private final FileFetcher fetcher;
     private final DamageMarkers markers;
+    private final PendingDeletions deletions;
     private final Duration deletionDelay;
     private final BooleanSupplier hasFailedDisk;
 
@@ -54,6 +55,12 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
         this.store = store;
         this.fetcher = fetcher;
         this.markers = new DamageMarkers(store);
+        this.deletions = new PendingDeletions(store, hasFailedDisk);
+    }
+
+    /** Deletes the directories of the jobs that were deleted while a disk had failed, once none has. Call this periodically. */
+    public void repeatDeletions() {
+        deletions.repeatDeletions();
     }
 
     @Override
@@ -167,7 +174,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
     @Override
     public void deleteFiles(DeleteFilesRequest request, StreamObserver<EmptyMessage> observer) {
         RpcErrors.sendResponse(observer, () -> {
-            store.deleteByPrefix(request.getPrefix());
+            deletions.deleteByPrefix(request.getPrefix());
             return EmptyMessage.getDefaultInstance();
         });
     }

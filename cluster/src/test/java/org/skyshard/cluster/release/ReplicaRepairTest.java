@@ -41,6 +41,7 @@ import org.skyshard.cluster.proto.DegradedUnit;
 import org.skyshard.cluster.proto.LeaseRecord;
 import org.skyshard.cluster.proto.ReleaseReplication;
 import org.skyshard.cluster.proto.WorkerReplication;
+import org.skyshard.cluster.replica.WorkerReleases;
 import org.skyshard.cluster.rpc.GrpcChannels;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.StoredFile;
@@ -293,7 +294,68 @@ class ReplicaRepairTest {
                 .allMatch(file -> store.computeFileInfo(file.name()).equals(CatalogFiles.describeFile(file))));
     }
 
-    /** A named pipe without a reader blocks the disk's probe. */
+    /** Replaces the file of the probe of worker-0 on {@code disk} by a named pipe without a reader, and returns it. */
+    private static Path blockProbe(Path disk) throws IOException, InterruptedException {
+        Path pipe = disk.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        return Files.move(pipe, disk.resolve("worker-0/tmp/skyshard-probe"), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** As {@link #blockProbe}, but returns only once the successor of the worker's reconciler answers requests. */
+    private Path replaceReconciler(Path disk) throws IOException, InterruptedException {
+        WorkerReleases releases = cluster.getNode("worker-0").getWorkerReleases();
+        // Each reconciler parses the manifest once.
+        ReleaseManifest formerManifest = releases.getManifest(manifest.getHash());
+        Path probe = blockProbe(disk);
+        await().atMost(Duration.ofSeconds(60))
+                .untilAsserted(() ->
+                        assertThat(releases.getManifest(manifest.getHash())).isNotSameAs(formerManifest));
+        return probe;
+    }
+
+    @Test
+    void restoresUnitFromSurplusReplicaOnDiskThatHasReturned() throws Exception {
+        startCluster(2, 1, Map.of());
+        int unit = getPlacement().findUnits("worker-0")[0];
+        administration.setDraining("worker-0", true);
+        waitUntil(() -> getPlacement().findUnits("worker-0").length == 0);
+        cluster.stopNode("worker-0");
+        Path disk = directory.resolve("disk");
+        Path surplusFile = disk.resolve("worker-0/files").resolve(getFileName(unit));
+        Files.createDirectories(surplusFile.getParent());
+        Files.move(directory.resolve("worker-0/files").resolve(getFileName(unit)), surplusFile);
+        cluster.startNode("worker-0", Map.of("disk.extra_directories", disk.toString(), "disk.timeout", "3s"));
+        Path probe = replaceReconciler(disk);
+        cluster.getNode("worker-1").getFileStore().deleteByPrefix(getFileName(unit));
+        assertThat(fetchRelease().getUnavailableUnitCount()).isEqualTo(1);
+
+        try (RandomAccessFile _ = new RandomAccessFile(probe.toFile(), "rw")) {
+            waitUntil(() -> hasFile("worker-1", unit));
+        }
+    }
+
+    @Test
+    void remembersDamageWhoseMarkerIsOnHungDisk() throws Exception {
+        startCluster(2, 2, Map.of());
+        cluster.stopNode("worker-1");
+        cluster.corruptFile("worker-0", getFileName(0));
+        cluster.stopNode("worker-0");
+        Path disk = directory.resolve("disk");
+        Path marker = disk.resolve("worker-0/files").resolve(getFileName(0) + ".damaged");
+        Files.createDirectories(marker.getParent());
+        Files.createFile(marker);
+        cluster.startNode("worker-0", Map.of("disk.extra_directories", disk.toString(), "disk.timeout", "3s"));
+        assertThat(fetchWorker("worker-0").getMissingUnitCount()).isEqualTo(1);
+
+        Path probe = replaceReconciler(disk);
+
+        int missingUnitCount = fetchWorker("worker-0").getMissingUnitCount();
+        try (RandomAccessFile _ = new RandomAccessFile(probe.toFile(), "rw")) {
+            assertThat(missingUnitCount).isEqualTo(1);
+        }
+    }
+
     @Test
     void repairsAfterDiskHasHungDuringMetadataOutage() throws Exception {
         startCluster(2, 2, Map.of());
@@ -303,10 +365,7 @@ class ReplicaRepairTest {
                         "worker-0", Map.of("disk.extra_directories", disk.toString(), "disk.timeout", "3s"))
                 .getFileStore();
         cluster.stopMetadata();
-        Path pipe = disk.resolve("pipe");
-        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
-                .isZero();
-        Path probe = Files.move(pipe, disk.resolve("worker-0/tmp/skyshard-probe"), StandardCopyOption.ATOMIC_MOVE);
+        Path probe = blockProbe(disk);
         waitUntil(() -> store.listDataDirectories().size() == 1);
         // An attempt to replace the reconciler fails within this time.
         Thread.sleep(Duration.ofSeconds(15));

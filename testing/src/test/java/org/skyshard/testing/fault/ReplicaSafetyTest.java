@@ -531,6 +531,40 @@ class ReplicaSafetyTest {
     }
 
     @Test
+    void deletesFilesOfJobFromDiskThatWasAbsentAtItsDeletion(@TempDir Path mounts) throws IOException {
+        startCluster(1, 2);
+        String deletedId = completeJob(SMALL_QUERY);
+        String keptId = completeJob(SMALL_QUERY);
+        cluster.stopNodes("worker-0");
+        Path dataDirectory = cluster.getNode("worker-0").getDataDirectory();
+        Files.move(
+                dataDirectory.resolve("files/jobs"),
+                Files.createDirectories(mounts.resolve("unmounted/worker-0/files"))
+                        .resolve("jobs"));
+        Path disk = mounts.resolve("disk");
+        Map<String, String> settings = Map.of("disk.extra_directories", disk.toString());
+        cluster.restartNode("worker-0", settings);
+        client.deleteJob(deletedId);
+        try (ZooKeeperStore store = new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null)) {
+            await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> {
+                // The command causes a sweep.
+                var _ = runClusterCommand("health");
+                assertThat(store.getValue(JobIds.getRecordPath(deletedId))).isEmpty();
+            });
+        }
+
+        cluster.stopNodes("worker-0");
+        Files.move(mounts.resolve("unmounted"), disk);
+        cluster.restartNode("worker-0", settings);
+
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            assertThat(disk.resolve("worker-0/files/jobs/" + deletedId)).doesNotExist();
+            assertThat(dataDirectory.resolve("skyshard-deleted-jobs")).isEmptyDirectory();
+        });
+        assertThat(client.openResult(keptId).readCsvRows()).isNotEmpty();
+    }
+
+    @Test
     void keepsOnlyASmallTombstoneUntilItsAbsentHolderIsDrained() throws Exception {
         startCluster(3, 3);
         String jobId = client.submitJob(new TapQuery("SELECT 1 AS n -- " + "x".repeat(12_000), "csv"));
@@ -569,6 +603,39 @@ class ReplicaSafetyTest {
         }
 
         assertThat(runClusterCommand("drain", "worker-0").errorOutput()).contains("may have the only replica", "dr1");
+    }
+
+    @Test
+    void refusesToConfirmDrainOfWorkerWhoseAbsentDiskHasUnavailableChunks(@TempDir Path mounts) throws IOException {
+        startCluster(2, 2);
+        publishRelease(100, 1);
+        drainWorker("worker-0");
+        cluster.stopNodes("worker-0");
+        Files.move(
+                cluster.getNode("worker-0").getDataDirectory().resolve("files/releases"),
+                Files.createDirectories(mounts.resolve("unmounted/worker-0/files"))
+                        .resolve("releases"));
+        Map<String, String> settings =
+                Map.of("disk.extra_directories", mounts.resolve("disk").toString());
+        cluster.restartNode("worker-0", settings);
+        drainWorker("worker-0");
+        Path unmountedDirectory = mounts.resolve("unmounted/worker-0");
+        for (Path file : NodeDisks.listFiles(unmountedDirectory)) {
+            if (file.toString().contains("/detection")) {
+                Files.delete(
+                        cluster.getNode("worker-1").getDataDirectory().resolve(unmountedDirectory.relativize(file)));
+            }
+        }
+
+        assertThat(runClusterCommand("drain", "worker-0").errorOutput())
+                .contains("has a failed disk", "may have the only replica", "dr1");
+
+        cluster.stopNodes("worker-0");
+        Files.move(mounts.resolve("unmounted"), mounts.resolve("disk"));
+        cluster.restartNode("worker-0", settings);
+        drainWorker("worker-0");
+        cluster.stopNodes("worker-0");
+        awaitHealth();
     }
 
     @Test
