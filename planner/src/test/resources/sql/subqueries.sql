@@ -138,3 +138,8 @@ SELECT a.id, b.id FROM (SELECT visit_id AS id, CASE WHEN visit_id < 8 THEN CAST(
 -- In QUALIFY, an alias hides a column of an enclosing query.
 SELECT object_id, t.id FROM object o, LATERAL (SELECT visit_id AS id, ROW_NUMBER() OVER (ORDER BY visit_id) AS flags FROM visit WHERE visit_id > o.tract QUALIFY flags = 1) t
 =SELECT object_id, MIN(visit_id) FROM object JOIN visit ON visit_id > tract GROUP BY object_id
+-- The rows of a union have keys of several types, and duplicates.
+SELECT s.k, v.visit_id FROM (SELECT flags AS k FROM object UNION ALL SELECT MIN(visit_id) FROM detection GROUP BY band, flux > 100 UNION ALL SELECT source_id FROM external UNION ALL SELECT 1 UNION ALL SELECT 1 UNION ALL SELECT d.visit_id FROM detection d JOIN visit USING (band) WHERE mjd < 60010) s LEFT JOIN visit v ON v.visit_id = s.k AND EXISTS (SELECT 1 FROM visit w WHERE w.visit_id = s.k AND CAST(w.visit_id || '' AS INTEGER) > 0)
+= SELECT s.k, v.visit_id FROM (SELECT flags AS k FROM object UNION ALL SELECT MIN(visit_id) FROM detection GROUP BY band, flux > 100 UNION ALL SELECT source_id FROM external UNION ALL SELECT 1 UNION ALL SELECT 1 UNION ALL SELECT d.visit_id FROM detection d JOIN visit USING (band) WHERE mjd < 60010) s LEFT JOIN visit v ON v.visit_id = s.k AND s.k > 0
+SELECT s.k, t.k FROM (SELECT flags AS k FROM object UNION ALL SELECT MIN(visit_id) FROM detection GROUP BY band) s FULL JOIN (SELECT visit_id AS k FROM visit UNION ALL SELECT 1 UNION ALL SELECT NULL) t ON s.k = t.k AND 0 <= (SELECT visit_id FROM visit LIMIT 1)
+= SELECT s.k, t.k FROM (SELECT flags AS k FROM object UNION ALL SELECT MIN(visit_id) FROM detection GROUP BY band) s FULL JOIN (SELECT visit_id AS k FROM visit UNION ALL SELECT 1 UNION ALL SELECT NULL) t ON s.k = t.k

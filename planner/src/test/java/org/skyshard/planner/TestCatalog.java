@@ -117,8 +117,7 @@ final class TestCatalog {
                 orNull((float) random.nextGaussian(100, 80)));
     }
 
-    private static InMemoryRelease.Table createTable(
-            String name, TableKind kind, List<List<Object>> rows, String definition) {
+    static InMemoryRelease.Table createTable(String name, TableKind kind, List<List<Object>> rows, String definition) {
         List<ColumnSchema> columns = Arrays.stream(definition.split(", "))
                 .map(column -> column.split(" "))
                 .map(parts -> new ColumnSchema(

@@ -246,7 +246,8 @@ final class FromBinder {
             return builder.getRelation();
         }
         if (Scalars.contains(condition, part -> scope.deferredValues.get(part) instanceof DeferredValue.RandomNumber)) {
-            return createRandomJoin(type, KeyedRelation.addKeys(left), KeyedRelation.addKeys(right), condition, scope);
+            return createRandomJoin(
+                    type, KeyedRelation.addRandomKeys(left), KeyedRelation.addRandomKeys(right), condition, scope);
         }
         if (type == JoinType.FULL && hasUnrepeatableSubquery(scope)) {
             return createFullJoinOnPairs(

@@ -203,7 +203,7 @@ final class RelationBuilder {
 
     private List<Column> getRowKeys() {
         if (rowKeys == null || !relation.getColumns().containsAll(rowKeys)) {
-            KeyedRelation keyed = KeyedRelation.addKeys(relation);
+            KeyedRelation keyed = KeyedRelation.addRandomKeys(relation);
             relation = keyed.relation();
             rowKeys = keyed.keys();
         }

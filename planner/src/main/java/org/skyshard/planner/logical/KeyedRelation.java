@@ -22,16 +22,25 @@ import org.skyshard.planner.scalar.Types;
 public record KeyedRelation(Relation relation, List<Column> keys) {
     /** Returns the same rows and columns, with additional columns where the existing ones are no key. */
     public static KeyedRelation addKeys(Relation relation) {
+        return addKeys(relation, false);
+    }
+
+    /** As {@link #addKeys}, for the arguments of RAND only: the key of a union is a hash, which two rows can share. */
+    public static KeyedRelation addRandomKeys(Relation relation) {
+        return addKeys(relation, true);
+    }
+
+    private static KeyedRelation addKeys(Relation relation, boolean hashesUnions) {
         return switch (relation) {
             case Relation.Scan scan -> addScanKey(scan);
             case Relation.Values values -> addValuesKey(values);
             case Relation.Aggregate aggregate ->
                 new KeyedRelation(aggregate, removeUntyped(aggregate.keys())).addMarker();
-            case Relation.Project project -> addProjectKeys(project);
-            case Relation.Join join -> addJoinKeys(join);
-            case Relation.Union union -> addUnionKey(union);
+            case Relation.Project project -> addProjectKeys(project, hashesUnions);
+            case Relation.Join join -> addJoinKeys(join, hashesUnions);
+            case Relation.Union union -> hashesUnions ? addUnionKey(union) : addExactUnionKeys(union);
             case Relation.Filter _, Relation.Sort _, Relation.Window _ -> {
-                KeyedRelation input = addKeys(relation.getInputs().getFirst());
+                KeyedRelation input = addKeys(relation.getInputs().getFirst(), hashesUnions);
                 yield new KeyedRelation(Relations.mapInputs(relation, _ -> input.relation), input.keys);
             }
             // The input of a shared relation must have the same columns in all references.
@@ -87,8 +96,8 @@ public record KeyedRelation(Relation relation, List<Column> keys) {
         return new KeyedRelation(new Relation.Values(Relations.concatenate(values.columns(), keys), rows), keys);
     }
 
-    private static KeyedRelation addProjectKeys(Relation.Project project) {
-        KeyedRelation input = addKeys(project.input());
+    private static KeyedRelation addProjectKeys(Relation.Project project, boolean hashesUnions) {
+        KeyedRelation input = addKeys(project.input(), hashesUnions);
         // The keys are copied because both inputs of a join may be the same WITH query.
         Map<Column, Column> copies = Relations.createCopies(input.keys);
         Map<Column, Scalar> assignments = new LinkedHashMap<>(project.assignments());
@@ -96,14 +105,14 @@ public record KeyedRelation(Relation relation, List<Column> keys) {
         return new KeyedRelation(new Relation.Project(input.relation, assignments), List.copyOf(copies.values()));
     }
 
-    private static KeyedRelation addJoinKeys(Relation.Join join) {
-        KeyedRelation left = addKeys(join.left());
+    private static KeyedRelation addJoinKeys(Relation.Join join, boolean hashesUnions) {
+        KeyedRelation left = addKeys(join.left(), hashesUnions);
         if (join.type() == JoinType.FULL) {
             // Distinguishes the unmatched rows of the two inputs if all their keys are NULL.
             left = left.addMarker();
         }
         KeyedRelation right = Relation.Join.outputsRight(join.type())
-                ? addKeys(join.right())
+                ? addKeys(join.right(), hashesUnions)
                 : new KeyedRelation(join.right(), List.of());
         return new KeyedRelation(
                 new Relation.Join(join.type(), left.relation, right.relation, join.condition()),
@@ -115,11 +124,38 @@ public record KeyedRelation(Relation relation, List<Column> keys) {
         Column key = new Column(ValueType.DOUBLE);
         List<Relation> inputs = new ArrayList<>();
         for (Relation input : union.inputs()) {
-            KeyedRelation keyed = addKeys(input);
+            KeyedRelation keyed = addRandomKeys(input);
             inputs.add(Relations.extend(keyed.relation, Map.of(key, RowHash.create(inputs.size(), keyed.keys))));
         }
         return new KeyedRelation(
                 new Relation.Union(inputs, Relations.concatenate(union.columns(), List.of(key))), List.of(key));
+    }
+
+    /** The keys are the input's index and its own keys. Inputs share key columns of equal types, and leave the others NULL. */
+    private static KeyedRelation addExactUnionKeys(Relation.Union union) {
+        Column inputIndex = new Column(ValueType.BIGINT);
+        List<Column> keys = new ArrayList<>(List.of(inputIndex));
+        List<Relation> inputs = new ArrayList<>();
+        for (Relation input : union.inputs()) {
+            KeyedRelation keyed = addKeys(input);
+            Map<Column, Scalar> assignments = new LinkedHashMap<>();
+            assignments.put(inputIndex, Constant.of((long) inputs.size()));
+            for (Column inputKey : keyed.keys) {
+                Column key = keys.stream()
+                        .filter(column -> column.type() == inputKey.type() && !assignments.containsKey(column))
+                        .findFirst()
+                        .orElseGet(() -> new Column(inputKey.type()));
+                if (!keys.contains(key)) {
+                    keys.add(key);
+                }
+                assignments.put(key, inputKey);
+            }
+            inputs.add(Relations.extend(keyed.relation, assignments));
+        }
+        inputs.replaceAll(input -> Relations.extendWithNulls(
+                input,
+                keys.stream().filter(key -> !input.getColumns().contains(key)).toList()));
+        return new KeyedRelation(new Relation.Union(inputs, Relations.concatenate(union.columns(), keys)), keys);
     }
 
     /** Duplicates are interchangeable, so the result does not depend on the order in which they are numbered. */

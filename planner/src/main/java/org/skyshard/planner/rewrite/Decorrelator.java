@@ -82,7 +82,7 @@ public final class Decorrelator {
         if (!random.containsCall(right)) {
             return joinCorrelated(type, left, right, condition, guards, outerColumns);
         }
-        KeyedRelation keyed = KeyedRelation.addKeys(left);
+        KeyedRelation keyed = KeyedRelation.addRandomKeys(left);
         outerColumns.addAll(keyed.keys());
         return joinCorrelated(
                 type, keyed.relation(), random.appendKeys(right, keyed.keys()), condition, guards, outerColumns);
