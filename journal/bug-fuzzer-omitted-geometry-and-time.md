@@ -15,3 +15,6 @@ Query 761 of seed 83001 is reported as `WRONG_ANSWER`, and is counted as right a
 and DuckDB gives 182, with or without its optimizer. For the minimized query, DuckDB gives no rows, but gives Skyshard's two rows
 once an unused column is removed from its correlated derived table, or the query is written without correlation. In the last run, one further answer
 equals DuckDB's only without its optimizer.
+
+In 7,000 in-process queries on `63a8efc5` (seeds 91010 to 91014, `fuzz.queries=800`), query 563 of seed 91011 differs from DuckDB, and agrees with PostgreSQL 15.
+DuckDB gives NULL for a correlated `ROLLUP` of no rows, which has its grand total.
