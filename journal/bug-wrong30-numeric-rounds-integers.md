@@ -3,8 +3,10 @@
 - **Found by:** a model-run review of an earlier fix. The regression was not released.
 - **Symptom:** `id::numeric * 3` was rounded beyond 2^53, and `SUM(object_id::numeric)` was an error. 202bcee answered both exactly.
 - **Cause:** `NUMERIC` had become `DOUBLE`, so that it keeps a fraction. No type here keeps both a fraction and all digits.
-- **Fix:** An integer becomes a `DECIMAL`, which differs from PostgreSQL's `NUMERIC` in a division. If the statement has a division in `DECIMAL`,
-  it is bound again with `DOUBLE`. That also covers a value that reaches the division through a subquery, window or aggregate.
-- **Limit:** In such a statement, every cast to `NUMERIC` is `DOUBLE`: it fails from 2^53, and later products round. `DECIMAL` stays exact.
+- **Fix:** An integer becomes a `DECIMAL`, which differs from PostgreSQL's `NUMERIC` in a division. If the statement has a division in `DECIMAL`
+  that reads such a cast, or a `DECIMAL` column or subquery, it is bound again with `DOUBLE`. That also covers a value that reaches the division through a subquery, window or aggregate.
+- **Second test:** An independent model-run test found that an unrelated `SUM(y) / COUNT(*)` also caused the switch. It no longer does.
+- **Limit:** In such a statement, every cast to `NUMERIC` is `DOUBLE`: it fails from 2^53, later products round, and its text is `1.0`.
+  A cast of a text column also fails from 2^53. `DECIMAL` stays exact.
 - **Cost:** Such a statement is bound twice.
 - **Tests:** `expressions.sql`, `QueryErrorsTest.failsACastToNumericThatWouldLoseDigits`.

@@ -195,6 +195,14 @@ SELECT SUM((visit_id + 9007199254740993)::numeric) || '' FROM visit
 = SELECT SUM(visit_id + 9007199254740993)::text FROM visit
 SELECT n / 7, total / 7, 1 / NULLIF(n, 0) FROM (SELECT COUNT(*)::numeric AS n, SUM(visit_id::numeric) AS total FROM visit)
 = SELECT COUNT(*) / 7e0, SUM(visit_id) / 7e0, 1e0 / COUNT(*) FROM visit
+SELECT SUM((visit_id + 9007199254740993)::numeric) || '', COUNT(*)::numeric || '', SUM(visit_id + 1) / COUNT(*) FROM visit
+= SELECT SUM(visit_id + 9007199254740993)::text, COUNT(*)::text, SUM(visit_id + 1) // COUNT(*) FROM visit
+SELECT COUNT(*)::numeric AS n, n / 7 FROM visit
+= SELECT COUNT(*), COUNT(*) / 7e0 FROM visit
+SELECT (SELECT * FROM (SELECT COUNT(*)::numeric FROM visit) ORDER BY 1 LIMIT 1) / 7
+= SELECT COUNT(*) / 7e0 FROM visit
+SELECT MAX(n) OVER () / 7 FROM (SELECT COUNT(*)::numeric AS n FROM visit)
+= SELECT COUNT(*) / 7e0 FROM visit
 -- A comment may contain /* if no */ can belong to it.
 SELECT COUNT(*) FROM object /* data/*.csv */ WHERE dec > 0 /* /* */ AND ra > 10 /* c */
 = SELECT COUNT(*) FROM object WHERE dec > 0 AND ra > 10

@@ -74,6 +74,9 @@ final class ExpressionBinder {
             default -> throw new InvalidCallException("a list or parameter is not valid here");
         });
         depth--;
+        if (node instanceof SqlIdentifier || node.isA(SqlKind.QUERY)) {
+            queries.getNumericCasts().recordReference(value);
+        }
         if (node instanceof SqlCall) {
             scope.boundCalls.put(node, value);
         }

@@ -61,11 +61,8 @@ final class OperatorBinder {
             case PLUS -> bindSum(Function.ADD, call);
             case MINUS -> bindSum(Function.SUBTRACT, call);
             case TIMES -> bindArithmetic(Function.MULTIPLY, call);
-            case DIVIDE -> {
-                Scalar quotient = bindArithmetic(Function.DIVIDE, call);
-                expressions.getQueries().getNumericCasts().recordDivision(quotient);
-                yield quotient;
-            }
+            case DIVIDE ->
+                expressions.getQueries().getNumericCasts().bindDivision(() -> bindArithmetic(Function.DIVIDE, call));
             case MOD -> bindArithmetic(Function.MOD, call);
             case MINUS_PREFIX -> bindArithmetic(Function.NEGATE, call);
             case PLUS_PREFIX -> Coercions.requireNumber("+", expressions.bind(call.operand(0)));

@@ -1,5 +1,6 @@
 package org.skyshard.planner.typing;
 
+import java.util.function.Supplier;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Constant;
@@ -9,12 +10,15 @@ import org.skyshard.planner.scalar.Types;
 
 /**
  * Binds the casts to NUMERIC of one statement. PostgreSQL's NUMERIC keeps both the fraction and all digits, which no type here does.
- * An integer becomes a DECIMAL, which is exact except in a division, so a statement that divides a DECIMAL must use DOUBLE instead.
+ * An integer becomes a DECIMAL, which is exact except in a division, so a statement that may divide it must use DOUBLE instead.
  */
 public final class NumericCasts {
     private boolean usesDouble;
     private boolean hasDecimalCast;
     private boolean hasDecimalDivision;
+
+    /** The number of bound values that may be the DECIMAL result of a cast. */
+    private long candidateCount;
 
     public Scalar bindCast(Scalar value) {
         boolean isInteger = Types.isInteger(value.type())
@@ -22,6 +26,7 @@ public final class NumericCasts {
                         && text.strip().matches("[-+]?\\d{1,38}"));
         if (isInteger && !usesDouble) {
             hasDecimalCast = true;
+            candidateCount++;
             return Coercions.castExplicitly(value, ValueType.DECIMAL);
         }
         Scalar number = Coercions.castExplicitly(value, ValueType.DOUBLE);
@@ -34,8 +39,19 @@ public final class NumericCasts {
                         number);
     }
 
-    public void recordDivision(Scalar quotient) {
-        hasDecimalDivision |= quotient.type() == ValueType.DECIMAL;
+    /** Records the value of a name or subquery, which may come from a cast elsewhere in the statement. */
+    public void recordReference(Scalar value) {
+        if (value.type() == ValueType.DECIMAL) {
+            candidateCount++;
+        }
+    }
+
+    /** Runs {@code binding}, which binds a division with its operands, and records whether that may truncate the result of a cast. */
+    public Scalar bindDivision(Supplier<Scalar> binding) {
+        long previousCount = candidateCount;
+        Scalar quotient = binding.get();
+        hasDecimalDivision |= quotient.type() == ValueType.DECIMAL && candidateCount > previousCount;
+        return quotient;
     }
 
     /** Makes later casts give DOUBLE if a division may have truncated an earlier one. Returns true if the statement must be bound again. */
