@@ -20,9 +20,10 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
- * Corrects four classes of Hardwood 1.0.1 that return wrong values. The library has no hook for them, and no release has all
+ * Corrects the classes of Hardwood 1.0.1 that return wrong values or hang. The library has no hook for them, and no release has all
  * corrections (journal/bug-wrong20-parquet-library-misreads.md). {@code HardwoodPatchesTest} shows whether another version needs them.
  */
 public final class HardwoodPatches {
@@ -40,6 +41,10 @@ public final class HardwoodPatches {
                 transformMethod("walkLayersToLeaf", createThresholdPatch()));
         defineClass(Lz4RawDecompressor.class, "Lz4Decompressor", createLz4Patch());
         defineClass(HardwoodContextImpl.class, "PageDecoder", transformMethod("parseDataPage", createLevelCheck()));
+        defineClass(
+                HardwoodContextImpl.class,
+                "SequentialFetchPlan$SequentialPageIterator",
+                transformMethod("readBytes", createRangeCheck()));
     }
 
     /** The mask {@code (1 << bitWidth) - 1} is 0 for 32 bits. The shift becomes {@code 1 << bitWidth - 1 << 1}. */
@@ -89,13 +94,30 @@ public final class HardwoodPatches {
         ClassDesc column = ClassDesc.of("dev.hardwood.schema.ColumnSchema");
         MethodTypeDesc type = MethodTypeDesc.of(
                 ConstantDescs.CD_void, column, ClassDesc.of("dev.hardwood.internal.metadata.DataPageHeader"));
+        return prependCode(code -> code.aload(0)
+                .getfield(ClassDesc.of("dev.hardwood.internal.reader.PageDecoder"), "column", column)
+                .aload(1)
+                .invokestatic(ClassDesc.of(LevelEncodings.class.getName()), "checkLevels", type));
+    }
+
+    private static CodeTransform createRangeCheck() {
+        ClassDesc plan = ClassDesc.of("dev.hardwood.internal.reader.SequentialFetchPlan");
+        return prependCode(code -> code.iload(1)
+                .iload(2)
+                .aload(0)
+                .getfield(plan.nested("SequentialPageIterator"), "this$0", plan)
+                .getfield(plan, "columnChunkLength", ConstantDescs.CD_int)
+                .invokestatic(
+                        ClassDesc.of(ChunkBounds.class.getName()),
+                        "checkRange",
+                        MethodTypeDesc.ofDescriptor("(III)V")));
+    }
+
+    private static CodeTransform prependCode(Consumer<CodeBuilder> prefix) {
         return new CodeTransform() {
             @Override
             public void atStart(CodeBuilder code) {
-                code.aload(0)
-                        .getfield(ClassDesc.of("dev.hardwood.internal.reader.PageDecoder"), "column", column)
-                        .aload(1)
-                        .invokestatic(ClassDesc.of(LevelEncodings.class.getName()), "checkLevels", type);
+                prefix.accept(code);
             }
 
             @Override

@@ -36,6 +36,7 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.vector.Batches;
@@ -143,6 +144,16 @@ class HardwoodPatchesTest {
         ColumnSchema column =
                 new ColumnSchema(FieldPath.of("x"), PhysicalType.INT32, RepetitionType.OPTIONAL, null, 0, 1, 0, null);
         assertThatThrownBy(() -> new PageSplitter(column, header, page)).hasMessageContaining("BIT_PACKED");
+    }
+
+    /** The timeout only ends the test if the reader hangs. */
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void refusesAPageThatExceedsItsColumnChunk() throws IOException {
+        byte[] page = createPage(2, Encoding.PLAIN, 8, encodeIntegers(1, 2));
+        byte[] chunk = Arrays.copyOf(page, page.length - 1);
+        assertThatThrownBy(() -> readColumn(List.of(COLUMN), CompressionCodec.UNCOMPRESSED, 2, 2, chunk))
+                .hasMessageContaining("a page exceeds the %d bytes that the footer declares", chunk.length);
     }
 
     private static byte[] createPageWithBitPackedLevels(int valueCount, byte[] body) throws IOException {
