@@ -10,9 +10,12 @@
 | The rule above a column of only `--` became a row. | Astropy's NULL counted as a sign. | It does not. |
 | Under `# host "obs date"`, a table of only text lost its first row. | A name with a space marked the comment as prose. | A quoted name does not, so the file is refused as ambiguous. |
 
-**Cost.** An aligned table with spaces in its cells must be saved in another format. Bordered tables have no `col1`, and their index is `col1` instead of `col2`.
+A second such test found that the first version took empty outer columns under a commented header for borders, and refused unpadded rows under a rule.
+It also found that Markdown's rules `|--|--|` and `|:-|-:|`, and the rule above a column of signs, loaded as rows. All are corrected.
 
-**Not changed.** QDP's first name keeps its `!`. MRT cuts a label at a space, which the format forbids. An aligned table of only text under a title, or of one row, can still load as one column or be paired wrongly.
+**Cost.** An aligned table with spaces in its cells must be saved in another format. `# Catalog "Bright stars"` above two text columns is now as ambiguous as `# Catalog stars`. Bordered tables have no `col1`, and their index is `col1` instead of `col2`.
+
+**Not changed.** A bordered table under a title keeps its `col1`. The rule `--` of `fixed_width_two_line` is a row of NULLs if every column has width 2. QDP's first name keeps its `!`. MRT cuts a label at a space, which the format forbids. An aligned table of only text under a title, or of one row, can still load as one column or be paired wrongly.
 The other remaining cases are [ambiguous](bug-ambiguous-text-files.md).
 
 **Test.** `CsvFormatTest`: the cases with `|`, and those that expect "aligned by spaces".

@@ -65,9 +65,16 @@ final class AlignedColumns {
                 && rows.getFirst().stream().noneMatch(AlignedColumns::hasWideGap)
                 && rows.getFirst().stream().skip(1).noneMatch(String::isBlank)
                 && lines.stream().noneMatch(line -> line.contains("\""))
-                && rows.stream()
-                        .skip(headerRowCount)
-                        .anyMatch(row -> !countWords(row).equals(countWords(rows.getFirst())));
+                && IntStream.range(headerRowCount, rows.size())
+                        .filter(index -> mayBePadded(lines.get(index)))
+                        .anyMatch(index -> !countWords(rows.get(index)).equals(countWords(rows.getFirst())));
+    }
+
+    /** Short words with one space between them may all stand under the first name. */
+    private boolean mayBePadded(String line) {
+        return line.startsWith(" ")
+                || line.contains("  ")
+                || line.length() == lines.getFirst().length();
     }
 
     /** Returns whether two words are several spaces apart, unlike those of one column name. */

@@ -79,7 +79,9 @@ public final class CsvHeaderDetector {
                 .filter(Objects::nonNull)
                 .max(RANKING)
                 .orElseThrow(() -> file.createError("the file has no header with column names"));
-        if (best.header().delimiter() == Delimiter.PIPE && hasBorders(text)) {
+        if (best.header().delimiter() == Delimiter.PIPE
+                && best.header().names().getField(0).isEmpty()
+                && hasBorders(text)) {
             best = Objects.requireNonNullElse(
                     new CsvHeaderDetector(file, text, lineOffset, Delimiter.BORDERED_PIPE).findCandidate(comments),
                     best);
@@ -314,7 +316,8 @@ public final class CsvHeaderDetector {
     private boolean isDecoration(CsvRow row) {
         return HeaderRows.isRdbTypeRow(row)
                         && (hasRdbExtension || delimiter == Delimiter.TAB && sample.countLabels(row) > 0)
-                || (delimiter.isSpace() || delimiter == Delimiter.BORDERED_PIPE) && HeaderRows.isShortRule(row);
+                || (delimiter.isSpace() || delimiter == Delimiter.BORDERED_PIPE) && HeaderRows.isShortRule(row)
+                || delimiter == Delimiter.BORDERED_PIPE && HeaderRows.isMarkdownRule(row);
     }
 
     /** Applies to a row between the names and {@code rule}. In a single column of text, a word and {@code ---} are values. */

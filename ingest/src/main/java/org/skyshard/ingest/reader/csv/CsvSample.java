@@ -98,6 +98,15 @@ final class CsvSample {
         return typedColumns.isEmpty() && 2 * symbolRowCount > laterRows.size();
     }
 
+    /** Returns whether the first field of {@code row} is as long as its name, and longer than every later value. */
+    boolean isUnderline(CsvRow row, CsvRow names) {
+        int length = row.getField(0).length();
+        return length == names.getField(0).length()
+                && rows.stream()
+                        .filter(other -> other.lineNumber() > row.lineNumber())
+                        .allMatch(other -> other.getField(0).length() < length);
+    }
+
     /** Returns whether the file has one column of text, in which {@code row} occurs more often than {@code names}. */
     boolean isRepeatedValue(CsvRow row, CsvRow names) {
         return fieldCount == 1 && typedColumns.isEmpty() && countEqualRows(row) > countEqualRows(names);

@@ -105,13 +105,20 @@ final class HeaderRows {
                                 .noneMatch(column -> row.getField(column).contains("+")
                                         || row.getField(column).isEmpty()
                                                 && !names.getField(column).isEmpty()))
-                && !sample.hasMostlySymbolsAfter(row)
+                && (!sample.hasMostlySymbolsAfter(row) || sample.isUnderline(row, names))
                 && !sample.isRepeatedValue(row, names);
     }
 
     /** Returns whether the row has only hyphens, in fields of different lengths, which no spelling of NULL gives. */
     static boolean isShortRule(CsvRow row) {
         return Set.copyOf(row.fields()).equals(Set.of("-", "--"));
+    }
+
+    /** Excludes a single hyphen, which may be a sign, and {@code ---}, which {@link #isHeaderRule} decides. */
+    static boolean isMarkdownRule(CsvRow row) {
+        return row.quoted().isEmpty()
+                && row.fields().stream().allMatch(field -> field.matches(":?-+:?"))
+                && row.fields().stream().anyMatch(field -> field.contains(":") || field.equals("--"));
     }
 
     static boolean isRdbTypeRow(CsvRow row) {
