@@ -81,3 +81,10 @@ SELECT class, class AS b, COUNT(*) FROM object GROUP BY GROUPING SETS (b, class)
 = SELECT class, b, COUNT(*) FROM (SELECT class, class AS b FROM object) GROUP BY GROUPING SETS (b, class)
 SELECT class AS a, class AS b, COUNT(*) FROM object GROUP BY ROLLUP (b, b)
 = SELECT class, class, COUNT(*) FROM object GROUP BY ROLLUP (class, class)
+SELECT 1 AS c, 1 AS a, 1 AS b, 1 AS d, class, COUNT(*) FROM object GROUP BY class, CUBE (a, b)
+= SELECT 1, a, b, 1, class, COUNT(*) FROM (SELECT 1 AS a, 1 AS b, class FROM object) GROUP BY class, CUBE (a, b)
+-- Subqueries on columns that differ only in case are different keys.
+WITH t (id, b, B) AS (VALUES (1, 10, 20), (2, 10, 21), (3, 11, 21)) SELECT (SELECT b FROM t WHERE id = s.id), (select B from T where ID = s.id), COUNT(*) FROM t s GROUP BY (SELECT b FROM t WHERE id = s.id), (SELECT B FROM t WHERE id = s.id)
+= VALUES (10, 20, 1), (10, 21, 1), (11, 21, 1)
+SELECT (SELECT MAX(b) FROM (VALUES (1, 2)) t (b, B)), (SELECT MAX(B) FROM (VALUES (1, 2)) t (b, B)), COUNT(*) FROM visit GROUP BY 1
+= SELECT 1, 2, COUNT(*) FROM visit

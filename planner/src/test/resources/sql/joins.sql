@@ -131,3 +131,6 @@ SELECT o.object_id, c.visit_id FROM object o JOIN (SELECT visit_id AS id, CASE W
 =SELECT o.object_id, c.visit_id FROM object o JOIN (SELECT visit_id AS id, CASE WHEN visit_id < 8 THEN CAST(visit_id AS VARCHAR) ELSE band END AS label FROM visit) b ON o.flags = b.id JOIN visit c ON c.visit_id = b.id
 SELECT o.object_id, c.visit_id FROM object o JOIN (SELECT visit_id AS id, CASE WHEN visit_id < 8 THEN CAST(visit_id AS VARCHAR) ELSE band END AS label FROM visit) b ON o.flags = b.id JOIN visit c ON c.visit_id = b.id AND c.visit_id + CAST(b.label AS INTEGER) > 3
 =SELECT o.object_id, c.visit_id FROM object o JOIN (SELECT visit_id AS id, CASE WHEN visit_id < 8 THEN CAST(visit_id AS VARCHAR) ELSE band END AS label FROM visit) b ON o.flags = b.id JOIN visit c ON c.visit_id = b.id AND c.visit_id + b.id > 3
+-- NATURAL pairs a column with only one of two that differ in case.
+SELECT * FROM (VALUES (1, 10, 20), (2, 21, 21)) s (id, b, B) NATURAL JOIN (VALUES (1, 20, 5), (2, 21, 6)) w (ID, B, weight)
+= VALUES (1, 10, 20, 5), (2, 21, 21, 6)

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
@@ -224,11 +225,20 @@ final class FromBinder {
         if (join.getCondition() instanceof SqlNodeList names) {
             return names.stream().map(SqlIdentifier.class::cast).toList();
         }
+        Scope leftScope = new Scope(null, left.fields());
         Scope rightScope = new Scope(null, right.fields());
         return left.fields().stream()
                 .filter(field -> !field.qualifiedOnly())
                 .map(field -> new SqlIdentifier(field.getName(), join.getParserPosition()))
-                .filter(name -> rightScope.findField(name) != null)
+                .filter(name -> {
+                    // Of the left columns b and B, only one is the partner of a right column B.
+                    Field partner = rightScope.findField(name);
+                    return partner != null
+                            && Objects.equals(
+                                    leftScope.findField(name),
+                                    leftScope.findField(
+                                            new SqlIdentifier(partner.getName(), join.getParserPosition())));
+                })
                 .toList();
     }
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.skyshard.plan.Function;
@@ -90,6 +91,11 @@ final class GroupingBinder {
                 if (key != value && item.node() != null) {
                     scope.separateKeys.put(item.node(), key);
                 }
+            } else if (item.node() instanceof SqlLiteral
+                    && !writtenOutKeys.contains(value)
+                    && groupingSets.stream().anyMatch(keys -> keys.contains(value))) {
+                // A literal that is no key keeps its value in all sets, although another item with that value is one.
+                scope.separateKeys.put(item.node(), Scalars.createCase(Constant.TRUE, value, value));
             }
         }
         return !scope.separateKeys.isEmpty();

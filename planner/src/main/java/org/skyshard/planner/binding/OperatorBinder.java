@@ -326,7 +326,7 @@ final class OperatorBinder {
     }
 
     private Scalar createKey(SqlNode subquery) {
-        return Constant.of(expressions.getQueries().getText().createSubqueryKey(subquery));
+        return Constant.of(expressions.getQueries().createSubqueryKey(subquery));
     }
 
     private static Function getQuantifiedComparison(SqlCall call) {

@@ -40,6 +40,7 @@ public final class QueryBinder {
     private final IdentityHashMap<SqlCall, Integer> randomCallIndexes = new IdentityHashMap<>(2);
     private final SelectedColumns selectedColumns = new SelectedColumns();
     private final NumericCasts numericCasts = new NumericCasts();
+    private final List<Scope> selectScopes = new ArrayList<>();
     private int depth;
 
     public QueryBinder(QueryText text, ParsedStatement statement, PlanningContext context) {
@@ -71,6 +72,17 @@ public final class QueryBinder {
 
     QueryText getText() {
         return text;
+    }
+
+    void addSelectScope(Scope scope) {
+        selectScopes.add(scope);
+    }
+
+    /** Returns a string that is equal for bound subqueries that are written alike. */
+    String createSubqueryKey(SqlNode subquery) {
+        Set<String> caseSensitiveNames = new HashSet<>();
+        selectScopes.forEach(scope -> scope.collectCaseSensitiveNames(caseSensitiveNames));
+        return text.createSubqueryKey(subquery, caseSensitiveNames);
     }
 
     NumericCasts getNumericCasts() {

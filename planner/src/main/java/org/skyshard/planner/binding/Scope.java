@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -56,7 +57,7 @@ final class Scope {
     /** For each placeholder of a deferred value, an expression that is equal for values that are written alike. */
     final Map<Column, Supplier<Scalar>> signatures = new HashMap<>();
 
-    /** The values of the select list items that need a grouping key of their own, although an earlier item is equal. */
+    /** The values of the select list items that must not match the grouping key of another item with an equal value. */
     final IdentityHashMap<SqlNode, Scalar> separateKeys = new IdentityHashMap<>(2);
 
     /** The columns that GROUP BY references. */
@@ -118,6 +119,23 @@ final class Scope {
                     identifier, "alias " + identifier + " is ambiguous; the select list defines it twice");
         }
         return matches.getFirst().expression();
+    }
+
+    /** Adds to {@code names}, in lower case, each name that this scope's fields and aliases have in several letter cases. */
+    void collectCaseSensitiveNames(Set<String> names) {
+        Map<String, String> spellings = new HashMap<>();
+        Stream.concat(
+                        fields.stream().map(Field::getName),
+                        aliases.values().stream()
+                                .flatMap(List::stream)
+                                .map(alias -> alias.name().getSimple()))
+                .forEach(name -> {
+                    if (!spellings
+                            .computeIfAbsent(normalizeName(name), _ -> name)
+                            .equals(name)) {
+                        names.add(normalizeName(name));
+                    }
+                });
     }
 
     /** Returns the fields of this scope and of the enclosing ones. */

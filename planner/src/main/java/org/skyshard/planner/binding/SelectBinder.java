@@ -39,6 +39,7 @@ final class SelectBinder {
 
     private SelectBinder(QueryBinder queries, BoundQuery from, Scope parent) {
         this.scope = new Scope(parent, from.fields());
+        queries.addSelectScope(scope);
         this.expressions = new ExpressionBinder(queries, scope);
         this.input = new RelationBuilder(scope, from.relation());
         this.inheritedOrder = from.order().stream()

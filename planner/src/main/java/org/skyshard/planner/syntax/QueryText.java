@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -174,8 +175,8 @@ public final class QueryText {
         return token.kind == UNSIGNED_INTEGER_LITERAL || token.kind == APPROX_NUMERIC_LITERAL;
     }
 
-    /** Returns a string that is equal for two subqueries only if their tokens are, apart from the letter case of words. */
-    public String createSubqueryKey(SqlNode subquery) {
+    /** Returns a string that is equal for two subqueries only if their tokens are, apart from the letter case of words that are not among the lower-case {@code caseSensitiveNames}. */
+    public String createSubqueryKey(SqlNode subquery, Set<String> caseSensitiveNames) {
         IntSummaryStatistics positions = new IntSummaryStatistics();
         collectPositions(subquery, positions);
         // The positions may include enclosing parentheses, and may omit trailing tokens.
@@ -192,12 +193,10 @@ public final class QueryText {
         for (int number = first; number < tokens.size() && (depth >= 0 || number <= last); number++) {
             Token token = getToken(number);
             depth += token.kind == LPAREN ? 1 : token.kind == RPAREN ? -1 : 0;
-            key.append(token.image.length())
-                    .append(':')
-                    .append(
-                            Keywords.isWord(token) || token.kind == IDENTIFIER
-                                    ? token.image.toLowerCase(Locale.ROOT)
-                                    : token.image);
+            String lowerCase = token.image.toLowerCase(Locale.ROOT);
+            boolean ignoresCase =
+                    (Keywords.isWord(token) || token.kind == IDENTIFIER) && !caseSensitiveNames.contains(lowerCase);
+            key.append(token.image.length()).append(':').append(ignoresCase ? lowerCase : token.image);
         }
         return key.toString();
     }
