@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
@@ -45,6 +46,8 @@ final class HttpListener implements AutoCloseable {
         http.setRequestHeaderSize(MAX_REQUEST_HEADER_BYTES);
         // A redirect repeats the request's query string.
         http.setMaxResponseHeaderSize(HttpCall.MAX_REPEATED_QUERY_LENGTH + http.getResponseHeaderSize());
+        // Clients that are given URL/tap/ request /tap//sync.
+        http.setUriCompliance(UriCompliance.DEFAULT.with("tap", UriCompliance.Violation.AMBIGUOUS_EMPTY_SEGMENT));
         // The cache of parsed header fields takes 100 kB for each connection.
         http.setHeaderCacheSize(0);
         SslContextFactory.Server tls = null;

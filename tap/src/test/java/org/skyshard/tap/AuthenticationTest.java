@@ -1,5 +1,6 @@
 package org.skyshard.tap;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +25,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +76,31 @@ class AuthenticationTest extends ServerFixture {
                 .startsWith("Basic");
         assertThat(sendGet("/tap/capabilities").body()).contains("sso#BasicAA");
         assertThat(sendGet("/tap/availability").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void acceptsAPasswordInLatin1AsPyvoSendsIt() throws Exception {
+        startServer(USERS);
+        for (String password : List.of("pä:ss", "pö:ss")) {
+            String encoded = Base64.getEncoder().encodeToString(("first:" + password).getBytes(ISO_8859_1));
+            assertThat(sendGet("/tap/tables", "Authorization", "Basic " + encoded)
+                            .statusCode())
+                    .isEqualTo(password.equals("pä:ss") ? 200 : 401);
+        }
+    }
+
+    @Test
+    void acceptsAServiceUrlWithAFinalSlashWithoutSkippingAuthentication() throws Exception {
+        startServer(USERS);
+        for (String path : List.of("/tap//sync?QUERY=one", "/auth/tap//sync?QUERY=one", "/tap//async")) {
+            assertThat(sendGet(path).statusCode()).isEqualTo(401);
+            assertThat(sendGet(path, "Authorization", "Bearer first-token").statusCode())
+                    .isEqualTo(200);
+        }
+        for (String path : List.of("/tap/async//phase", "//tap/sync?QUERY=one", "/auth//tap/sync?QUERY=one")) {
+            assertThat(sendGet(path, "Authorization", "Bearer first-token").statusCode())
+                    .isEqualTo(404);
+        }
     }
 
     @Test

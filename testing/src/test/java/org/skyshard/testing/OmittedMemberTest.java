@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +19,7 @@ import org.skyshard.cluster.metadata.MemberClient;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.proto.MemberPhase;
+import org.skyshard.cluster.proto.MemberState;
 
 /** A forced start omits a metadata member that is paused, and that then continues without a restart. */
 class OmittedMemberTest {
@@ -86,6 +88,31 @@ class OmittedMemberTest {
             try (ZooKeeperStore store = connectToMember(cluster, 0)) {
                 assertThat(store.listChildren("/test")).containsExactly("new");
             }
+        }
+    }
+
+    /** The epochs of two forced starts within seconds are as close as those of two elections. */
+    @Test
+    void restartsWithAllMembersAfterItHasRejoined(@TempDir Path directory) throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.startCluster(directory, 3, 1, 1, Map.of());
+                MemberClient client =
+                        new MemberClient(MemberAddress.parseAddresses(cluster.getMetadataAddresses()), null)) {
+            awaitPhases(cluster, SERVING_PHASES, 0, 1, 2);
+            cluster.killNodes("coordinator-0", "worker-0", "metadata-0", "metadata-1", "metadata-2");
+            forceStart(cluster, 0, 1);
+            cluster.pauseNode("metadata-0");
+            cluster.killNodes("metadata-1");
+            forceStart(cluster, 1, 2);
+            cluster.resumeNode("metadata-0");
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(client.fetchStates(Duration.ofSeconds(2)).stream()
+                                    .map(MemberState::getForceId)
+                                    .distinct())
+                            .hasSize(1)
+                            .doesNotContain(0L));
+            cluster.killNodes("metadata-0", "metadata-1", "metadata-2");
+            cluster.launchNodes("metadata-0", "metadata-1", "metadata-2");
+            awaitPhases(cluster, SERVING_PHASES, 0, 1, 2);
         }
     }
 }

@@ -39,6 +39,9 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
     private static final int TICK_MILLIS = 250;
 
+    /** Bounds a new leader's wait for a quorum to connect and accept its epoch, during which it cannot vote for another member. */
+    private static final int DISCOVERY_TICKS = 5_000 / TICK_MILLIS;
+
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
 
     /** A snapshot taken under writes, which is consistent together with the log up to {@code endZxid}. */
@@ -226,6 +229,12 @@ final class EmbeddedZooKeeper implements AutoCloseable {
                 throw failure;
             }
             startedPeer.complete(this);
+        }
+
+        /** The configured limit is long enough to transfer a snapshot, which follows the discovery. */
+        @Override
+        public int getInitLimit() {
+            return getZabState() == ZabState.DISCOVERY ? DISCOVERY_TICKS : super.getInitLimit();
         }
 
         @Override

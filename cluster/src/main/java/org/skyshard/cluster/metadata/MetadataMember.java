@@ -239,6 +239,7 @@ public final class MetadataMember implements AutoCloseable {
         if (zooKeeper != null && !replaced) {
             // A member that catches up has no vote, and reports the epoch of the log that it replaces.
             long epoch = catchingUp ? 0 : getState().getEpoch();
+            long polledForceId = forceId;
             List<MemberState> states = client.fetchStates(POLL_TIMEOUT);
             smallestHeapBytes = states.stream()
                     .mapToLong(MemberState::getHeapBytes)
@@ -264,6 +265,8 @@ public final class MetadataMember implements AutoCloseable {
                 LOG.error("not voting: a majority serves an epoch below this member's epoch {}", epoch);
                 replaced = true;
                 supervisor.requestRun();
+            } else {
+                leader.ifPresent(state -> adoptForceId(state, polledForceId));
             }
         }
     }
@@ -379,6 +382,21 @@ public final class MetadataMember implements AutoCloseable {
                 storedState = storage.recoverState();
             }
             recordForceId(leader.getForceId());
+        }
+    }
+
+    /** A member that follows {@code leader} has its log, even if it was paused or cut off during the forced start. */
+    private synchronized void adoptForceId(MemberState leader, long polledForceId) {
+        MemberState own = getState();
+        if (own.getPhase() == MemberPhase.MEMBER_PHASE_FOLLOWING
+                && own.getEpoch() == leader.getEpoch()
+                && forceId == polledForceId
+                && forceId != leader.getForceId()) {
+            try {
+                recordForceId(leader.getForceId());
+            } catch (IOException failure) {
+                throw SkyshardException.classify(failure);
+            }
         }
     }
 

@@ -71,7 +71,9 @@ public final class HttpCall {
     }
 
     public String getPath() {
-        return Request.getPathInContext(request).substring(getPathPrefix().length());
+        String path =
+                Request.getPathInContext(request).substring(getPathPrefix().length());
+        return path.startsWith("/tap//") ? path.replaceFirst("//", "/") : path;
     }
 
     public boolean requiresCredentials() {

@@ -110,7 +110,7 @@ public final class Router extends Handler.Abstract {
         Map<String, String> parameters = new HashMap<>();
         for (int index = 0; index < pattern.length; index++) {
             String expected = pattern[index];
-            if (expected.startsWith("{")) {
+            if (expected.startsWith("{") && !segments[index].isEmpty()) {
                 parameters.put(expected.substring(1, expected.length() - 1), URIUtil.decodePath(segments[index]));
             } else if (!expected.equals(segments[index])) {
                 return null;

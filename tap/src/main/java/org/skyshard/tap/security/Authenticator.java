@@ -1,9 +1,11 @@
 package org.skyshard.tap.security;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Utf8;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
@@ -115,7 +117,9 @@ public final class Authenticator implements AutoCloseable {
     private Identity verifyBasic(String clientAddress, String encoded) {
         String[] fields;
         try {
-            fields = new String(Base64.getDecoder().decode(encoded), UTF_8).split(":", 2);
+            byte[] bytes = Base64.getDecoder().decode(encoded);
+            // Python's requests, and so pyvo, encodes in Latin-1 whatever the challenge's charset.
+            fields = new String(bytes, Utf8.isWellFormed(bytes) ? UTF_8 : ISO_8859_1).split(":", 2);
         } catch (IllegalArgumentException e) {
             throw createError("Basic credentials are not valid Base64");
         }
