@@ -17,6 +17,9 @@ import org.skyshard.plan.SortKey;
 
 /** Sorts any number of rows in bounded memory, for one thread. Ties keep the order of the input. */
 public final class ExternalSorter implements AutoCloseable {
+    /** Operators reserve the growth of their buffers in advance for rows with more columns. */
+    public static final int MAXIMUM_NARROW_COLUMN_COUNT = 256;
+
     private static final long MAXIMUM_RUN_BYTES = 256 << 20;
     private static final int MAXIMUM_MERGE_WIDTH = 128;
     /** A run's current batch, and its share of a merge block. */
@@ -65,7 +68,9 @@ public final class ExternalSorter implements AutoCloseable {
             truncateBuffer();
         }
         long bytes = buffer.getRetainedBytes() + (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount();
-        if (bytes > MAXIMUM_RUN_BYTES || !memory.tryResize(bytes)) {
+        // All columns grow at once, before the reservation is checked.
+        boolean reservesGrowth = filter == null && types.size() > MAXIMUM_NARROW_COLUMN_COUNT;
+        if (bytes > MAXIMUM_RUN_BYTES || !memory.tryResize(reservesGrowth ? 2 * bytes : bytes)) {
             spillBuffer();
         }
     }

@@ -17,6 +17,7 @@ import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.SubsetRowBatch;
+import org.skyshard.executor.sort.ExternalSorter;
 import org.skyshard.executor.spill.MemoryReservation;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
@@ -30,6 +31,9 @@ import org.skyshard.plan.WindowCall;
  */
 final class LargePartition implements AutoCloseable {
     private static final int MINIMUM_READ_BLOCK_COUNT = 3;
+
+    /** The excerpt doubles before its next reservation, and is then copied. */
+    private static final int EXCERPT_GROWTH_FACTOR = 4;
 
     private final PlanNode node;
     private final List<DataType> types;
@@ -193,7 +197,9 @@ final class LargePartition implements AutoCloseable {
                         .sum();
         long limitBytes = context.getMemory().getLimitBytes();
         if (spilledCalls.isEmpty()
-                && bytes > limitBytes
+                && (types.size() > ExternalSorter.MAXIMUM_NARROW_COLUMN_COUNT
+                        ? !memory.tryResize(EXCERPT_GROWTH_FACTOR * bytes)
+                        : bytes > limitBytes)
                 && (buffer.getRowCount() == 0 || buffer.getRowCount() > 4 * MINIMUM_READ_BLOCK_COUNT * blockRowCount)) {
             switchToSpilledCalls();
         }

@@ -26,6 +26,9 @@ final class SortingWindowOperator extends ForwardingOperator {
     /** Exceeds what the aligner buffers of small partitions. */
     private static final int MINIMUM_ROW_LIMIT = 3 * Batch.TARGET_ROW_COUNT;
 
+    /** Lowers {@link #MINIMUM_ROW_LIMIT} for wide rows, which would otherwise take a large part of a small heap. */
+    private static final long WIDE_BUFFER_BYTES = 48 << 20;
+
     private static final int MAXIMUM_ROW_LIMIT = 1 << 17;
     private static final int BLOCKS_PER_ROW_LIMIT = 12;
 
@@ -56,8 +59,9 @@ final class SortingWindowOperator extends ForwardingOperator {
         aligner =
                 new ClusterAligner(types, window.getPartitionColumnsList(), context.getMemory(), this::emitPartitions);
         long bytesPerRow = evaluator.getWorkingBytesPerRow() + 2L * Long.BYTES * types.size();
+        int minimumRowCount = Math.clamp(WIDE_BUFFER_BYTES / bytesPerRow, BLOCKS_PER_ROW_LIMIT, MINIMUM_ROW_LIMIT);
         maximumRowCount =
-                Math.clamp(context.getMemory().getLimitBytes() / 4 / bytesPerRow, MINIMUM_ROW_LIMIT, MAXIMUM_ROW_LIMIT);
+                Math.clamp(context.getMemory().getLimitBytes() / 4 / bytesPerRow, minimumRowCount, MAXIMUM_ROW_LIMIT);
     }
 
     @Override

@@ -31,6 +31,7 @@ import org.skyshard.plan.PlanTypes;
 
 /** Runs an aggregate or window operator over Java rows, in random batches with unselected rows between them. */
 public final class OperatorHarness implements ExecutionContext {
+    private final AtomicLong peakReservedBytes = new AtomicLong();
     private final Path spillDirectory;
     private final MemoryBudget memory;
     private final Random random;
@@ -105,7 +106,14 @@ public final class OperatorHarness implements ExecutionContext {
     }
 
     @Override
-    public void checkCancelled() {}
+    public void checkCancelled() {
+        peakReservedBytes.accumulateAndGet(getMemory().getReservedBytes(), Math::max);
+    }
+
+    /** Returns the largest reservation at any check for cancellation, which each access to a spill file makes. */
+    public long getPeakReservedBytes() {
+        return peakReservedBytes.get();
+    }
 
     @Override
     public TableData getTable(String table) {
