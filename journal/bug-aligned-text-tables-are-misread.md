@@ -15,7 +15,7 @@ It also found that Markdown's rules `|--|--|` and `|:-|-:|`, and the rule above 
 
 **Cost.** An aligned table with spaces in its cells must be saved in another format. `# Catalog "Bright stars"` above two text columns is now as ambiguous as `# Catalog stars`. Bordered tables have no `col1`, and their index is `col1` instead of `col2`.
 
-**Not changed.** A bordered table under a title keeps its `col1`. The rule `--` of `fixed_width_two_line` is a row of NULLs if every column has width 2. QDP's first name keeps its `!`. MRT cuts a label at a space, which the format forbids. An aligned table of only text under a title, or of one row, can still load as one column or be paired wrongly.
+**Not changed.** A bordered table under a title keeps its `col1`. The rule `--` of `fixed_width_two_line` is a row of NULLs if every column has width 2. QDP's first name keeps its `!`. MRT cuts a label at a space, which the format forbids. INPUT17 remains: an aligned table of only text under a title can load as one column, and a left-aligned table, or one of one row, is paired wrongly if every line has the same number of words.
 The other remaining cases are [ambiguous](bug-ambiguous-text-files.md).
 
 **Test.** `CsvFormatTest`: the cases with `|`, and those that expect "aligned by spaces".

@@ -170,6 +170,10 @@ class CsvFormatTest {
             sign~----~   +~   - => [sign] [[+], [-]]
             `# alias|kind|band|note~|star|g|~|qso|z|` => [alias, kind, band, note] [[null, star, g, null], [null, qso, z, null]]
             mean_mag flag~-------- ----~19.0 A~18.5 B => [mean_mag, flag] [[19.0, A], [18.5, B]]
+            `# name ra extra~Vega 279.2 g,r~Deneb 310.4 r,z` => [name, ra, extra] [[Vega, 279.2, g,r], [Deneb, 310.4, r,z]]
+            `# name ra extra~Vega 279.2 "Li, X."~Deneb 310.4 "Wu, Y."` => [name, ra, extra] [[Vega, 279.2, Li, X.], [Deneb, 310.4, Wu, Y.]]
+            Targets,~star,note~Vega,ok~Deneb, => [star, note] [[Vega, ok], [Deneb, null]]
+            Targets,~name,note~Vega,~Deneb, => [name, note] [[Vega, null], [Deneb, null]]
             |name|~|----|~|M 33| => [name] [[M 33]]
             |id|n|~|--|-|~|12|4| => [id, n] [[12, 4]]
             name   kind~-----------~Vega   star~M31    galaxy => [name, kind] [[Vega, star], [M31, galaxy]]
@@ -297,6 +301,23 @@ class CsvFormatTest {
                 .hasSize(1);
     }
 
+    /** Known issue: the same bytes are a title above a header and one row. */
+    @Test
+    @ExpectedToFail(value = "INPUT16", withExceptions = AssertionError.class)
+    void readsASingleColumnOfListsWithoutAnExtension() throws IOException {
+        assertThat(getRows(readTable("bands\ng;r\ng;i\n".getBytes(StandardCharsets.UTF_8))))
+                .hasSize(2);
+    }
+
+    /** Known issue: the same bytes are three columns with irregular spacing. */
+    @Test
+    @ExpectedToFail(value = "INPUT17", withExceptions = AssertionError.class)
+    void readsALeftAlignedTableWithSpacesInANameAndEveryValue() throws IOException {
+        String text = "name       g mag\nLeo Dwarf  12.5\nUMa Dwarf  9.5\n";
+        assertThat(getRows(readTable(text.getBytes(StandardCharsets.UTF_8))).getFirst())
+                .containsExactly("Leo Dwarf", 12.5);
+    }
+
     /** Known issue: each line of this fragment of a document is also a valid row of one text column. */
     @Test
     @ExpectedToFail(value = "K5", withExceptions = AssertionError.class)
@@ -394,6 +415,8 @@ class CsvFormatTest {
                 "`     id  g mag~0   210   12.5~1  1847    9.2` | t: the columns from line 1 are aligned by spaces",
                 "`    des g mag~------- -----~Leo Dwf  12.5` | t: the columns from line 1 are aligned by spaces",
                 "`# host \"obs date\"~M33 early~M31 late` | t: the column names may be in the comment at line 1 or at line 2",
+                "name,~Vega,~Deneb,check~Altair, | t: line 3 has 2 fields, but the header at line 1 has 1",
+                "star,kind,,~Vega,A,,~Deneb,A,redo,cloudy | t: line 3 has 4 fields, but the header at line 1 has 2",
                 "a,a~1,2 | t: two columns are named a",
                 "a;b~1;1,234 | t, row 1, column b: '1,234' may have a thousands separator",
                 "a,b~1,\"1,234.5\"~2,7.5 | t, row 1, column b: '1,234.5' may have a thousands separator",
@@ -439,6 +462,23 @@ class CsvFormatTest {
         Path file = Files.writeString(directory.resolve("hosts.csv"), "host galaxy\nNGC 224\nNGC 598\n");
         assertThat(getRows(TableFiles.readTable(file, "hosts.csv", Long.MAX_VALUE)))
                 .containsExactly(List.of("NGC 224"), List.of("NGC 598"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", textBlock = """
+            t.csv => bands~g;r~g;i~g;r => [bands] [[g;r], [g;i], [g;r]]
+            t.csv => otypes~G|IR~G|X => [otypes] [[G|IR], [G|X]]
+            t.tsv => author~Li, X.~Wu, Y. => [author] [[Li, X.], [Wu, Y.]]
+            t.csv => used refs~1;2~3;4 => [used refs] [[1;2], [3;4]]
+            t.csv => Targets~star;mag~Vega;1 => [star, mag] [[Vega, 1]]
+            t.csv => Targets~name;kind~Vega;A => [name, kind] [[Vega, A]]
+            t.csv => My targets~star;kind~Vega;A => [star, kind] [[Vega, A]]
+            """)
+    void distinguishesASingleColumnFromATitleByTheExtension(String name, String text, String expected)
+            throws IOException {
+        Path file = Files.writeString(directory.resolve(name), text.replace('~', '\n'));
+        TableFiles.Table table = TableFiles.readTable(file, name, Long.MAX_VALUE);
+        assertThat(ColumnNames.getNames(table.columns()) + " " + getRows(table)).isEqualTo(expected);
     }
 
     private TableFiles.Table readTable(byte[] bytes) throws IOException {

@@ -18,15 +18,25 @@ public final class CsvHeaderDetector {
     /**
      * @param matchingRowCount the sampled rows with as many fields as the header
      * @param typedFraction the fraction of the columns that hold numbers, dates, angles or Booleans
+     * @param isCommented whether a comment has the names
      * @param problem why the file cannot be read with this header
      */
     private record Candidate(
             CsvHeader header,
             long matchingRowCount,
             double typedFraction,
+            boolean isCommented,
             @Nullable String problem) {
         int getFieldCount() {
             return header.names().fields().size();
+        }
+
+        /** White space ranks last, unless it alone gives typed columns and a comment names them. */
+        int getDelimiterRank() {
+            if (header.delimiter().isSpace()) {
+                return isCommented && typedFraction > 0 ? 2 : 0;
+            }
+            return typedFraction > 0 ? 3 : 1;
         }
     }
 
@@ -36,7 +46,7 @@ public final class CsvHeaderDetector {
                     candidate -> candidate.getFieldCount() > 1)
             .thenComparing(candidate -> candidate.problem() == null)
             .thenComparingLong(Candidate::matchingRowCount)
-            .thenComparing(candidate -> !candidate.header().delimiter().isSpace())
+            .thenComparingInt(Candidate::getDelimiterRank)
             .thenComparingDouble(candidate -> candidate.header().delimiter().isSpace() ? 0 : candidate.typedFraction())
             .thenComparingInt(Candidate::getFieldCount);
 
@@ -86,11 +96,34 @@ public final class CsvHeaderDetector {
                     new CsvHeaderDetector(file, text, lineOffset, Delimiter.BORDERED_PIPE).findCandidate(comments),
                     best);
         }
+        if (file.hasExtension("[ct]sv") && best.getFieldCount() > 1) {
+            Delimiter declared = file.hasExtension("csv") ? Delimiter.COMMA : Delimiter.TAB;
+            best = new CsvHeaderDetector(file, text, lineOffset, declared).preferSingleColumn(best, comments);
+        }
         if (best.problem() != null) {
             throw file.createError(best.problem());
         }
         checkAlignment(file, text, lineOffset, best);
         return best.header();
+    }
+
+    /** Returns this delimiter's single column if {@code other} splits only its values, and takes its name for a title. */
+    private Candidate preferSingleColumn(Candidate other, LeadingComments comments) {
+        CsvRow names = other.header().names();
+        if (rows.isEmpty()
+                || sample.countRows(1) < rows.size()
+                || names.lineNumber() <= lineOffset + rows.getFirst().lineNumber()) {
+            return other;
+        }
+        CsvSample otherSample = new CsvSample(text, other.header().delimiter());
+        boolean isValue = other.problem() != null || otherSample.countEqualRows(names) > 1;
+        boolean isHeader = otherSample.countLabels(names) > 0 || HeaderRows.hasDefiniteName(names);
+        String firstLine = rows.getFirst().getField(0);
+        return !isHeader
+                        && firstLine.indexOf(other.header().delimiter().getCharacter()) < 0
+                        && (isValue || !firstLine.contains(" "))
+                ? Objects.requireNonNullElse(findCandidate(comments), other)
+                : other;
     }
 
     private static boolean hasBorders(String text) {
@@ -228,6 +261,7 @@ public final class CsvHeaderDetector {
                 new CsvHeader(delimiter, names, units, lastLineNumber, skippedRows, TsvEscapes.hasOtherQuoting(rows)),
                 sample.countRows(names.fields().size()),
                 (double) sample.getTypedColumnCount() / Math.max(1, sample.getFieldCount()),
+                names.lineNumber() <= lineOffset,
                 problem == null ? findDesignationProblem(names) : problem);
     }
 
@@ -264,14 +298,15 @@ public final class CsvHeaderDetector {
 
     /** Skips titles: rows that name at most half of the columns, or that a better header follows before the data. */
     private int findNamesIndex() {
-        int width = rows.stream()
+        int[] widths = rows.stream()
                 .filter(row -> row.fields().size() == sample.getFieldCount())
                 .mapToInt(CsvRow::getPopulatedCount)
-                .max()
-                .orElseThrow();
-        int namesIndex = 0;
-        while (countNames(rows.get(namesIndex)) <= width / 2) {
-            namesIndex++;
+                .sorted()
+                .toArray();
+        int width = widths[widths.length - 1];
+        int namesIndex = countTitles(width);
+        if (isRowWithRemarks(namesIndex, width)) {
+            namesIndex = countTitles(widths[(widths.length - 1) / 2]);
         }
         for (int index = namesIndex + 1; index < rows.size(); index++) {
             CsvRow row = rows.get(index);
@@ -284,6 +319,23 @@ public final class CsvHeaderDetector {
             }
         }
         return namesIndex;
+    }
+
+    private int countTitles(int width) {
+        return (int)
+                rows.stream().takeWhile(row -> countNames(row) <= width / 2).count();
+    }
+
+    /** Returns whether the first wide row is data with remarks in unnamed columns, because most rows around it are narrow. */
+    private boolean isRowWithRemarks(int index, int width) {
+        List<CsvRow> laterRows = rows.subList(index + 1, rows.size());
+        long wideRowCount =
+                laterRows.stream().filter(row -> countNames(row) > width / 2).count();
+        return index > 0
+                && rows.get(index - 1).fields().size() == sample.getFieldCount()
+                && sample.countLabels(rows.get(index)) == 0
+                && !HeaderRows.hasDefiniteName(rows.get(index))
+                && (2 * wideRowCount < laterRows.size() || laterRows.isEmpty() && index > 1);
     }
 
     private boolean isBetterHeader(CsvRow row, CsvRow previous) {

@@ -112,7 +112,7 @@ final class CsvSample {
         return fieldCount == 1 && typedColumns.isEmpty() && countEqualRows(row) > countEqualRows(names);
     }
 
-    private long countEqualRows(CsvRow row) {
+    long countEqualRows(CsvRow row) {
         return rows.stream()
                 .filter(other -> other.fields().equals(row.fields()))
                 .count();
