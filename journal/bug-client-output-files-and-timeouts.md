@@ -10,7 +10,7 @@
 | `--output-directory` failed behind a path prefix that ends in `/tap`. | The suffix was removed twice. | The clients for the parts get the full URL. |
 | A download or listing from a paused coordinator never ended. | GET had no timeout. | 90 s of silence for listings, 10 minutes for downloads and the release API. A download without a first byte is repeated while `/health` answers. |
 
-**Cost.** A download that has queued for 10 minutes goes to the end of the queue. POST requests, such as synchronous queries, still have no timeout, since they may run for any time.
+**Cost.** A download that has queued for 10 minutes goes to the end of the queue. POST requests, such as synchronous queries, still have no timeout before their response, since they may run for any time.
 
 **Tests.** `TapClientTimeoutTest` and `ClientCommandTest`, in which `syncsEveryFileAndNewDirectoryOfAnExport` records the export's syncs.
 

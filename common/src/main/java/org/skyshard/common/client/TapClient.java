@@ -87,7 +87,8 @@ public final class TapClient implements AutoCloseable {
                     ? transport.sendRequest("GET", location, null, null, Duration.ZERO)
                     : transport.sendRequest("POST", location, null, query.createBody(), Duration.ZERO));
         }
-        return createResult(checkStatus(response));
+        return createResult(checkStatus(new Response(
+                response.uri(), response.head(), new ReadTimeoutInputStream(response.body(), downloadTimeout))));
     }
 
     /** Creates and starts a job, and returns its ID, which is then durable. */

@@ -53,6 +53,20 @@ class TapClientTimeoutTest {
         }
     }
 
+    @Test
+    void failsIfASynchronousResultStalls() throws IOException {
+        startServer(_ -> false, Duration.ofMillis(100));
+        server.createContext("/tap/sync", exchange -> {
+            exchange.getResponseHeaders().add(TapHeaders.ROW_COUNT, "7");
+            exchange.sendResponseHeaders(200, 100);
+            exchange.getResponseBody().write('n');
+            exchange.getResponseBody().flush();
+        });
+        try (TapResult result = client.executeQuery(new TapQuery("SELECT 1", "csv"))) {
+            assertThatThrownBy(() -> result.body().readAllBytes()).hasMessageContaining("timed out");
+        }
+    }
+
     private void startServer(Predicate<String> isAnswered, Duration timeout) throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
