@@ -354,8 +354,10 @@ public class ClusterRuntime implements AutoCloseable {
         IoScheduler.registerGauges(counters::registerGauge);
     }
 
+    /** A disk that is absent or returns I/O errors counts before its next probe. */
     private boolean hasFailedDisk() {
-        return disks.countFailedDirectories() > 0 && !services.files().isReadOnly();
+        return disks.countFailedDirectories() > 0
+                || !disks.getDirectories().stream().allMatch(DataDirectory::isPresent);
     }
 
     private boolean isDraining(String workerId) {

@@ -191,7 +191,8 @@ public final class ClusterCommand {
         if (worker.getHasFailedDisk()) {
             throw new SkyshardException(
                     ErrorCode.CONFLICT,
-                    workerId + " has a failed disk, which may have the only replica of the unavailable chunks of "
+                    workerId
+                            + " has a failed disk or unverified files, and may have the only replica of the unavailable chunks of "
                             + String.join(", ", releaseNames)
                             + "; everything else has moved. Restore the disk or the other replicas and repeat the command, or those chunks may be lost");
         }

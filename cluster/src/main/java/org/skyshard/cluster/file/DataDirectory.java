@@ -96,6 +96,11 @@ public final class DataDirectory {
         }
     }
 
+    /** Accesses the disk. */
+    public boolean isPresent() {
+        return Files.isDirectory(temporaryDirectory);
+    }
+
     boolean isWritable() {
         return writable;
     }

@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
@@ -531,7 +532,7 @@ public final class LocalFileStore implements FileStore {
         }
 
         @Override
-        public FileInfo commit() {
+        public FileInfo commit(BooleanSupplier isCancelled) {
             if (writeFailed) {
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE, "cannot commit file " + name + " after a failed write");
@@ -540,6 +541,9 @@ public final class LocalFileStore implements FileStore {
                 FileInfo file = new FileInfo(name, channel.size(), (int) checksum.getValue());
                 channel.force(true);
                 channel.close();
+                if (isCancelled.getAsBoolean()) {
+                    throw new SkyshardException(ErrorCode.CANCELLED, "the write of file " + name + " was cancelled");
+                }
                 moveDurably(temporaryPath, name);
                 return file;
             } catch (IOException failure) {

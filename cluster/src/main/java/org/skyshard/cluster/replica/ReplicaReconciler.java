@@ -96,7 +96,8 @@ final class ReplicaReconciler implements AutoCloseable {
                         .toList(),
                 this::recordDamage,
                 this::scrubCatalogFiles);
-        deleter = new SurplusReplicaDeleter(services, inventoriesByHash.values(), copies, this::invalidateFile);
+        deleter = new SurplusReplicaDeleter(
+                services, inventoriesByHash.values(), copies, hasFailedDisk, this::invalidateFile);
         service = new ReplicaService(services, catalogFiles, this);
         task.start();
         task.requestRun();
@@ -162,7 +163,7 @@ final class ReplicaReconciler implements AutoCloseable {
         }
         ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
                 .setReadOnly(services.files().isReadOnly())
-                .setHasFailedDisk(hadFailedDisk || hasFailedDisk.getAsBoolean())
+                .setHasFailedDisk(hadFailedDisk || hasFailedDisk.getAsBoolean() || hasSuspectSurplusReplica())
                 .setHungFile(services.findHungFile().map(Path::toString).orElse(""));
         inventoriesByHash.values().forEach(inventory -> status.addReleases(inventory.describeReplicas()));
         long fingerprint = Hashing.farmHashFingerprint64()
@@ -176,6 +177,13 @@ final class ReplicaReconciler implements AutoCloseable {
                 .setHasPendingCopies(copies.hasPendingCopies())
                 .setCopiedBytes(copies.getCopiedBytes())
                 .build();
+    }
+
+    /** The files of a disk that has returned are listed only after their checksums are verified. */
+    private boolean hasSuspectSurplusReplica() {
+        return inventoriesByHash.values().stream()
+                .flatMap(inventory -> inventory.getReplicas().stream())
+                .anyMatch(replica -> !replica.isAssigned() && replica.hasFile(ReplicaFile.State.SUSPECT));
     }
 
     Optional<ReplicaInventory> findInventory(String manifestHash) {

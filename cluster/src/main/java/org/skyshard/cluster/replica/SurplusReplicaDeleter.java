@@ -3,6 +3,7 @@ package org.skyshard.cluster.replica;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Concurrency;
@@ -29,6 +30,7 @@ final class SurplusReplicaDeleter implements AutoCloseable {
             ReleaseServices services,
             Collection<ReplicaInventory> inventories,
             CopyScheduler copies,
+            BooleanSupplier hasFailedDisk,
             Consumer<String> deletionListener) {
         this.services = services;
         deletionDelay = services.settings().getValue(NodeSettings.REPAIR_DELETION_DELAY);
@@ -39,7 +41,8 @@ final class SurplusReplicaDeleter implements AutoCloseable {
                     if (replica.getUnit() != LocalReplica.REPLICATED_TABLES
                             && replica.isSurplusFor(deletionDelay)
                             && !copies.isRunning(replica)
-                            && (replica.isAbsent() || isVerifiedElsewhere(inventory, replica.getUnit()))) {
+                            && (isAbsent(replica, hasFailedDisk)
+                                    || isVerifiedElsewhere(inventory, replica.getUnit()))) {
                         inventory.deleteSurplusReplica(replica, deletionListener);
                     }
                 }
@@ -51,6 +54,15 @@ final class SurplusReplicaDeleter implements AutoCloseable {
     @Override
     public void close() {
         task.close();
+    }
+
+    /** The last check of the sizes may have missed the files because their disk had failed. */
+    private static boolean isAbsent(LocalReplica replica, BooleanSupplier hasFailedDisk) {
+        if (!replica.isAbsent() || hasFailedDisk.getAsBoolean()) {
+            return false;
+        }
+        replica.getFiles().forEach(ReplicaFile::checkSize);
+        return replica.isAbsent() && !hasFailedDisk.getAsBoolean();
     }
 
     /** Asks without checksums first, so that one missing replica does not make the others read theirs on every attempt. */

@@ -3,6 +3,7 @@ package org.skyshard.cluster.transfer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Enums;
+import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -296,7 +297,8 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
             if (!failed) {
                 RpcErrors.sendResponse(observer, () -> {
                     try (PendingFile completed = requireNonNull(file)) {
-                        return completed.commit().toMessage();
+                        // The sender may have deleted the file's directory during the sync.
+                        return completed.commit(Context.current()::isCancelled).toMessage();
                     }
                 });
             }

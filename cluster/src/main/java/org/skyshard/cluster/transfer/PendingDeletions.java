@@ -40,7 +40,7 @@ record PendingDeletions(LocalFileStore store, BooleanSupplier hasFailedDisk) {
     void repeatDeletions() {
         for (Path dataDirectory : store.listDataDirectories()) {
             Path directory = dataDirectory.resolve(DIRECTORY_NAME);
-            if (hasFailedDisk.getAsBoolean() || store.isReadOnly() || !Files.isDirectory(directory)) {
+            if (hasFailedDisk.getAsBoolean() || !Files.isDirectory(directory)) {
                 continue;
             }
             try {

@@ -336,6 +336,48 @@ class ReplicaRepairTest {
     }
 
     @Test
+    void keepsLastReplicaOnDiskThatWasAbsentWhenItsDeletionWasDue() throws Exception {
+        startCluster(2, 1, Map.of());
+        int unit = getPlacement().findUnits("worker-0")[0];
+        administration.setDraining("worker-0", true);
+        waitUntil(() -> getPlacement().findUnits("worker-0").length == 0);
+        cluster.stopNode("worker-1");
+        Files.delete(directory.resolve("worker-1/files").resolve(getFileName(unit)));
+        cluster.stopNode("worker-0");
+        Path disk = directory.resolve("disk");
+        Path surplusFile = disk.resolve("worker-0/files").resolve(getFileName(unit));
+        Files.createDirectories(surplusFile.getParent());
+        Files.move(directory.resolve("worker-0/files").resolve(getFileName(unit)), surplusFile);
+        cluster.startNode("worker-0", Map.of("disk.extra_directories", disk.toString(), "repair.deletion_delay", "0s"));
+
+        Path unmountedDisk = Files.move(disk, directory.resolve("unmounted"));
+        // The report makes the worker check the sizes. Its deleter runs every second.
+        var _ = fetchRelease();
+        Thread.sleep(Duration.ofSeconds(3));
+        Files.move(unmountedDisk, disk);
+        await().during(Duration.ofSeconds(3)).until(() -> Files.exists(surplusFile));
+
+        cluster.startNode("worker-1");
+        waitUntil(() -> hasFile("worker-1", unit));
+    }
+
+    @Test
+    void countsNoFileAsLostWhileOnlyDiskOfItsHolderIsAbsent() throws IOException {
+        startCluster(2, 2, Map.of());
+        ReplicatedFiles files = cluster.getNode("coordinator-0").getReplicatedFiles();
+        FileReference reference = files.writeFile("jobs/job/part", new byte[1], 2);
+        cluster.getNode("worker-1").getFileStore().deleteByPrefix("jobs");
+
+        Path unmountedDisk = Files.move(directory.resolve("worker-0"), directory.resolve("unmounted"));
+        assertThat(files.maintainFile(reference, 2, false).state()).isEqualTo(ReplicaState.UNSAFE);
+        waitUntil(() -> fetchWorker("worker-0").getReadOnly());
+        assertThat(files.maintainFile(reference, 2, false).state()).isEqualTo(ReplicaState.UNSAFE);
+
+        Files.move(unmountedDisk, directory.resolve("worker-0"));
+        assertThat(files.maintainFile(reference, 2, false).state()).isEqualTo(ReplicaState.SAFE);
+    }
+
+    @Test
     void remembersDamageWhoseMarkerIsOnHungDisk() throws Exception {
         startCluster(2, 2, Map.of());
         cluster.stopNode("worker-1");

@@ -100,6 +100,30 @@ class FailedSubmissionTest {
         }
     }
 
+    /** The sender of a cancelled write may already have deleted the job's directory. */
+    @Test
+    void discardsUploadThatIsCancelledDuringItsSync() throws Exception {
+        Path dataDirectory = cluster.getNode("worker-0").getDataDirectory();
+        try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("worker-0"))) {
+            debugger.addBreakpoint("cluster.file.LocalFileStore$LocalPendingFile.commit");
+            Thread.startVirtualThread(new FutureTask<>(() -> client.submitJob(query)));
+            debugger.waitForBreakpoint("onCompleted");
+            debugger.keepThreadSuspended();
+            cluster.killNodes("coordinator-0");
+            try (ZooKeeperStore metadata =
+                    new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null)) {
+                // The worker has long seen the connection close when the session expires.
+                await().atMost(TIMEOUT)
+                        .until(() -> metadata.getValue("/nodes/coordinator-0").isEmpty());
+            }
+        }
+
+        await().atMost(TIMEOUT)
+                .untilAsserted(() ->
+                        assertThat(dataDirectory.resolve("tmp")).isDirectoryNotContaining("regex:.*/skyshard-[0-9]+"));
+        assertThat(dataDirectory.resolve("files/jobs")).doesNotExist();
+    }
+
     @Test
     void deletesUploadAfterCrashOfCoordinator() throws Exception {
         try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
