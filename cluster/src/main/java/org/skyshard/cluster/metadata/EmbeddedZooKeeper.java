@@ -256,8 +256,11 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         public void setAcceptedEpoch(long epoch) throws IOException {
             // A forced start may have omitted this member while it ran. The leader's state is about to replace its own.
             if (hasServed && epoch - getAcceptedEpoch() > StartupPolicy.MIN_FORCED_EPOCH_INCREMENT / 2) {
-                // After a wrong clock, the leader may instead be the omitted member. The startup checks decide that.
-                if (!expectsForcedEpoch && getPeerState() == ServerState.FOLLOWING) {
+                // If this log follows a forced start too, a wrong clock may have reversed their order. The startup
+                // checks decide.
+                if (!expectsForcedEpoch
+                        && getPeerState() == ServerState.FOLLOWING
+                        && getAcceptedEpoch() >= StartupPolicy.MIN_FORCED_EPOCH_INCREMENT) {
                     hasRefusedEpoch = true;
                     throw new IOException(
                             "the leader's epoch " + epoch + " is from a forced start without this member");

@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileBlocks;
@@ -29,7 +28,6 @@ import org.skyshard.cluster.proto.FileBlock;
 import org.skyshard.cluster.proto.FlagRequest;
 import org.skyshard.cluster.proto.FlagState;
 import org.skyshard.cluster.proto.ForceRequest;
-import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberServiceGrpc;
 import org.skyshard.cluster.proto.MemberState;
 import org.skyshard.cluster.proto.ProbeRequest;
@@ -161,7 +159,13 @@ public final class MemberClient implements AutoCloseable {
 
     /** Lets the reachable members elect a leader; writes that only unreachable members have are lost. */
     public void forceStart() {
-        forceStart(findMembers(phase -> phase != MemberPhase.MEMBER_PHASE_UNREACHABLE));
+        List<MemberState> states = fetchStates(Duration.ofSeconds(10));
+        StartupChecks.checkForcedStart(states).ifPresent(reason -> {
+            throw new SkyshardException(ErrorCode.CONFLICT, reason);
+        });
+        forceStart(members.stream()
+                .filter(member -> StartupChecks.isReachable(states.get(member.index())))
+                .toList());
     }
 
     void forceStart(List<MemberAddress> reachable) {
@@ -203,13 +207,6 @@ public final class MemberClient implements AutoCloseable {
     @Override
     public void close() {
         channels.close();
-    }
-
-    private List<MemberAddress> findMembers(Predicate<MemberPhase> filter) {
-        List<MemberState> states = fetchStates(Duration.ofSeconds(10));
-        return members.stream()
-                .filter(member -> filter.test(states.get(member.index()).getPhase()))
-                .toList();
     }
 
     private MemberServiceGrpc.MemberServiceFutureStub createFutureStub(MemberAddress member, Duration timeout) {

@@ -83,6 +83,7 @@ public final class MetadataMember implements AutoCloseable {
     private volatile long smallestHeapBytes = Runtime.getRuntime().maxMemory();
     private boolean oldDataDiscarded;
     private boolean wasAheadOfLeader;
+    private boolean hasKeptOmittedData;
     private long nextLogNanos = System.nanoTime() + LOG_DELAY.toNanos();
 
     /** Starts the member and returns without waiting for a quorum. */
@@ -324,6 +325,9 @@ public final class MetadataMember implements AutoCloseable {
         boolean forced = System.nanoTime() - forcedUntilNanos < 0
                 && forcedIndexes.stream()
                         .allMatch(index -> index < states.size() && StartupChecks.isReachable(states.get(index)));
+        if (forced && leader.isEmpty()) {
+            keepOmittedData(states);
+        }
         waitReason = StartupChecks.checkMembership(
                         configuration.index(), getState(), states, _ -> true, this::isReachedBy)
                 .or(() -> StartupPolicy.findWaitReason(configuration.index(), states, forced))
@@ -362,8 +366,21 @@ public final class MetadataMember implements AutoCloseable {
                 storedState.getEpoch(),
                 Long.toHexString(storedState.getLastZxid()));
         oldDataDiscarded = false;
+        hasKeptOmittedData = false;
         replaced = false;
         zooKeeper = new EmbeddedZooKeeper(configuration, storage.getDataDirectory());
+    }
+
+    /** Keeps a copy of a log that an earlier forced start has omitted. The present one has overwritten the force IDs that show it. */
+    private void keepOmittedData(List<MemberState> states) throws IOException {
+        if (!hasKeptOmittedData
+                && StartupChecks.hasChanges(storedState)
+                && states.stream()
+                        .anyMatch(state -> state.getEpoch() - storedState.getEpoch()
+                                > StartupPolicy.MIN_FORCED_EPOCH_INCREMENT / 2)) {
+            LOG.warn("a forced start has omitted this member's log, which is kept in {}", storage.keepReplacedData());
+            hasKeptOmittedData = true;
+        }
     }
 
     /** Keeps a copy of a log that may have writes which the leader lacks. */

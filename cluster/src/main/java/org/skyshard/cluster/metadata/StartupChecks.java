@@ -142,6 +142,25 @@ final class StartupChecks {
         return Optional.empty();
     }
 
+    /** Checks that a forced start need not choose between two earlier ones, whose epochs come from clocks that may have been wrong. */
+    static Optional<String> checkForcedStart(List<MemberState> states) {
+        Predicate<MemberState> followsForcedStart =
+                state -> isReachable(state) && hasChanges(state) && state.getForceId() != 0;
+        return states.stream().filter(followsForcedStart).max(LOG_ORDER).flatMap(newest -> {
+            Predicate<MemberState> followsOther = followsForcedStart.and(
+                    state -> state.getForceId() != newest.getForceId() && state.getEpoch() != newest.getEpoch());
+            String otherNames = listMembers(states, followsOther);
+            return otherNames.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(
+                            listMembers(states, followsForcedStart.and(followsOther.negate())) + " and " + otherNames
+                                    + " follow different forced starts; stop the members that missed the later one ("
+                                    + otherNames
+                                    + ", if all clocks were right), move their directories aside, start them empty, and repeat "
+                                    + FORCE_COMMAND);
+        });
+    }
+
     /**
      * Returns whether the reachable members are those of the last quorum, of which one has stopped in order and returned. The others
      * have run since without accepting an epoch, and the one that stopped cannot have voted without them. So nothing was

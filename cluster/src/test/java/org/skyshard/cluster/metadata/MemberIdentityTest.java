@@ -248,6 +248,64 @@ class MemberIdentityTest extends MemberFixture {
     }
 
     @Test
+    void refusesForcedStartThatWouldChooseBetweenTwoEarlierOnes() throws IOException {
+        forceTwoStartsWithDescendingEpochs();
+        startMembers(0, 2);
+
+        assertThatThrownBy(this::forceStart)
+                .hasMessageContaining("metadata-0 and metadata-2 follow different forced starts");
+
+        unmountDirectories("omitted", 0);
+        startMembers(0);
+        forceStart();
+        assertThat(listJobs(0)).containsExactlyInAnyOrder("new", "old");
+    }
+
+    /** Leaves member 0 stopped with the only log that has the job "lost", and member 2 running alone after a forced start. */
+    private void omitFirstMember() throws IOException {
+        createStore("old");
+        stopMember(2);
+        createEntry(0, "/jobs/lost");
+        stopMember(0);
+        unmountDirectories("own", 1);
+        startMembers(1, 2);
+        forceStart();
+        stopMember(1);
+    }
+
+    @Test
+    void keepsOmittedLogAtTheNextForcedStart() throws IOException {
+        omitFirstMember();
+        stopMember(2);
+        startMembers(0, 2);
+
+        forceStart();
+
+        assertThat(listJobs(0)).containsExactly("old");
+        assertThat(configureMember(0).dataDirectory().resolve("replaced"))
+                .isDirectoryRecursivelyContaining("glob:**/log.*");
+    }
+
+    /** A ZooKeeper without a {@link MetadataMember} votes at once. Member 2 stands for the leader of a forced start without member 0. */
+    @Test
+    void runningMemberFollowsTheFirstForcedStartWithoutAnOperator() throws IOException {
+        createStore("old");
+        stopMember(2);
+        createEntry(0, "/jobs/lost");
+        stopMember(1);
+        Path dataDirectory = configureMember(2).dataDirectory().resolve("current");
+        for (String name : List.of("acceptedEpoch", "currentEpoch")) {
+            Files.writeString(getVersionDirectory(2).resolve(name), "60000000");
+        }
+
+        try (EmbeddedZooKeeper _ = new EmbeddedZooKeeper(configureMember(2), dataDirectory)) {
+            assertThat(listJobs(0)).containsExactly("old");
+        }
+        assertThat(configureMember(0).dataDirectory().resolve("replaced"))
+                .isDirectoryRecursivelyContaining("glob:**/log.*");
+    }
+
+    @Test
     void waitsIfItsLogIsAheadOfTheLeaders() throws IOException {
         createStore("old");
         stopAllMembers();
