@@ -109,7 +109,7 @@ public final class NodeRegistration implements Subscription {
         return NODES_PATH + "/" + nodeId;
     }
 
-    static Optional<NodeInfo> readNode(MetadataStore store, String nodeId) {
+    public static Optional<NodeInfo> readNode(MetadataStore store, String nodeId) {
         return store.getValue(getPath(nodeId)).map(value -> NodeInfo.parseBytes(value.data()));
     }
 

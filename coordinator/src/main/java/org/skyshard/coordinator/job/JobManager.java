@@ -27,6 +27,7 @@ import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.release.CatalogStore;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.rpc.RpcChannels;
@@ -224,12 +225,13 @@ public final class JobManager implements JobService, AutoCloseable {
             placeholder.createRecord(builder.build());
         }
         try (Subscription _ = registerWrite()) {
+            List<NodeInfo> workers = context.membership().getWorkers();
             JobRequest request = JobRequests.createRequest(files, id, parameters, uploads);
             JobRecord record =
                     builder.setRequest(files.writePayload(id, request)).build();
-            checkHolders(request, record.getRequest());
+            checkHolders(request, record.getRequest(), workers);
             Consumer<JobRecord> commit = needsFiles ? placeholder::replaceRecord : store::createRecord;
-            commit = commit.andThen(_ -> checkHolders(request, record.getRequest()));
+            commit = commit.andThen(_ -> checkHolders(request, record.getRequest(), workers));
             if (start) {
                 supervisor.createAndStartJob(record, commit);
             } else {
@@ -253,8 +255,10 @@ public final class JobManager implements JobService, AutoCloseable {
      * Fails if an upload of {@code request} or the file of {@code payload} is only on draining workers, which may be destroyed
      * already: a drain does not wait for the writes of a coordinator that has left the membership. Call this before the commit, and
      * again after it; a later drain finds the record.
+     *
+     * @param workers the workers before the write; one that has restarted since may have been drained, emptied and undrained
      */
-    private void checkHolders(JobRequest request, Payload payload) {
+    private void checkHolders(JobRequest request, Payload payload, List<NodeInfo> workers) {
         List<FileReferenceMessage> references = new ArrayList<>(request.getUploadsList());
         if (payload.hasFile()) {
             references.add(payload.getFile());
@@ -267,13 +271,22 @@ public final class JobManager implements JobService, AutoCloseable {
                 .catalog()
                 .getDrainingWorkerIdsList();
         for (FileReferenceMessage file : references) {
-            if (drainingIds.containsAll(file.getHolderIdsList())) {
+            if (file.getHolderIdsList().stream()
+                    .allMatch(id -> drainingIds.contains(id) || hasRestarted(id, workers))) {
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE,
                         "the holders of file " + file.getName() + ", " + file.getHolderIdsList()
-                                + ", were drained during the request; send it again");
+                                + ", were drained or restarted during the request; send it again");
             }
         }
+    }
+
+    private boolean hasRestarted(String workerId, List<NodeInfo> formerWorkers) {
+        return NodeRegistration.readNode(context.metadataStore(), workerId)
+                .filter(current -> formerWorkers.stream()
+                        .anyMatch(former ->
+                                former.id().equals(workerId) && former.incarnation() != current.incarnation()))
+                .isPresent();
     }
 
     private void enqueueJob(JobRecord.Builder record, Map<String, String> parameters) {
@@ -350,11 +363,12 @@ public final class JobManager implements JobService, AutoCloseable {
             }
         });
         try (Subscription _ = registerWrite()) {
-            mergeRequest(jobId, JobRequests.createRequest(files, jobId, parameters, uploads));
+            List<NodeInfo> workers = context.membership().getWorkers();
+            mergeRequest(jobId, JobRequests.createRequest(files, jobId, parameters, uploads), workers);
         }
     }
 
-    private void mergeRequest(String jobId, JobRequest update) {
+    private void mergeRequest(String jobId, JobRequest update, List<NodeInfo> workers) {
         List<FileReferenceMessage> replacedFiles = new ArrayList<>();
         try {
             JobRecord updated = store.updateCurrentRecord(jobId, record -> {
@@ -377,9 +391,9 @@ public final class JobManager implements JobService, AutoCloseable {
                 record.setRequest(files.writePayload(jobId, merged))
                         .clearFormerHolderIds()
                         .addAllFormerHolderIds(holderIds);
-                checkHolders(update, record.getRequest());
+                checkHolders(update, record.getRequest(), workers);
             });
-            checkHolders(update, updated.getRequest());
+            checkHolders(update, updated.getRequest(), workers);
         } catch (SkyshardException e) {
             if (e.getCode() == ErrorCode.LIMIT_EXCEEDED || e.getCode() == ErrorCode.NOT_FOUND) {
                 update.getUploadsList().forEach(files::deleteFile);

@@ -73,12 +73,13 @@ class UnregisteredCoordinatorTest {
 
     @ParameterizedTest
     @CsvSource({
-        "store.JobFiles, writePayload, 1",
-        "store.JobFiles, writePayload, 2",
-        "SubmissionPlaceholder, replaceRecord, 2"
+        "store.JobFiles, writePayload, 1, false",
+        "store.JobFiles, writePayload, 2, false",
+        "store.JobFiles, writePayload, 2, true",
+        "SubmissionPlaceholder, replaceRecord, 2, false"
     })
-    void confirmsOnlyJobWhoseUploadHasHolderThatIsNotDrained(String className, String methodName, int removedCount)
-            throws Exception {
+    void confirmsOnlyJobWhoseUploadHasHolderThatIsNotDrained(
+            String className, String methodName, int removedCount, boolean undrainsWorkers) throws Exception {
         TapQuery query = new TapQuery("SELECT * FROM TAP_UPLOAD.t", "csv")
                 .withUpload("t", Files.writeString(directory.resolve("t.csv"), "id\n7\n"));
         FutureTask<String> submission = new FutureTask<>(() -> client.submitJob(query));
@@ -93,11 +94,16 @@ class UnregisteredCoordinatorTest {
             assertThat(holderIds).hasSize(2);
             for (String workerId : holderIds.subList(0, removedCount)) {
                 removeWorker(workerId);
+                if (undrainsWorkers) {
+                    cluster.restartNodes(workerId);
+                    ProcessCluster.runCommand("cluster", "undrain", workerId, "--dir=" + cluster.getDirectory())
+                            .getSuccessfulOutput();
+                }
             }
         }
 
         if (removedCount == 2) {
-            assertThatThrownBy(submission::get).hasMessageContaining("were drained during the request");
+            assertThatThrownBy(submission::get).hasMessageContaining("were drained or restarted during the request");
         } else {
             client.waitForJob(submission.get()).checkCompleted();
             assertThat(client.openResult(submission.get()).readCsvRows()).containsExactly(List.of("7"));
