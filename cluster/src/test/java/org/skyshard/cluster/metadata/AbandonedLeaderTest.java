@@ -38,7 +38,7 @@ class AbandonedLeaderTest extends MemberFixture {
     private void voteWithoutFollowing(int index) throws Exception {
         Map<Long, QuorumPeer.QuorumServer> servers = new HashMap<>();
         for (MemberAddress address : MemberAddress.parseAddresses(addresses)) {
-            long id = address.index() + 1;
+            long id = address.index() + 1L;
             servers.put(id, new QuorumPeer.QuorumServer(id, address.formatQuorumAddress()));
         }
         File data = createDataDirectory(index).toFile();
