@@ -61,10 +61,15 @@ final class ReplicaFile {
     /** Reads the whole file, and returns whether it matches its checksum. */
     boolean verifyChecksum(IoClass ioClass, IntConsumer throttle) {
         State previous = state;
+        boolean wasPresent = store.hasExpectedSize(info);
         boolean intact = store.isIntact(info, ioClass, throttle);
+        // A file on an absent disk may return intact, and only a missing one is checked again then.
+        boolean isMissing = !intact && !(wasPresent && store.hasExpectedSize(info));
         synchronized (this) {
             // Otherwise the file was replaced or reported during the read.
-            if (state == previous) {
+            if (state == previous && isMissing) {
+                state = State.MISSING;
+            } else if (state == previous) {
                 state = intact ? State.VERIFIED : State.DAMAGED;
                 updateMarker();
             }
