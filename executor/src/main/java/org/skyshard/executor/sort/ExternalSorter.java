@@ -18,7 +18,10 @@ import org.skyshard.plan.SortKey;
 /** Sorts any number of rows in bounded memory, for one thread. Ties keep the order of the input. */
 public final class ExternalSorter implements AutoCloseable {
     /** Operators reserve the growth of their buffers in advance for rows with more columns. */
-    public static final int MAXIMUM_NARROW_COLUMN_COUNT = 256;
+    private static final int MAXIMUM_NARROW_COLUMN_COUNT = 256;
+
+    /** Likewise for larger buffers, with any number of columns. */
+    private static final long MAXIMUM_SMALL_BUFFER_BYTES = 16 << 20;
 
     private static final long MAXIMUM_RUN_BYTES = 256 << 20;
     private static final int MAXIMUM_MERGE_WIDTH = 128;
@@ -57,6 +60,11 @@ public final class ExternalSorter implements AutoCloseable {
         buffer = new BatchBuilder(types);
     }
 
+    /** Returns true if a buffer of {@code bytes} with {@code columnCount} columns must reserve its growth in advance. */
+    public static boolean requiresGrowthReservation(int columnCount, long bytes) {
+        return columnCount > MAXIMUM_NARROW_COLUMN_COUNT || bytes > MAXIMUM_SMALL_BUFFER_BYTES;
+    }
+
     /** Copies the selected rows. */
     public void add(RowBatch batch) {
         Selection rows = filter == null ? batch.getSelection() : filter.filterRows(batch);
@@ -69,7 +77,7 @@ public final class ExternalSorter implements AutoCloseable {
         }
         long bytes = buffer.getRetainedBytes() + (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount();
         // All columns grow at once, before the reservation is checked.
-        boolean reservesGrowth = filter == null && types.size() > MAXIMUM_NARROW_COLUMN_COUNT;
+        boolean reservesGrowth = filter == null && requiresGrowthReservation(types.size(), bytes);
         if (bytes > MAXIMUM_RUN_BYTES || !memory.tryResize(reservesGrowth ? 2 * bytes : bytes)) {
             spillBuffer();
         }

@@ -197,7 +197,7 @@ final class LargePartition implements AutoCloseable {
                         .sum();
         long limitBytes = context.getMemory().getLimitBytes();
         if (spilledCalls.isEmpty()
-                && (types.size() > ExternalSorter.MAXIMUM_NARROW_COLUMN_COUNT
+                && (ExternalSorter.requiresGrowthReservation(types.size(), bytes)
                         ? !memory.tryResize(EXCERPT_GROWTH_FACTOR * bytes)
                         : bytes > limitBytes)
                 && (buffer.getRowCount() == 0 || buffer.getRowCount() > 4 * MINIMUM_READ_BLOCK_COUNT * blockRowCount)) {

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.executor.aggregate.OperatorHarness;
@@ -24,9 +24,6 @@ import org.skyshard.plan.Window;
 import org.skyshard.plan.WindowCall;
 
 class WideWindowTest {
-    private static final List<DataType> TYPES = Collections.nCopies(1000, DataType.INTEGER);
-    private static final int ROW_COUNT = 16_000;
-    private static final int PRECEDING_ROW_COUNT = 12_000;
     private static final long MEMORY_LIMIT_BYTES = 64 << 20;
 
     @TempDir
@@ -34,25 +31,34 @@ class WideWindowTest {
 
     /** Column 0 is the partition, and column 1 the order key. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 100, 3500, ROW_COUNT})
-    void evaluatesWideRowsWithinTheMemoryLimit(int partitionRowCount) {
+    @CsvSource({
+        "1000, 16000, 1",
+        "1000, 16000, 100",
+        "1000, 16000, 3500",
+        "1000, 16000, 16000",
+        "250, 80000, 80000",
+        "50, 400000, 400000"
+    })
+    void evaluatesWideRowsWithinTheMemoryLimit(int columnCount, int rowCount, int partitionRowCount) {
+        List<DataType> types = Collections.nCopies(columnCount, DataType.INTEGER);
+        int precedingRowCount = rowCount * 3 / 4;
         List<List<Object>> rows = new ArrayList<>();
         Map<Object, Object> expectedMinimums = new HashMap<>();
-        for (int index = 0; index < ROW_COUNT; index++) {
-            List<Object> row = new ArrayList<>(Collections.nCopies(TYPES.size(), index));
+        for (int index = 0; index < rowCount; index++) {
+            List<Object> row = new ArrayList<>(Collections.nCopies(types.size(), index));
             row.set(0, index / partitionRowCount);
             rows.add(row);
-            expectedMinimums.put(index, index - Math.min(index % partitionRowCount, PRECEDING_ROW_COUNT));
+            expectedMinimums.put(index, index - Math.min(index % partitionRowCount, precedingRowCount));
         }
         WindowCall call = WindowCall.newBuilder()
-                .setAggregate(RandomRows.createCall(AggregateFunction.MIN, TYPES, List.of(TYPES.size() - 1)))
+                .setAggregate(RandomRows.createCall(AggregateFunction.MIN, types, List.of(types.size() - 1)))
                 .setFrameUnit(WindowCall.FrameUnit.ROWS)
                 .setStart(WindowCall.Bound.newBuilder()
                         .setKind(WindowCall.Bound.Kind.PRECEDING)
-                        .setOffset(Literal.newBuilder().setLongValue(PRECEDING_ROW_COUNT)))
+                        .setOffset(Literal.newBuilder().setLongValue(precedingRowCount)))
                 .setEnd(WindowCall.Bound.newBuilder().setKind(WindowCall.Bound.Kind.CURRENT_ROW))
                 .build();
-        PlanNode input = OperatorHarness.createInput(TYPES);
+        PlanNode input = OperatorHarness.createInput(types);
         PlanNode node = input.toBuilder()
                 .addInputs(input)
                 .addOutputTypes(call.getAggregate().getResultType())
@@ -68,7 +74,7 @@ class WideWindowTest {
             for (int row = 0; row < batch.rowCount(); row++) {
                 assertThat(minimums.put(
                                 batch.getColumn(1).getObject(row),
-                                batch.getColumn(TYPES.size()).getObject(row)))
+                                batch.getColumn(types.size()).getObject(row)))
                         .isNull();
             }
         }
