@@ -88,3 +88,19 @@ WITH t (id, b, B) AS (VALUES (1, 10, 20), (2, 10, 21), (3, 11, 21)) SELECT (SELE
 = VALUES (10, 20, 1), (10, 21, 1), (11, 21, 1)
 SELECT (SELECT MAX(b) FROM (VALUES (1, 2)) t (b, B)), (SELECT MAX(B) FROM (VALUES (1, 2)) t (b, B)), COUNT(*) FROM visit GROUP BY 1
 = SELECT 1, 2, COUNT(*) FROM visit
+-- The aliases of another subquery do not affect whether a subquery repeats a key.
+SELECT (SELECT MAX(FLAGS) FROM object), (SELECT MAX(flags) FROM object) + 1, COUNT(*) FROM object GROUP BY ROLLUP ((SELECT MAX(FLAGS) FROM object)) HAVING COUNT(*) > (SELECT MIN(FLAGS) AS FLAGS FROM object)
+= SELECT a, a + 1, COUNT(*) FROM (SELECT (SELECT MAX(flags) FROM object) AS a FROM object) GROUP BY ROLLUP (a)
+-- The alias of a constant key is NULL wherever the key is; an equal literal and an aggregate's argument are not.
+SELECT 'dr1' AS a, COUNT(*) FROM object GROUP BY ROLLUP (a) HAVING a IS NOT NULL
+= SELECT 'dr1', COUNT(*) FROM object
+SELECT 'dr1' AS a, COUNT(*) FROM object GROUP BY ROLLUP ('dr1') HAVING a IS NULL
+= SELECT NULL, COUNT(*) FROM object
+SELECT 'dr1' AS a, COALESCE(a, 'total'), 'dr1' || 'x', GROUPING(a), MAX(a), COUNT(a) OVER () FROM object GROUP BY ROLLUP (1)
+= VALUES ('dr1', 'dr1', 'dr1x', 0, 'dr1', 1), (NULL, 'total', 'dr1x', 1, 'dr1', 1)
+SELECT 1 AS a, 1 AS b, a + 1, b + 1, 1 IN (a, 2), 1 IN (b, 2), a IN (1, 2), GROUPING(a, b) FROM object GROUP BY CUBE (a, b)
+= SELECT a, b, a + 1, b + 1, 1 IN (a, 2), 1 IN (b, 2), a IN (1, 2), GROUPING(a, b) FROM (SELECT 1 AS a, 1 AS b FROM object) GROUP BY CUBE (a, b)
+SELECT 1 AS a, a + flags AS b, a * 0.5, COUNT(*) FROM object GROUP BY CUBE (a, b)
+= SELECT a, b, a * 0.5, COUNT(*) FROM (SELECT 1 AS a, 1 + flags AS b FROM object) GROUP BY CUBE (a, b)
+SELECT TRUE AS a, COUNT(*) FROM object GROUP BY ROLLUP (a)
+= SELECT a, COUNT(*) FROM (SELECT TRUE AS a FROM object) GROUP BY ROLLUP (a)

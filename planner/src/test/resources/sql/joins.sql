@@ -134,3 +134,8 @@ SELECT o.object_id, c.visit_id FROM object o JOIN (SELECT visit_id AS id, CASE W
 -- NATURAL pairs a column with only one of two that differ in case.
 SELECT * FROM (VALUES (1, 10, 20), (2, 21, 21)) s (id, b, B) NATURAL JOIN (VALUES (1, 20, 5), (2, 21, 6)) w (ID, B, weight)
 = VALUES (1, 10, 20, 5), (2, 21, 21, 6)
+-- Letter case still distinguishes two columns of a table after a join merges one of them.
+SELECT b, B FROM (VALUES (1, 10, 20)) s (id, b, B) NATURAL JOIN (VALUES (20, 5)) w (B, weight) NATURAL JOIN (VALUES (20, 6)) x (B, y)
+= VALUES (10, 20)
+SELECT b, B FROM (VALUES (20, 5), (21, 6)) w (B, weight) FULL JOIN (VALUES (1, 10, 20)) s (id, b, B) USING (B)
+= VALUES (10, 20), (NULL, 21)

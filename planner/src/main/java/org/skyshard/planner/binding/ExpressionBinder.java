@@ -202,7 +202,9 @@ final class ExpressionBinder {
         }
         Scalar aliasedValue = mapAlias(identifier, node -> scope.separateKeys.getOrDefault(node, bind(node)));
         if (aliasedValue != null) {
-            return aliasedValue;
+            return aliasedValue instanceof Constant && scope.clause != Clause.AGGREGATE_ARGUMENT
+                    ? scope.constantKeyReferences.getOrDefault(aliasedValue, aliasedValue)
+                    : aliasedValue;
         }
         Field field = findField(identifier);
         if (field != null) {

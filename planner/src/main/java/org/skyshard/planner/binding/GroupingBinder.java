@@ -75,7 +75,8 @@ final class GroupingBinder {
 
     /**
      * Gives select list items with equal values a key each, since a grouping set can omit one of them. A key that GROUP BY writes out
-     * denotes the first item. Returns true if GROUP BY and the select list must be bound again.
+     * denotes the first item. Also records the constant keys that a set may omit.
+     * Returns true if GROUP BY and the select list must be bound again.
      */
     boolean separateEqualKeys(List<SelectList.Output> outputs) {
         Map<Scalar, Scalar> lastKeys = new HashMap<>();
@@ -98,7 +99,16 @@ final class GroupingBinder {
                 scope.separateKeys.put(item.node(), Scalars.createCase(Constant.TRUE, value, value));
             }
         }
-        return !scope.separateKeys.isEmpty();
+        for (SelectList.Output output : outputs) {
+            if (output.value() instanceof Constant key
+                    && !key.equals(Constant.createNull(key.type()))
+                    && groupingSets.stream().anyMatch(keys -> keys.contains(key))
+                    && groupingSets.size() > 1
+                    && (!scope.separateKeys.isEmpty() || !groupingSets.stream().allMatch(keys -> keys.contains(key)))) {
+                scope.constantKeyReferences.put(key, Scalars.apply(Function.COALESCE, key, key));
+            }
+        }
+        return !scope.separateKeys.isEmpty() || !scope.constantKeyReferences.isEmpty();
     }
 
     /** Aggregates the input, and returns the builder for the clauses that follow. */
@@ -111,6 +121,12 @@ final class GroupingBinder {
         Map<Scalar, Scalar> replacements = new HashMap<>(keyColumns);
         // A constant key matches only a whole expression: the literals of an IN list, for example, must stay literals.
         replacements.keySet().removeIf(Constant.class::isInstance);
+        scope.constantKeyReferences.forEach((key, reference) -> {
+            Column column = keyColumns.get(key);
+            if (column != null) {
+                replacements.putIfAbsent(reference, column);
+            }
+        });
         Column setIndex = new Column(ValueType.BIGINT);
         scope.groupingCalls.forEach(
                 (placeholder, call) -> replacements.put(placeholder, computeGrouping(call, setIndex)));
@@ -135,6 +151,15 @@ final class GroupingBinder {
         }
         Scalar key = deferredKeys.get(scope.createSignature(value));
         return key != null ? key : value instanceof Call call ? call.mapArguments(this::matchDeferredKeys) : value;
+    }
+
+    /** Returns the constant key that {@code value} references through an alias, or else {@code value}. */
+    private Scalar matchConstantKey(Scalar value) {
+        return value instanceof Call call
+                        && !keyColumns.containsKey(call)
+                        && scope.constantKeyReferences.containsValue(call)
+                ? call.arguments().getFirst()
+                : value;
     }
 
     /** A key that GROUP BY writes out equals any other that is written alike. Two select list items stay two keys. */
@@ -219,8 +244,10 @@ final class GroupingBinder {
     }
 
     private Scalar computeGrouping(GroupingCall call, Column setIndex) {
-        List<Scalar> arguments =
-                call.arguments().stream().map(this::matchDeferredKeys).toList();
+        List<Scalar> arguments = call.arguments().stream()
+                .map(this::matchDeferredKeys)
+                .map(this::matchConstantKey)
+                .toList();
         if (!keyColumns.keySet().containsAll(arguments)) {
             throw SqlErrors.create(call.node(), "the arguments of GROUPING must be GROUP BY expressions");
         }

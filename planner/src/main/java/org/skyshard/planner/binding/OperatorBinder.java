@@ -300,7 +300,9 @@ final class OperatorBinder {
         values = Coercions.unifyForComparison("IN", values);
         Set<Scalar> constants = new LinkedHashSet<>();
         for (Scalar item : values.subList(1, values.size())) {
-            if (Scalars.getColumns(item).isEmpty() && Simplifier.simplify(item) instanceof Constant constant) {
+            if (Scalars.getColumns(item).isEmpty()
+                    && !expressions.getScope().referencesConstantKey(item)
+                    && Simplifier.simplify(item) instanceof Constant constant) {
                 constants.add(constant);
             } else {
                 disjuncts.add(Scalars.createPredicate(Function.EQUAL, values.getFirst(), item));
@@ -317,7 +319,7 @@ final class OperatorBinder {
 
     /** A {@code columnCount} of 0 accepts any number of columns. */
     private BoundQuery bindSubquery(SqlNode node, int columnCount) {
-        BoundQuery query = expressions.getQueries().bindQuery(node, expressions.getScope());
+        BoundQuery query = expressions.getQueries().bindSubquery(node, expressions.getScope());
         if (columnCount != 0 && query.fields().size() != columnCount) {
             throw SqlErrors.create(
                     node, "the subquery has " + query.fields().size() + " column(s), expected " + columnCount);

@@ -41,6 +41,9 @@ public final class QueryBinder {
     private final SelectedColumns selectedColumns = new SelectedColumns();
     private final NumericCasts numericCasts = new NumericCasts();
     private final List<Scope> selectScopes = new ArrayList<>();
+    /** For each subquery of an expression, its own scopes and the enclosing ones. */
+    private final IdentityHashMap<SqlNode, List<Scope>> subqueryScopes = new IdentityHashMap<>(2);
+
     private int depth;
 
     public QueryBinder(QueryText text, ParsedStatement statement, PlanningContext context) {
@@ -78,10 +81,24 @@ public final class QueryBinder {
         selectScopes.add(scope);
     }
 
+    /** Binds a subquery of an expression in {@code parent}, and records its scopes for {@link #createSubqueryKey}. */
+    BoundQuery bindSubquery(SqlNode subquery, Scope parent) {
+        int firstIndex = selectScopes.size();
+        BoundQuery query = bindQuery(subquery, parent);
+        List<Scope> scopes = new ArrayList<>(selectScopes.subList(firstIndex, selectScopes.size()));
+        for (Scope scope = parent; scope != null; scope = scope.parent) {
+            scopes.add(scope);
+        }
+        subqueryScopes.put(subquery, scopes);
+        return query;
+    }
+
     /** Returns a string that is equal for bound subqueries that are written alike. */
     String createSubqueryKey(SqlNode subquery) {
         Set<String> caseSensitiveNames = new HashSet<>();
-        selectScopes.forEach(scope -> scope.collectCaseSensitiveNames(caseSensitiveNames));
+        subqueryScopes
+                .getOrDefault(subquery, selectScopes)
+                .forEach(scope -> scope.collectCaseSensitiveNames(caseSensitiveNames));
         return text.createSubqueryKey(subquery, caseSensitiveNames);
     }
 

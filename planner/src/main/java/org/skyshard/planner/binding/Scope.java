@@ -60,6 +60,9 @@ final class Scope {
     /** The values of the select list items that must not match the grouping key of another item with an equal value. */
     final IdentityHashMap<SqlNode, Scalar> separateKeys = new IdentityHashMap<>(2);
 
+    /** For each constant key that a grouping set omits, the expression that distinguishes its alias from an equal literal. */
+    final Map<Scalar, Scalar> constantKeyReferences = new HashMap<>();
+
     /** The columns that GROUP BY references. */
     final Set<Column> groupedColumns = new HashSet<>();
     /** A reference to each column outside aggregates, for the error about an ungrouped column. */
@@ -93,12 +96,35 @@ final class Scope {
         }
         List<Field> exact =
                 matches.stream().filter(field -> field.getName().equals(name)).toList();
-        boolean sameTable = matches.stream().map(Field::qualifier).distinct().count() == 1;
+        boolean sameTable = matches.stream()
+                .map(Field::qualifier)
+                .anyMatch(table -> matches.stream().allMatch(field -> belongsToTable(field, table)));
         if (exact.size() == 1 && (sameTable || identifier.isComponentQuoted(last))) {
             return exact.getFirst();
         }
         throw SqlErrors.create(
                 identifier, "column " + identifier + " is ambiguous; qualify it with a table name or alias");
+    }
+
+    /** A column that USING or NATURAL merged has no qualifier, and belongs to the tables of both its inputs. */
+    private boolean belongsToTable(Field field, List<String> qualifier) {
+        return field.qualifier().equals(qualifier)
+                || (field.qualifier().isEmpty()
+                        && fields.stream()
+                                .anyMatch(input -> input.qualifiedOnly()
+                                        && input.qualifier().equals(qualifier)
+                                        && input.getName().equals(field.getName())));
+    }
+
+    /** Returns true if {@code value} may contain the alias of a constant grouping key, and so must not be folded before grouping. */
+    boolean referencesConstantKey(Scalar value) {
+        if (constantKeyReferences.isEmpty() && separateKeys.isEmpty()) {
+            return false;
+        }
+        return value instanceof Call call
+                && (constantKeyReferences.containsValue(call)
+                        || separateKeys.values().stream().anyMatch(call::equals)
+                        || call.arguments().stream().anyMatch(this::referencesConstantKey));
     }
 
     /** Returns the aliases that equal {@code name} in any letter case. */
