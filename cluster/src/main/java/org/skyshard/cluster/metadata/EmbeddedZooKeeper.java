@@ -42,6 +42,9 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     /** Bounds a new leader's wait for a quorum to connect and accept its epoch, during which it cannot vote for another member. */
     private static final int DISCOVERY_TICKS = 5_000 / TICK_MILLIS;
 
+    /** The epochs of two forced starts differ only by the seconds between them, so a larger increment may come from one. */
+    private static final long MAX_ELECTION_EPOCH_INCREMENT = 3;
+
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
 
     /** A snapshot taken under writes, which is consistent together with the log up to {@code endZxid}. */
@@ -100,9 +103,22 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         return hasServed;
     }
 
-    /** Lets this run follow the leader of a forced start that includes it, until it is part of a quorum again. */
+    /** Lets this run follow the leader of a forced start that includes it, until it is part of a quorum. No effect while it is. */
     void expectForcedEpoch() {
         expectsForcedEpoch = true;
+        // Checked after the write, so that a concurrent transition to BROADCAST cannot leave the flag set.
+        if (peer.getZabState() == QuorumPeer.ZabState.BROADCAST) {
+            expectsForcedEpoch = false;
+        }
+    }
+
+    /** Returns the epoch below which this run rejects a leader. */
+    long getAcceptedEpoch() {
+        try {
+            return peer.getAcceptedEpoch();
+        } catch (IOException failure) {
+            throw SkyshardException.classify(failure);
+        }
     }
 
     /** Returns whether a leader had the epoch of a forced start that this run was not part of. Only a new run can follow it. */
@@ -241,9 +257,11 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         public void setZabState(ZabState state) {
             if (state == ZabState.BROADCAST) {
                 hasServed = true;
-                expectsForcedEpoch = false;
             }
             super.setZabState(state);
+            if (state == ZabState.BROADCAST) {
+                expectsForcedEpoch = false;
+            }
         }
 
         @Override
@@ -255,18 +273,22 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         @Override
         public void setAcceptedEpoch(long epoch) throws IOException {
             // A forced start may have omitted this member while it ran. The leader's state is about to replace its own.
-            if (hasServed && epoch - getAcceptedEpoch() > StartupPolicy.MIN_FORCED_EPOCH_INCREMENT / 2) {
+            long increment = epoch - getAcceptedEpoch();
+            boolean isForcedEpoch = increment > StartupPolicy.MIN_FORCED_EPOCH_INCREMENT / 2;
+            boolean followsForcedStart = getAcceptedEpoch() >= StartupPolicy.MIN_FORCED_EPOCH_INCREMENT;
+            if (hasServed && (isForcedEpoch || (followsForcedStart && increment > MAX_ELECTION_EPOCH_INCREMENT))) {
                 // If this log follows a forced start too, a wrong clock may have reversed their order. The startup
                 // checks decide.
                 if (!expectsForcedEpoch
                         && getPeerState() == ServerState.FOLLOWING
-                        && getAcceptedEpoch() >= StartupPolicy.MIN_FORCED_EPOCH_INCREMENT) {
+                        && isForcedEpoch
+                        && followsForcedStart) {
                     hasRefusedEpoch = true;
                     throw new IOException(
                             "the leader's epoch " + epoch + " is from a forced start without this member");
                 }
                 LOG.warn(
-                        "the store was started by force; this member's earlier log is kept in {}",
+                        "the store may have been started by force; this member's earlier log is kept in {}",
                         DataDirectoryRecovery.keepReplacedCopy(
                                 log.getDataLogDir().toPath().resolveSibling("")));
             }

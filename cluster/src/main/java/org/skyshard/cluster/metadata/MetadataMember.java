@@ -237,9 +237,10 @@ public final class MetadataMember implements AutoCloseable {
      * majority: its votes could keep the others from electing one.
      */
     private void detectReplacement() {
-        if (zooKeeper != null && !replaced) {
-            // A member that catches up has no vote, and reports the epoch of the log that it replaces.
-            long epoch = catchingUp ? 0 : getState().getEpoch();
+        EmbeddedZooKeeper running = zooKeeper;
+        if (running != null && !replaced) {
+            // A member that catches up has no vote. A forced start raises the accepted epoch even if it fails.
+            long epoch = catchingUp ? 0 : running.getAcceptedEpoch();
             long polledForceId = forceId;
             List<MemberState> states = client.fetchStates(POLL_TIMEOUT);
             smallestHeapBytes = states.stream()

@@ -125,6 +125,17 @@ final class StartupChecks {
                     + ", whose clocks may have been wrong; to keep their writes, stop "
                     + omittedNames + " until " + FORCE_COMMAND + " has returned");
         }
+        // An empty member may have been part of the quorum of the other forced start.
+        Predicate<MemberState> mayFollowOtherForcedStart =
+                followsOtherForcedStart.or(state -> !hasChanges(state) && state.getForceId() != newest.getForceId());
+        if (!forced
+                && newest.getForceId() != 0
+                && reachable.stream().filter(mayFollowOtherForcedStart).count() >= quorumSize) {
+            Optional<String> conflict = checkForcedStart(states);
+            if (conflict.isPresent()) {
+                return conflict;
+            }
+        }
         if (!hasChanges(newest) && reachable.stream().anyMatch(MemberState::getDamaged)) {
             return Optional.of("the data of " + listMembers(states, MemberState::getDamaged)
                     + " is unreadable, and no member has any other; restore a backup");
@@ -156,7 +167,7 @@ final class StartupChecks {
                             listMembers(states, followsForcedStart.and(followsOther.negate())) + " and " + otherNames
                                     + " follow different forced starts; stop the members that missed the later one ("
                                     + otherNames
-                                    + ", if all clocks were right), move their directories aside, start them empty, and repeat "
+                                    + ", if all clocks were right), move their directories aside, start them empty, and run "
                                     + FORCE_COMMAND);
         });
     }

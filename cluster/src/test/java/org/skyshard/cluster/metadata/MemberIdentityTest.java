@@ -15,10 +15,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.proto.EmptyMessage;
+import org.skyshard.cluster.proto.ForceRequest;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberServiceGrpc;
 import org.skyshard.cluster.proto.MemberState;
@@ -230,6 +233,19 @@ class MemberIdentityTest extends MemberFixture {
         forceTwoStartsWithDescendingEpochs();
         startMembers(1, 2);
         forceStart();
+        assertOmittedMemberIsNotFollowed();
+    }
+
+    @Test
+    void followsNoOmittedMemberAfterForcedStartOfServingQuorum() throws IOException {
+        forceTwoStartsWithDescendingEpochs();
+        startMembers(1, 2);
+        forceStart();
+        forceStart();
+        assertOmittedMemberIsNotFollowed();
+    }
+
+    private void assertOmittedMemberIsNotFollowed() throws IOException {
         stopMember(2);
         long epoch = members.get(1).getState().getEpoch();
         try (EmbeddedZooKeeper _ = new EmbeddedZooKeeper(
@@ -259,6 +275,85 @@ class MemberIdentityTest extends MemberFixture {
         startMembers(0);
         forceStart();
         assertThat(listJobs(0)).containsExactlyInAnyOrder("new", "old");
+    }
+
+    @Test
+    void waitsIfEmptyMemberMayHaveFollowedLaterForcedStart() throws IOException {
+        forceTwoStartsWithDescendingEpochs();
+        unmountDirectories("lost", 1);
+
+        startMembers(0, 1, 2);
+
+        awaitWaitReason(0, "metadata-0 and metadata-2 follow different forced starts");
+        unmountDirectories("omitted", 0);
+        startMembers(0);
+        forceStart();
+        assertRestartRecovers("new", "old");
+    }
+
+    /** Member 2 stands for the leader of a forced start without member 0, 20 s after the first. */
+    @Test
+    void runningMemberKeepsItsLogAtSecondForcedStartWithCloseEpoch() throws IOException {
+        createStore("old");
+        stopAllMembers();
+        startMembers(0, 1);
+        forceStart();
+        createEntry(0, "/jobs/lost");
+        stopMember(1);
+        long epoch = members.get(0).getState().getEpoch() + 20;
+        for (String name : List.of("acceptedEpoch", "currentEpoch")) {
+            Files.writeString(getVersionDirectory(2).resolve(name), Long.toString(epoch));
+        }
+
+        try (EmbeddedZooKeeper _ = new EmbeddedZooKeeper(
+                configureMember(2), configureMember(2).dataDirectory().resolve("current"))) {
+            assertThat(listJobs(0)).containsExactly("old");
+        }
+        assertThat(configureMember(0).dataDirectory().resolve("replaced"))
+                .isDirectoryRecursivelyContaining("glob:**/log.*");
+    }
+
+    /** Members 0 and 1 are simulated: a leader that is unreachable during the forced start, and its follower. */
+    @Test
+    void catchesUpAfterForcedStartThatServingMajorityHasIgnored() throws IOException {
+        MemberState follower = MemberState.newBuilder()
+                .setPhase(MemberPhase.MEMBER_PHASE_FOLLOWING)
+                .setEpoch(1)
+                .build();
+        AtomicReference<MemberState> leader = new AtomicReference<>(MemberState.getDefaultInstance());
+        try (RpcServer _ = simulateMember(0, leader::get);
+                RpcServer _ = simulateMember(1, () -> follower);
+                MemberClient client = openClient()) {
+            startMembers(2);
+            client.forceStart();
+            await().atMost(TIMEOUT)
+                    .until(() -> members.get(2).getState().getPhase() == MemberPhase.MEMBER_PHASE_ELECTING);
+
+            leader.set(follower.toBuilder()
+                    .setPhase(MemberPhase.MEMBER_PHASE_LEADING)
+                    .build());
+
+            await().atMost(TIMEOUT)
+                    .until(() -> members.get(2).getState().getPhase() == MemberPhase.MEMBER_PHASE_CATCHING_UP);
+        }
+    }
+
+    private RpcServer simulateMember(int index, Supplier<MemberState> state) throws IOException {
+        MemberAddress address = configureMember(index).getOwnAddress();
+        RpcServer server = new RpcServer(
+                address.getNodeId(), address.host(), address.getControlAddress().getPort(), null);
+        server.addService(new MemberServiceGrpc.MemberServiceImplBase() {
+            @Override
+            public void getMemberState(EmptyMessage request, StreamObserver<MemberState> observer) {
+                RpcErrors.sendResponse(observer, state::get);
+            }
+
+            @Override
+            public void forceStart(ForceRequest request, StreamObserver<EmptyMessage> observer) {
+                RpcErrors.sendResponse(observer, EmptyMessage::getDefaultInstance);
+            }
+        });
+        return server;
     }
 
     /** Leaves member 0 stopped with the only log that has the job "lost", and member 2 running alone after a forced start. */
