@@ -417,6 +417,7 @@ class CsvFormatTest {
                 "`# host \"obs date\"~M33 early~M31 late` | t: the column names may be in the comment at line 1 or at line 2",
                 "name,~Vega,~Deneb,check~Altair, | t: line 3 has 2 fields, but the header at line 1 has 1",
                 "star,kind,,~Vega,A,,~Deneb,A,redo,cloudy | t: line 3 has 4 fields, but the header at line 1 has 2",
+                "host type~Vega SB,Var~Rigel SB,Em~Deneb Var,Em | t: the file may have one column named",
                 "a,a~1,2 | t: two columns are named a",
                 "a;b~1;1,234 | t, row 1, column b: '1,234' may have a thousands separator",
                 "a,b~1,\"1,234.5\"~2,7.5 | t, row 1, column b: '1,234.5' may have a thousands separator",
@@ -476,6 +477,19 @@ class CsvFormatTest {
             """)
     void distinguishesASingleColumnFromATitleByTheExtension(String name, String text, String expected)
             throws IOException {
+        Path file = Files.writeString(directory.resolve(name), text.replace('~', '\n'));
+        TableFiles.Table table = TableFiles.readTable(file, name, Long.MAX_VALUE);
+        assertThat(ColumnNames.getNames(table.columns()) + " " + getRows(table)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", textBlock = """
+            t.csv => # Bright stars~# name,hd_id~Vega,HD 172167~Deneb,HD 197345 => [name, hd_id] [[Vega, HD 172167], [Deneb, HD 197345]]
+            t.tsv => #Object name\ttype~NGC 1234\tSb~IC 999\tSc => [Object name, type] [[NGC 1234, Sb], [IC 999, Sc]]
+            t.csv => Targets\t\t~star\tsptype\tobserver~Vega\tA0V\tLee => [star, sptype, observer] [[Vega, A0V, Lee]]
+            t.tsv => My target list~star\tteff\tnobs~Mira\t3000\t3717~Vega\t9600\t2234 => [star, teff, nobs] [[Mira, 3000, 3717], [Vega, 9600, 2234]]
+            """)
+    void selectsTheDelimiterOfTheHeader(String name, String text, String expected) throws IOException {
         Path file = Files.writeString(directory.resolve(name), text.replace('~', '\n'));
         TableFiles.Table table = TableFiles.readTable(file, name, Long.MAX_VALUE);
         assertThat(ColumnNames.getNames(table.columns()) + " " + getRows(table)).isEqualTo(expected);

@@ -19,6 +19,8 @@ public final class CsvHeaderDetector {
      * @param matchingRowCount the sampled rows with as many fields as the header
      * @param typedFraction the fraction of the columns that hold numbers, dates, angles or Booleans
      * @param isCommented whether a comment has the names
+     * @param hasLabels whether a name is text although its column is typed
+     * @param isColumnCountAmbiguous whether two columns of words may also be a single column
      * @param problem why the file cannot be read with this header
      */
     private record Candidate(
@@ -26,6 +28,8 @@ public final class CsvHeaderDetector {
             long matchingRowCount,
             double typedFraction,
             boolean isCommented,
+            boolean hasLabels,
+            boolean isColumnCountAmbiguous,
             @Nullable String problem) {
         int getFieldCount() {
             return header.names().fields().size();
@@ -37,6 +41,32 @@ public final class CsvHeaderDetector {
                 return isCommented && typedFraction > 0 ? 2 : 0;
             }
             return typedFraction > 0 ? 3 : 1;
+        }
+
+        /** Returns whether this header shows that {@code other} splits values, whatever its rank. */
+        boolean excludesCandidate(Candidate other) {
+            if (header.delimiter().isSpace()) {
+                return isColumnCountAmbiguous
+                        && !other.header.delimiter().isSpace()
+                        && other.header.names().lineNumber() > header.names().lineNumber()
+                        && !other.hasLabels
+                        && !HeaderRows.hasDefiniteName(other.header.names());
+            }
+            if (!other.header.delimiter().isSpace() || problem != null || getFieldCount() < 2) {
+                return false;
+            }
+            return isCommented
+                    ? other.isCommented
+                            && matchingRowCount >= other.matchingRowCount
+                            && (header.delimiter() == Delimiter.TAB
+                                    || header.names().lineNumber()
+                                            >= other.header.names().lineNumber())
+                    : header.delimiter() == Delimiter.TAB
+                            && hasLabels
+                            && !other.isCommented
+                            && matchingRowCount + 1 == other.matchingRowCount
+                            && header.names().lineNumber()
+                                    > other.header.names().lineNumber();
         }
     }
 
@@ -84,9 +114,14 @@ public final class CsvHeaderDetector {
             throw file.createError("the file holds NUL bytes, and is not Parquet, FITS or VOTable");
         }
         UnsupportedTextFormats.checkSupported(file, text);
-        Candidate best = EnumSet.complementOf(EnumSet.of(Delimiter.SPACES, Delimiter.BORDERED_PIPE)).stream()
-                .map(delimiter -> new CsvHeaderDetector(file, text, lineOffset, delimiter).findCandidate(comments))
-                .filter(Objects::nonNull)
+        List<Candidate> candidates =
+                EnumSet.complementOf(EnumSet.of(Delimiter.SPACES, Delimiter.BORDERED_PIPE)).stream()
+                        .map(delimiter ->
+                                new CsvHeaderDetector(file, text, lineOffset, delimiter).findCandidate(comments))
+                        .filter(Objects::nonNull)
+                        .toList();
+        Candidate best = candidates.stream()
+                .filter(candidate -> candidates.stream().noneMatch(other -> other.excludesCandidate(candidate)))
                 .max(RANKING)
                 .orElseThrow(() -> file.createError("the file has no header with column names"));
         if (best.header().delimiter() == Delimiter.PIPE
@@ -119,7 +154,10 @@ public final class CsvHeaderDetector {
         boolean isValue = other.problem() != null || otherSample.countEqualRows(names) > 1;
         boolean isHeader = otherSample.countLabels(names) > 0 || HeaderRows.hasDefiniteName(names);
         String firstLine = rows.getFirst().getField(0);
+        String untrimmedLine =
+                text.lines().skip(rows.getFirst().lineNumber() - 1).findFirst().orElse("");
         return !isHeader
+                        && (other.header().delimiter() != Delimiter.TAB || !untrimmedLine.contains("\t"))
                         && firstLine.indexOf(other.header().delimiter().getCharacter()) < 0
                         && (isValue || !firstLine.contains(" "))
                 ? Objects.requireNonNullElse(findCandidate(comments), other)
@@ -262,6 +300,8 @@ public final class CsvHeaderDetector {
                 sample.countRows(names.fields().size()),
                 (double) sample.getTypedColumnCount() / Math.max(1, sample.getFieldCount()),
                 names.lineNumber() <= lineOffset,
+                sample.countLabels(names) > 0,
+                mayHaveOneColumn(names),
                 problem == null ? findDesignationProblem(names) : problem);
     }
 
