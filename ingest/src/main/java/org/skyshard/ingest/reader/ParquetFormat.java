@@ -9,8 +9,10 @@ import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.FileSchema;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,6 +25,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.schema.ColumnSchema;
@@ -72,6 +75,10 @@ public final class ParquetFormat implements TableFormat {
     @Override
     public FileLayout inspect(TableFile file) throws IOException {
         try (ParquetFileReader reader = open(file)) {
+            checkRowCounts(
+                    file,
+                    reader.getFileMetaData().rowGroups(),
+                    reader.getFileMetaData().numRows());
             List<ParquetColumn> fileColumns = ParquetColumn.describeAll(reader.getFileSchema());
             List<ColumnSchema> columns =
                     new ArrayList<>(findMasks(reader, fileColumns).getDataColumns());
@@ -232,6 +239,41 @@ public final class ParquetFormat implements TableFormat {
                         .map(column -> new ColumnSchema(column.getName(), column.getType()))
                         .toList(),
                 reader.getFileMetaData().keyValueMetadata().containsKey(ParquetAnnotations.ASTROPY_METADATA_KEY));
+    }
+
+    /** A wrong {@code fileRowCount} alone is accepted, because only the row groups are read. */
+    private static void checkRowCounts(TableFile file, List<RowGroup> rowGroups, long fileRowCount) throws IOException {
+        long rowCount = rowGroups.stream().mapToLong(RowGroup::numRows).sum();
+        if (rowCount == 0 || rowCount != fileRowCount) {
+            checkFooterSyntax(file);
+        }
+        if (rowCount != fileRowCount && !rowGroups.stream().allMatch(ParquetFormat::matchesValueCount)) {
+            throw file.createError("the Parquet footer is damaged: num_rows is " + fileRowCount
+                    + ", but the row groups have " + rowCount + " rows");
+        }
+    }
+
+    private static boolean matchesValueCount(RowGroup rowGroup) {
+        return rowGroup.columns().stream().anyMatch(chunk -> chunk.metaData().numValues() == rowGroup.numRows());
+    }
+
+    /** Hardwood substitutes 0 or an empty list for a missing required field, which the Thrift parser refuses. */
+    private static void checkFooterSyntax(TableFile file) throws IOException {
+        byte[] footer;
+        try (InputFile input = openInput(file)) {
+            input.open();
+            long footerEnd = input.length() - 2 * Integer.BYTES;
+            footer = new byte
+                    [input.readRange(footerEnd, Integer.BYTES)
+                            .order(ByteOrder.LITTLE_ENDIAN)
+                            .getInt()];
+            input.readRange(footerEnd - footer.length, footer.length).get(footer);
+        }
+        try {
+            Util.readFileMetaData(new ByteArrayInputStream(footer));
+        } catch (IOException _) {
+            throw file.createError("the Parquet footer is damaged: a required field is missing or malformed");
+        }
     }
 
     private static ParquetFileReader open(TableFile file) throws IOException {
