@@ -130,6 +130,20 @@ class AsyncQueryTest extends ServerFixture {
                 .isEqualTo(416);
     }
 
+    @Test
+    void restartsADownloadIfItsJobHasRunAgain() throws Exception {
+        FakeJobService jobs = (FakeJobService) backend.getJobService();
+        client.submitJob(new TapQuery("one", "csv"));
+        String path = JOB + "/results/result";
+        jobs.endTime = FakeJobService.START_TIME;
+        String entityTag = fetchBytes(path).headers().firstValue("ETag").orElseThrow();
+        assertThat(fetchBytes(path, "Range", "bytes=1-", "If-Range", entityTag).statusCode())
+                .isEqualTo(206);
+        jobs.endTime = FakeJobService.START_TIME.plusMillis(1);
+        assertThat(fetchBytes(path, "Range", "bytes=1-", "If-Range", entityTag).statusCode())
+                .isEqualTo(200);
+    }
+
     private void assertRedirect(HttpResponse<String> response, String expectedPath) {
         assertThat(response.statusCode()).as(response.body()).isEqualTo(303);
         assertThat(response.headers().firstValue("Location")).hasValue(server.getUrl() + expectedPath);

@@ -54,6 +54,7 @@ final class FakeJobService implements JobService {
     final AtomicInteger submissionCount = new AtomicInteger();
     volatile CompletableFuture<Void> storeAvailable = CompletableFuture.completedFuture(null);
     volatile boolean abbreviates;
+    volatile Instant endTime;
     volatile Duration lastWaitTimeout;
     private final QueryService queryService;
     private final LinkedHashMap<String, Job> jobs = new LinkedHashMap<>();
@@ -156,7 +157,7 @@ final class FakeJobService implements JobService {
                 abbreviates,
                 job.creationTime,
                 null,
-                null,
+                endTime,
                 job.destructionTime,
                 job.duration,
                 job.result == null ? "" : job.result.getRelease(),

@@ -3,9 +3,11 @@ package org.skyshard.tap.protocol;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
@@ -144,7 +146,12 @@ public final class ResultRoutes implements Routes {
     }
 
     private ResultFile createFile(JobStatus job, ResultPart part, ResultFormat format) {
-        return new ResultFile(job.id(), part, format, () -> openResult(job));
+        return new ResultFile(
+                job.id(),
+                Objects.requireNonNullElse(job.endTime(), Instant.EPOCH).toEpochMilli(),
+                part,
+                format,
+                () -> openResult(job));
     }
 
     private QueryResult openResult(JobStatus job) {

@@ -99,6 +99,7 @@ public final class TableDirectory {
                     .setName(record.getTableName())
                     .setJobId(record.getId())
                     .setByteCount(record.getByteCount())
+                    .setEndTime(record.getEndTime())
                     .build());
             entries.sort(Comparator.comparing(PersonalTableList.Entry::getName, String.CASE_INSENSITIVE_ORDER));
         }

@@ -108,11 +108,11 @@ public final class PersonalTables implements UserTables {
         }
         request.role().checkPersonalTables();
         List<PersonalTableList.Entry> entries = listCurrentEntries(request.user());
-        String jobId = TableDirectory.findEntry(entries, tableName)
-                .orElseThrow(() -> createUnknownTable(tableName, entries))
-                .getJobId();
+        PersonalTableList.Entry entry =
+                TableDirectory.findEntry(entries, tableName).orElseThrow(() -> createUnknownTable(tableName, entries));
+        String jobId = entry.getJobId();
         // A job's next owner reads the files again, so a job pins even a cached table.
-        return results.findCachedTable(jobId)
+        return results.findCachedTable(jobId, entry.getEndTime())
                 .filter(_ -> !JobIds.isValid(queryId))
                 .orElseGet(() -> pinResult(jobId, qualifiedName));
     }

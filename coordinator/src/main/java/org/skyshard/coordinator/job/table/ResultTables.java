@@ -49,8 +49,10 @@ final class ResultTables {
     private final JobStore store;
     private final JobFiles files;
 
-    /** By job ID. Results are immutable, so no entry goes stale. */
-    private final AsyncCache<String, AttachedTable> smallTables;
+    /** A job runs again if a restore or forced start loses its completion, so its ID alone identifies no result. */
+    private record ResultKey(String jobId, long endMillis) {}
+
+    private final AsyncCache<ResultKey, AttachedTable> smallTables;
 
     /** The mebibytes of the tables that are being read into {@link #smallTables}. */
     private final AdmissionQueue readMemory;
@@ -62,7 +64,7 @@ final class ResultTables {
         smallTables = Caffeine.newBuilder()
                 .executor(Thread::startVirtualThread)
                 .maximumWeight(cacheBytes)
-                .<String, AttachedTable>weigher((_, table) -> estimateHeapBytes(table))
+                .<ResultKey, AttachedTable>weigher((_, table) -> estimateHeapBytes(table))
                 .buildAsync();
     }
 
@@ -91,8 +93,8 @@ final class ResultTables {
     }
 
     /** Returns a table that is in memory, and so needs no pin. */
-    Optional<UserTables.PinnedTable> findCachedTable(String jobId) {
-        return Optional.ofNullable(smallTables.synchronous().getIfPresent(jobId))
+    Optional<UserTables.PinnedTable> findCachedTable(String jobId, long endMillis) {
+        return Optional.ofNullable(smallTables.synchronous().getIfPresent(new ResultKey(jobId, endMillis)))
                 .map(table -> new OpenTable(
                         jobId,
                         table,
@@ -168,7 +170,9 @@ final class ResultTables {
     private AttachedTable loadTable(JobRecord record, String qualifiedName) {
         try {
             return smallTables
-                    .get(record.getId(), _ -> readWithinBudget(record, qualifiedName))
+                    .get(
+                            new ResultKey(record.getId(), record.getEndTime()),
+                            _ -> readWithinBudget(record, qualifiedName))
                     .get();
         } catch (InterruptedException | ExecutionException e) {
             throw SkyshardException.classify(e);

@@ -84,6 +84,31 @@ class ResultTablesTest {
     }
 
     @Test
+    void distinguishesTwoExecutionsOfOneJob() {
+        ResultTables tables = new ResultTables(null, new JobFiles(null, null, 2), 20 << 20);
+        for (long endMillis = 1; endMillis <= 2; endMillis++) {
+            JobResult result = JobResult.newBuilder()
+                    .addColumns(
+                            StoredColumn.newBuilder().setName("x" + endMillis).setType("BIGINT"))
+                    .build();
+            JobRecord record = JobRecord.newBuilder()
+                    .setId(JOB_ID)
+                    .setEndTime(endMillis)
+                    .setResult(Payload.newBuilder().setInline(result.toByteString()))
+                    .build();
+            assertThat(tables.findCachedTable(JOB_ID, endMillis)).isEmpty();
+            assertThat(tables.openTable(record, "mydb.t", () -> {})
+                            .getTable()
+                            .schema()
+                            .columns()
+                            .getFirst()
+                            .name())
+                    .isEqualTo("x" + endMillis);
+            assertThat(tables.findCachedTable(JOB_ID, endMillis)).isPresent();
+        }
+    }
+
+    @Test
     void readsNoMoreTablesAtOnceThanItsCacheHolds() {
         CompletableFuture<InputStream> response = new CompletableFuture<>();
         AtomicInteger readCount = new AtomicInteger();
