@@ -253,12 +253,18 @@ public final class LocalFileStore implements FileStore {
 
     /** Returns whether the file is readable and has the expected checksum; {@code throttle} receives each read's size. */
     public boolean isIntact(FileInfo expected, IoClass ioClass, IntConsumer throttle) {
+        return isIntact(expected, ioClass, throttle, () -> {});
+    }
+
+    /** Also calls {@code readErrorListener} for each copy of the file that has the expected size but cannot be read. */
+    public boolean isIntact(FileInfo expected, IoClass ioClass, IntConsumer throttle, Runnable readErrorListener) {
         return selectCopy(expected.name(), path -> {
             try {
                 return hasSize(path, expected.sizeBytes())
                         && readFileInfo(expected.name(), path, ioClass, throttle)
                                 .equals(expected);
             } catch (IOException _) {
+                readErrorListener.run();
                 return false;
             }
         });

@@ -76,6 +76,10 @@ final class ReplicaFetcher {
         if (lastFailure != null) {
             throw lastFailure;
         }
+        // The failure makes the scheduler back off before the next checksum.
+        if (replica.hasFile(ReplicaFile.State.SUSPECT)) {
+            throw new SkyshardException(ErrorCode.UNAVAILABLE, "cannot read a file of unit " + replica.getUnit());
+        }
     }
 
     private void fetchFile(

@@ -1,5 +1,6 @@
 package org.skyshard.cluster.replica;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.LocalFileStore;
@@ -20,7 +21,7 @@ final class ReplicaFile {
         MISSING
     }
 
-    /** An empty file with this suffix marks a damaged file, whose size would make it count as verified after a restart. */
+    /** An empty file with this suffix marks a damaged or unreadable file, whose size would make it count as verified after a restart. */
     static final String MARKER_SUFFIX = ".damaged";
 
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaFile.class);
@@ -62,7 +63,8 @@ final class ReplicaFile {
     boolean verifyChecksum(IoClass ioClass, IntConsumer throttle) {
         State previous = state;
         boolean wasPresent = store.hasExpectedSize(info);
-        boolean intact = store.isIntact(info, ioClass, throttle);
+        AtomicBoolean hasReadError = new AtomicBoolean();
+        boolean intact = store.isIntact(info, ioClass, throttle, () -> hasReadError.set(true));
         // A file on an absent disk may return intact, and only a missing one is checked again then.
         boolean isMissing = !intact && !(wasPresent && store.hasExpectedSize(info));
         synchronized (this) {
@@ -70,7 +72,9 @@ final class ReplicaFile {
             if (state == previous && isMissing) {
                 state = State.MISSING;
             } else if (state == previous) {
-                state = intact ? State.VERIFIED : State.DAMAGED;
+                // A read error may be transient, and a DAMAGED file is not read again.
+                State failureState = hasReadError.get() ? State.SUSPECT : State.DAMAGED;
+                state = intact ? State.VERIFIED : failureState;
                 updateMarker();
             }
         }
@@ -98,14 +102,14 @@ final class ReplicaFile {
     }
 
     private void updateMarker() {
-        boolean isDamaged = state == State.DAMAGED;
+        boolean needsMarker = !isVerified();
         try {
-            if (isDamaged && !hasMarker) {
+            if (needsMarker && !hasMarker) {
                 store.writeFile(info.name() + MARKER_SUFFIX, new byte[0]);
-            } else if (!isDamaged && hasMarker) {
+            } else if (!needsMarker && hasMarker) {
                 store.deleteByPrefix(info.name() + MARKER_SUFFIX);
             }
-            hasMarker = isDamaged;
+            hasMarker = needsMarker;
         } catch (SkyshardException failure) {
             LOG.warn("cannot update the damage marker of {}: {}", info.name(), failure.getMessage());
         }
