@@ -256,7 +256,7 @@ public final class JobManager implements JobService, AutoCloseable {
      * already: a drain does not wait for the writes of a coordinator that has left the membership. Call this before the commit, and
      * again after it; a later drain finds the record.
      *
-     * @param workers the workers before the write; one that has restarted since may have been drained, emptied and undrained
+     * @param workers the workers before the write; one that has stopped since may have been drained, emptied and undrained
      */
     private void checkHolders(JobRequest request, Payload payload, List<NodeInfo> workers) {
         List<FileReferenceMessage> references = new ArrayList<>(request.getUploadsList());
@@ -271,22 +271,21 @@ public final class JobManager implements JobService, AutoCloseable {
                 .catalog()
                 .getDrainingWorkerIdsList();
         for (FileReferenceMessage file : references) {
-            if (file.getHolderIdsList().stream()
-                    .allMatch(id -> drainingIds.contains(id) || hasRestarted(id, workers))) {
+            if (file.getHolderIdsList().stream().allMatch(id -> drainingIds.contains(id) || hasStopped(id, workers))) {
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE,
                         "the holders of file " + file.getName() + ", " + file.getHolderIdsList()
-                                + ", were drained or restarted during the request; send it again");
+                                + ", were drained or stopped during the request; send it again");
             }
         }
     }
 
-    private boolean hasRestarted(String workerId, List<NodeInfo> formerWorkers) {
+    private boolean hasStopped(String workerId, List<NodeInfo> formerWorkers) {
         return NodeRegistration.readNode(context.metadataStore(), workerId)
                 .filter(current -> formerWorkers.stream()
-                        .anyMatch(former ->
+                        .noneMatch(former ->
                                 former.id().equals(workerId) && former.incarnation() != current.incarnation()))
-                .isPresent();
+                .isEmpty();
     }
 
     private void enqueueJob(JobRecord.Builder record, Map<String, String> parameters) {

@@ -65,21 +65,26 @@ class UnregisteredCoordinatorTest {
         cluster.close();
     }
 
-    private void removeWorker(String workerId) throws IOException {
+    private void removeWorker(String workerId, boolean stopsGracefully) throws IOException {
         ProcessCluster.runCommand("cluster", "drain", workerId, "--dir=" + cluster.getDirectory())
                 .getSuccessfulOutput();
+        if (stopsGracefully) {
+            cluster.stopNodes(workerId);
+        }
         cluster.wipeNode(workerId);
     }
 
     @ParameterizedTest
     @CsvSource({
-        "store.JobFiles, writePayload, 1, false",
-        "store.JobFiles, writePayload, 2, false",
-        "store.JobFiles, writePayload, 2, true",
-        "SubmissionPlaceholder, replaceRecord, 2, false"
+        "store.JobFiles, writePayload, 1, false, false",
+        "store.JobFiles, writePayload, 2, false, false",
+        "store.JobFiles, writePayload, 2, true, true",
+        "store.JobFiles, writePayload, 2, false, true",
+        "SubmissionPlaceholder, replaceRecord, 2, false, false"
     })
     void confirmsOnlyJobWhoseUploadHasHolderThatIsNotDrained(
-            String className, String methodName, int removedCount, boolean undrainsWorkers) throws Exception {
+            String className, String methodName, int removedCount, boolean restartsWorkers, boolean undrainsWorkers)
+            throws Exception {
         TapQuery query = new TapQuery("SELECT * FROM TAP_UPLOAD.t", "csv")
                 .withUpload("t", Files.writeString(directory.resolve("t.csv"), "id\n7\n"));
         FutureTask<String> submission = new FutureTask<>(() -> client.submitJob(query));
@@ -93,9 +98,11 @@ class UnregisteredCoordinatorTest {
                     .toList();
             assertThat(holderIds).hasSize(2);
             for (String workerId : holderIds.subList(0, removedCount)) {
-                removeWorker(workerId);
-                if (undrainsWorkers) {
+                removeWorker(workerId, undrainsWorkers && !restartsWorkers);
+                if (restartsWorkers) {
                     cluster.restartNodes(workerId);
+                }
+                if (undrainsWorkers) {
                     ProcessCluster.runCommand("cluster", "undrain", workerId, "--dir=" + cluster.getDirectory())
                             .getSuccessfulOutput();
                 }
@@ -103,7 +110,7 @@ class UnregisteredCoordinatorTest {
         }
 
         if (removedCount == 2) {
-            assertThatThrownBy(submission::get).hasMessageContaining("were drained or restarted during the request");
+            assertThatThrownBy(submission::get).hasMessageContaining("were drained or stopped during the request");
         } else {
             client.waitForJob(submission.get()).checkCompleted();
             assertThat(client.openResult(submission.get()).readCsvRows()).containsExactly(List.of("7"));
