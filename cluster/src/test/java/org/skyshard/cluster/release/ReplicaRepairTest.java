@@ -241,7 +241,10 @@ class ReplicaRepairTest {
     @Test
     void repairsWhileCoordinatorCannotWriteToItsDisk() throws IOException {
         startCluster(3, 2, Map.of("repair.delay", "1s"));
-        LocalFileStore.deleteTree(directory.resolve("coordinator-0/tmp"));
+        // The running coordinator can create a file during the deletion.
+        await().atMost(Duration.ofSeconds(60))
+                .ignoreExceptions()
+                .untilAsserted(() -> LocalFileStore.deleteTree(directory.resolve("coordinator-0/tmp")));
         cluster.stopNode("worker-0");
         waitUntil(() -> getPlacement().findUnits("worker-0").length == 0);
     }
