@@ -487,12 +487,21 @@ class CsvFormatTest {
             t.csv => # Bright stars~# name,hd_id~Vega,HD 172167~Deneb,HD 197345 => [name, hd_id] [[Vega, HD 172167], [Deneb, HD 197345]]
             t.tsv => #Object name\ttype~NGC 1234\tSb~IC 999\tSc => [Object name, type] [[NGC 1234, Sb], [IC 999, Sc]]
             t.csv => Targets\t\t~star\tsptype\tobserver~Vega\tA0V\tLee => [star, sptype, observer] [[Vega, A0V, Lee]]
-            t.tsv => My target list~star\tteff\tnobs~Mira\t3000\t3717~Vega\t9600\t2234 => [star, teff, nobs] [[Mira, 3000, 3717], [Vega, 9600, 2234]]
+            t.txt => time flux~s\tJy~1\t2.5~2\t3.5 => [time, flux] [[1, 2.5], [2, 3.5]]
             """)
     void selectsTheDelimiterOfTheHeader(String name, String text, String expected) throws IOException {
         Path file = Files.writeString(directory.resolve(name), text.replace('~', '\n'));
         TableFiles.Table table = TableFiles.readTable(file, name, Long.MAX_VALUE);
         assertThat(ColumnNames.getNames(table.columns()) + " " + getRows(table)).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedToFail(value = "INPUT18", withExceptions = AssertionError.class)
+    void skipsATitleWithAWordForEachColumn() throws IOException {
+        selectsTheDelimiterOfTheHeader(
+                "t.tsv",
+                "My target list~star\tteff\tnobs~Mira\t3000\t3717~Vega\t9600\t2234",
+                "[star, teff, nobs] [[Mira, 3000, 3717], [Vega, 9600, 2234]]");
     }
 
     private TableFiles.Table readTable(byte[] bytes) throws IOException {

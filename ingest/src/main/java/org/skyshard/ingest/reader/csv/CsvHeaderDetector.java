@@ -56,17 +56,11 @@ public final class CsvHeaderDetector {
                 return false;
             }
             return isCommented
-                    ? other.isCommented
-                            && matchingRowCount >= other.matchingRowCount
-                            && (header.delimiter() == Delimiter.TAB
-                                    || header.names().lineNumber()
-                                            >= other.header.names().lineNumber())
-                    : header.delimiter() == Delimiter.TAB
-                            && hasLabels
-                            && !other.isCommented
-                            && matchingRowCount + 1 == other.matchingRowCount
-                            && header.names().lineNumber()
-                                    > other.header.names().lineNumber();
+                    && other.isCommented
+                    && matchingRowCount >= other.matchingRowCount
+                    && (header.delimiter() == Delimiter.TAB
+                            || header.names().lineNumber()
+                                    >= other.header.names().lineNumber());
         }
     }
 
