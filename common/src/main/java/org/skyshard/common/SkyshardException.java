@@ -37,6 +37,10 @@ public class SkyshardException extends RuntimeException {
             case InternalError _
             when String.valueOf(failure.getMessage()).contains("unsafe memory access") ->
                 new SkyshardException(ErrorCode.CORRUPT_DATA, "a mapped file is truncated or unreadable", failure);
+            // One reader's failure evicts and unmaps a file that others are still reading.
+            case IllegalStateException _
+            when "Already closed".equals(failure.getMessage()) ->
+                new SkyshardException(ErrorCode.UNAVAILABLE, "a file or buffer was closed during a read", failure);
             case OutOfMemoryError _ ->
                 new SkyshardException(ErrorCode.RESOURCE_EXHAUSTED, "out of memory: " + failure.getMessage(), failure);
             default -> new SkyshardException(ErrorCode.INTERNAL, "internal error: " + failure, failure);
