@@ -7,4 +7,5 @@
 - **Fix.** They include the job's end time, which the list of a user's personal tables now also stores.
 - **Cost.** One optional field. Stored layouts are measured once more. Each query on a small personal table of an earlier version pins it, which takes metadata writes.
   A range request without `If-Range`, as from `curl -C -`, does not say which result it continues, so the server cannot protect it.
+- **Unexplained.** After the fix, the reproduction with a restore passed twice and failed once. That failure was not examined.
 - **Tests.** `AsyncQueryTest.restartsADownloadIfItsJobHasRunAgain`, `ResultTablesTest.distinguishesTwoExecutionsOfOneJob`.
