@@ -24,7 +24,7 @@ ROOT = Path(__file__).resolve().parents[2]
 NODE_IDS = ("coordinator-0", "coordinator-1", "worker-0", "worker-1", "worker-2", "metadata-0")
 TIMEOUT_SECONDS = 600
 # The last third of the run may exceed the middle third by half, and by this much.
-GROWTH_ALLOWANCES = {"heap MB": 30, "direct MB": 30, "threads": 30, "descriptors": 100, "files": 300}
+GROWTH_TOLERANCES = {"heap MB": 30, "direct MB": 30, "threads": 30, "descriptors": 100, "files": 300}
 
 
 def run_command(*arguments: object) -> str:
@@ -109,10 +109,10 @@ def list_growing_resources(samples: list[dict[str, dict[str, float]]]) -> list[s
     third = len(samples) // 3
     failures = []
     for node_id in NODE_IDS:
-        for name, allowance in GROWTH_ALLOWANCES.items():
+        for name, tolerance in GROWTH_TOLERANCES.items():
             middle, last = (min(sample[node_id][name] for sample in part) for part in (samples[third:-third], samples[-third:]))
             print(f"{node_id} {name}: {middle:.0f}, then {last:.0f}")
-            if last > 1.5 * middle + allowance:
+            if last > 1.5 * middle + tolerance:
                 failures.append(f"{node_id} {name} grew from {middle:.0f} to {last:.0f}")
     return failures
 

@@ -26,8 +26,8 @@ import org.skyshard.cluster.registry.KnownWorkers;
 import org.skyshard.cluster.registry.OnDemandMembership;
 import org.skyshard.cluster.release.CatalogStore;
 import org.skyshard.cluster.rpc.GrpcChannels;
-import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.rpc.NodeCalls;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.security.NodeCredentials;
 import org.skyshard.cluster.transfer.DamageForwarder;
@@ -56,7 +56,7 @@ public final class ClusterAdministration implements AutoCloseable {
         for (NodeInfo coordinator : membership.getCoordinators()) {
             try {
                 ReplicationReport report = ReplicationServiceGrpc.newBlockingStub(
-                                channels.getChannel(coordinator, Lane.BULK))
+                                channels.getChannel(coordinator, PriorityClass.BULK))
                         .withDeadlineAfter(Duration.ofSeconds(20))
                         .getReplicationReport(EmptyMessage.getDefaultInstance());
                 if (countUnresponsiveWorkers(report) == 0) {
@@ -157,7 +157,8 @@ public final class ClusterAdministration implements AutoCloseable {
                                 worker -> NodeCalls.callWhileRegistered(
                                         membership,
                                         worker,
-                                        () -> ReplicaServiceGrpc.newBlockingStub(channels.getChannel(worker, Lane.BULK))
+                                        () -> ReplicaServiceGrpc.newBlockingStub(
+                                                        channels.getChannel(worker, PriorityClass.BULK))
                                                 .verifyReplicas(release)))
                                 .stream())
                         .flatMap(response -> response.getUnrepairedList().stream())
@@ -175,7 +176,7 @@ public final class ClusterAdministration implements AutoCloseable {
     }
 
     private DrainServiceGrpc.DrainServiceBlockingStub createDrainStub(NodeInfo coordinator) {
-        return DrainServiceGrpc.newBlockingStub(channels.getChannel(coordinator, Lane.BULK))
+        return DrainServiceGrpc.newBlockingStub(channels.getChannel(coordinator, PriorityClass.BULK))
                 .withDeadlineAfter(Duration.ofSeconds(20));
     }
 

@@ -11,7 +11,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReplicaServiceGrpc;
 import org.skyshard.cluster.proto.ReplicaStatusRequest;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -45,7 +45,7 @@ final class VersionCheck {
      * expired yet, has no method of the service, and then gains all at once.
      */
     private static boolean isOutdated(NodeInfo worker, RpcChannels channels) {
-        var stub = ReplicaServiceGrpc.newBlockingStub(channels.getChannel(worker, Lane.BULK))
+        var stub = ReplicaServiceGrpc.newBlockingStub(channels.getChannel(worker, PriorityClass.BULK))
                 .withDeadlineAfter(PROBE_TIMEOUT);
         Runnable statusCall = () -> stub.getReplicaStatus(ReplicaStatusRequest.getDefaultInstance());
         return isUnimplemented(statusCall)

@@ -7,17 +7,17 @@ public final class Backlogs {
     /** A shorter backlog finishes before another worker could attach to it. */
     private static final long TRANSFER_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
-    private static final long TRANSFER_NANOS_PER_RIDER = TimeUnit.MILLISECONDS.toNanos(6);
+    private static final long TRANSFER_NANOS_PER_ATTACHED_SCAN = TimeUnit.MILLISECONDS.toNanos(6);
 
     private static final long MINIMUM_LASTING_EXCESS_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
     private static final int LASTING_RATIO = 3;
 
     private Backlogs() {}
 
-    /** Each transfer starts a task for every rider, so a worker that still has work takes chunks only from a much slower one. */
-    public static boolean justifiesTransfer(long backlogNanos, long successorBacklogNanos, int riderCount) {
+    /** Each transfer starts a task for every attached scan, so a worker that still has work takes chunks only from a much slower one. */
+    public static boolean justifiesTransfer(long backlogNanos, long successorBacklogNanos, int attachedScanCount) {
         return successorBacklogNanos == 0
-                ? backlogNanos > TRANSFER_NANOS + riderCount * TRANSFER_NANOS_PER_RIDER
+                ? backlogNanos > TRANSFER_NANOS + attachedScanCount * TRANSFER_NANOS_PER_ATTACHED_SCAN
                 : isLasting(backlogNanos, successorBacklogNanos);
     }
 

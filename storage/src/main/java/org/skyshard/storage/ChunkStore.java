@@ -22,7 +22,7 @@ import org.skyshard.storage.file.OpenFile;
 import org.skyshard.storage.file.ReadAdvisor;
 import org.skyshard.storage.file.StorageOptions;
 import org.skyshard.storage.proto.FileEntry;
-import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.IdIndex;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.ReplicatedTable;
@@ -32,7 +32,7 @@ import org.skyshard.storage.scan.ScanStore;
 
 /**
  * Reads the release files under one worker's file store. Any read may throw {@code CorruptFileException}; once the file is
- * replaced, new visits read the replacement. Thread-safe.
+ * replaced, new chunk reads read the replacement. Thread-safe.
  */
 public final class ChunkStore implements AutoCloseable {
     /** Bounds the reads that one request puts in the disk's queue at once. */
@@ -58,9 +58,9 @@ public final class ChunkStore implements AutoCloseable {
         return scans;
     }
 
-    /** Starts a visit that reads only the pages of the requested rows. It does no I/O yet. */
-    public ChunkVisit openLookup(ReleaseManifest manifest, int chunkId, LookupBudget budget) {
-        return new ChunkVisit(
+    /** Starts a chunk read that reads only the pages of the requested rows. It does no I/O yet. */
+    public ChunkRead openLookup(ReleaseManifest manifest, int chunkId, LookupBudget budget) {
+        return new ChunkRead(
                 manifest,
                 chunkId,
                 lookupBytes,

@@ -38,7 +38,7 @@ import org.skyshard.storage.file.OpenFile;
 import org.skyshard.storage.file.StorageOptions;
 import org.skyshard.storage.file.StorageOptions.ScanMode;
 import org.skyshard.storage.proto.FileEntry;
-import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.ChunkWriter;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.RowLocation;
@@ -130,10 +130,10 @@ class ChunkStoreTest {
     @Test
     void lookupReadsOnePageAndOneDirectoryBlock() {
         try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS);
-                ChunkVisit visit = store.openLookup(manifest, DENSE_CHUNK, new LookupBudget())) {
-            assertThat(visit.getTable("star").getRowCount()).isGreaterThan(2000);
-            visit.getTable("star").openColumn(1).read(1500, 1);
-            assertThat(visit.getBytesRead()).isBetween(8192L, 8300L + 16 * 40);
+                ChunkRead chunkRead = store.openLookup(manifest, DENSE_CHUNK, new LookupBudget())) {
+            assertThat(chunkRead.getTable("star").getRowCount()).isGreaterThan(2000);
+            chunkRead.getTable("star").openColumn(1).read(1500, 1);
+            assertThat(chunkRead.getBytesRead()).isBetween(8192L, 8300L + 16 * 40);
             assertThat(store.openReplicatedTable(manifest, "field"))
                     .isSameAs(store.openReplicatedTable(manifest, "field"));
             assertThat(readColumn(store.openReplicatedTable(manifest, "field"), 3))
@@ -197,17 +197,17 @@ class ChunkStoreTest {
     @Test
     void interruptedReaderDoesNotAffectOthers() {
         try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS);
-                ChunkVisit visit = store.openLookup(manifest, DENSE_CHUNK, new LookupBudget())) {
-            List<Object> expected = readColumn(visit.getTable("star"), 1);
+                ChunkRead chunkRead = store.openLookup(manifest, DENSE_CHUNK, new LookupBudget())) {
+            List<Object> expected = readColumn(chunkRead.getTable("star"), 1);
             Thread.currentThread().interrupt();
-            assertThatThrownBy(() -> readColumn(visit.getTable("star"), 1))
+            assertThatThrownBy(() -> readColumn(chunkRead.getTable("star"), 1))
                     .isInstanceOfSatisfying(
                             SkyshardException.class,
                             e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
             assertThat(Thread.interrupted()).isTrue();
-            assertThat(readColumn(visit.getTable("star"), 1)).isEqualTo(expected);
+            assertThat(readColumn(chunkRead.getTable("star"), 1)).isEqualTo(expected);
             store.evictFiles("");
-            assertThat(readColumn(visit.getTable("star"), 1)).isEqualTo(expected);
+            assertThat(readColumn(chunkRead.getTable("star"), 1)).isEqualTo(expected);
         }
     }
 

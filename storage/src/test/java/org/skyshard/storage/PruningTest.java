@@ -28,7 +28,7 @@ import org.skyshard.storage.file.StorageOptions;
 import org.skyshard.storage.pruning.ChunkPruner;
 import org.skyshard.storage.pruning.RowConstraint;
 import org.skyshard.storage.pruning.SlicePlanner;
-import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkRead;
 
 class PruningTest {
     private static final double INFINITY = Double.POSITIVE_INFINITY;
@@ -153,8 +153,8 @@ class PruningTest {
         Map<Integer, List<Slice>> slices = checkConstraint(null, _ -> true);
         assertThat(countParentRows(slices)).isEqualTo(release.parents.size());
         slices.forEach((chunk, list) -> {
-            try (ChunkVisit visit = store.openLookup(release.manifest, chunk, new LookupBudget())) {
-                int[] offsets = visit.getChildOffsets("epoch");
+            try (ChunkRead chunkRead = store.openLookup(release.manifest, chunk, new LookupBudget())) {
+                int[] offsets = chunkRead.getChildOffsets("epoch");
                 assertThat(list)
                         .allMatch(slice ->
                                 slice.endRow() - slice.firstRow() + offsets[slice.endRow()] - offsets[slice.firstRow()]
@@ -193,8 +193,8 @@ class PruningTest {
     private static Map<Integer, List<Slice>> findSlices(List<RowConstraint> constraints) {
         Map<Integer, List<Slice>> slices = new HashMap<>();
         for (int chunk : pruner.findChunks("star", constraints).toArray()) {
-            try (ChunkVisit visit = store.openLookup(release.manifest, chunk, new LookupBudget())) {
-                slices.put(chunk, SlicePlanner.findSlices(visit, "star", List.of("epoch"), constraints, 1000));
+            try (ChunkRead chunkRead = store.openLookup(release.manifest, chunk, new LookupBudget())) {
+                slices.put(chunk, SlicePlanner.findSlices(chunkRead, "star", List.of("epoch"), constraints, 1000));
             }
         }
         return slices;

@@ -28,7 +28,7 @@ import org.skyshard.storage.file.LookupBudget;
 import org.skyshard.storage.file.StorageOptions;
 import org.skyshard.storage.file.StorageOptions.ScanMode;
 import org.skyshard.storage.parquet.ParquetWriter;
-import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.ChunkWriter;
 import org.skyshard.storage.release.IdKeys;
 import org.skyshard.storage.release.ManifestBuilder;
@@ -125,8 +125,8 @@ final class StorageBenchmark {
             ChunkStore store, ReleaseManifest manifest, String name, int columnCount, int rowCount) {
         Random random = new Random(3);
         for (int count = 0; count < 5000; count++) {
-            try (ChunkVisit visit = store.openLookup(manifest, random.nextInt(CHUNK_COUNT), new LookupBudget())) {
-                TableData table = visit.getTable(name);
+            try (ChunkRead chunkRead = store.openLookup(manifest, random.nextInt(CHUNK_COUNT), new LookupBudget())) {
+                TableData table = chunkRead.getTable(name);
                 int row = random.nextInt(table.getRowCount() - rowCount);
                 for (int column = 0; column < columnCount; column++) {
                     table.openColumn(column).read(row, rowCount);

@@ -22,7 +22,7 @@ import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.storage.file.LookupBudget;
 import org.skyshard.storage.file.StorageOptions;
-import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.ChunkWriter;
 import org.skyshard.storage.release.LookupPlanner;
 import org.skyshard.storage.release.ManifestBuilder;
@@ -86,13 +86,14 @@ class WideLookupTest {
     /** Verifies the values, and returns the bytes read after the directory's root. */
     private static long readSlice(int firstRow, int rowCount, int columnCount) {
         try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS);
-                ChunkVisit visit = store.openLookup(manifest, 0, new LookupBudget())) {
+                ChunkRead chunkRead = store.openLookup(manifest, 0, new LookupBudget())) {
             List<Slice> slices = List.of(new Slice("star", firstRow, firstRow + rowCount, false));
             int[] columns = IntStream.range(0, columnCount).toArray();
-            LookupPlanner.chooseLayout(visit, slices, columns);
-            LookupPlanner.adviseSlices(visit, slices, "star", columns);
+            LookupPlanner.chooseLayout(chunkRead, slices, columns);
+            LookupPlanner.adviseSlices(chunkRead, slices, "star", columns);
             for (int column : columns) {
-                ColumnVector actual = visit.getTable("star").openColumn(column).read(firstRow, rowCount);
+                ColumnVector actual =
+                        chunkRead.getTable("star").openColumn(column).read(firstRow, rowCount);
                 assertThat(IntStream.range(0, rowCount)
                                 .mapToObj(actual::getObject)
                                 .toList())
@@ -100,7 +101,7 @@ class WideLookupTest {
                                 .mapToObj(rows.getColumn(column)::getObject)
                                 .toList());
             }
-            return visit.getBytesRead();
+            return chunkRead.getBytesRead();
         }
     }
 }

@@ -22,14 +22,14 @@ import org.skyshard.exchange.partial.RowGroupMeasurer;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
-import org.skyshard.exchange.protocol.ExpediteRequest;
-import org.skyshard.exchange.protocol.ExpediteResponse;
 import org.skyshard.exchange.protocol.FrameIndex;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
 import org.skyshard.exchange.protocol.MeasureRowGroupsRequest;
 import org.skyshard.exchange.protocol.MeasureRowGroupsResponse;
 import org.skyshard.exchange.protocol.PersistPartialRequest;
 import org.skyshard.exchange.protocol.PersistPartialResponse;
+import org.skyshard.exchange.protocol.PrioritizeRequest;
+import org.skyshard.exchange.protocol.PrioritizeResponse;
 import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.protocol.YieldResponse;
 import org.skyshard.exchange.task.ExecutionThreads;
@@ -100,10 +100,10 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     }
 
     @Override
-    public void expediteScan(ExpediteRequest request, StreamObserver<ExpediteResponse> observer) {
+    public void prioritizeScan(PrioritizeRequest request, StreamObserver<PrioritizeResponse> observer) {
         RpcErrors.sendResponse(observer, () -> {
-            convoys.expediteScan(request);
-            return ExpediteResponse.getDefaultInstance();
+            convoys.prioritizeScan(request);
+            return PrioritizeResponse.getDefaultInstance();
         });
     }
 

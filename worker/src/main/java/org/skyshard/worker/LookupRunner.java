@@ -31,7 +31,7 @@ import org.skyshard.plan.Stages;
 import org.skyshard.storage.file.LookupBudget;
 import org.skyshard.storage.pruning.RowConstraint;
 import org.skyshard.storage.pruning.SlicePlanner;
-import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.LookupPlanner;
 import org.skyshard.storage.release.ReleaseManifest;
 
@@ -48,7 +48,7 @@ final class LookupRunner implements ChunkTaskRunner {
     /** With more requested rows in a chunk, starting a slice for each would cost more than it saves. */
     private static final int MAXIMUM_SEPARATE_ROW_COUNT = 256;
 
-    private record PlannedChunk(ChunkVisit visit, List<Slice> slices) {}
+    private record PlannedChunk(ChunkRead chunkRead, List<Slice> slices) {}
 
     private final WorkerStorage storage;
 
@@ -144,11 +144,11 @@ final class LookupRunner implements ChunkTaskRunner {
 
         private void executeChunk(int chunk) {
             PlannedChunk planned = Objects.requireNonNullElseGet(plannedChunks.remove(chunk), () -> planChunk(chunk));
-            try (ChunkVisit visit = planned.visit()) {
+            try (ChunkRead chunkRead = planned.chunkRead()) {
                 for (Slice slice : planned.slices()) {
                     task.checkCancelled();
                     task.reserveBatchMemory(columnCount, slice.endRow() - slice.firstRow());
-                    scan.execute(visit, slice, List.of(instance));
+                    scan.execute(chunkRead, slice, List.of(instance));
                     SkyshardException failure = instance.getFailure();
                     if (failure != null) {
                         throw failure;
@@ -158,32 +158,33 @@ final class LookupRunner implements ChunkTaskRunner {
                     }
                 }
             } finally {
-                task.addBytesRead(planned.visit().getBytesRead());
+                task.addBytesRead(planned.chunkRead().getBytesRead());
             }
         }
 
-        /** Finds the chunk's slices and starts their reads. A lookup's visit holds nothing that must be released. */
+        /** Finds the chunk's slices and starts their reads. A lookup's chunk read holds nothing that must be released. */
         private PlannedChunk planChunk(int chunk) {
-            ChunkVisit visit = storage.openLookup(manifest, chunk, budget);
-            List<Slice> slices = findSlices(visit, rowsByChunk.get(chunk));
+            ChunkRead chunkRead = storage.openLookup(manifest, chunk, budget);
+            List<Slice> slices = findSlices(chunkRead, rowsByChunk.get(chunk));
             int[] parentColumns = columnsByTable.get(stage.getSliceTable());
             if (readsOnlySlices && parentColumns != null && !slices.isEmpty()) {
-                LookupPlanner.chooseLayout(visit, slices, parentColumns);
+                LookupPlanner.chooseLayout(chunkRead, slices, parentColumns);
             }
             if (needsAdvice()) {
-                columnsByTable.forEach((table, columns) -> LookupPlanner.adviseSlices(visit, slices, table, columns));
+                columnsByTable.forEach(
+                        (table, columns) -> LookupPlanner.adviseSlices(chunkRead, slices, table, columns));
             }
-            return new PlannedChunk(visit, slices);
+            return new PlannedChunk(chunkRead, slices);
         }
 
-        private List<Slice> findSlices(ChunkVisit visit, @Nullable ChunkRows requested) {
+        private List<Slice> findSlices(ChunkRead chunkRead, @Nullable ChunkRows requested) {
             List<RowConstraint> constraints = new ArrayList<>(stageConstraints);
             if (requested != null) {
                 constraints.addFirst(
                         new RowConstraint.Rows(stage.getSliceTable(), Ints.toArray(requested.getRowsList())));
             }
-            List<Slice> slices =
-                    SlicePlanner.findSlices(visit, stage.getSliceTable(), childTables, constraints, SLICE_ROW_COUNT);
+            List<Slice> slices = SlicePlanner.findSlices(
+                    chunkRead, stage.getSliceTable(), childTables, constraints, SLICE_ROW_COUNT);
             return requested != null && childTables.isEmpty() && requested.getRowsCount() <= MAXIMUM_SEPARATE_ROW_COUNT
                     ? removeGaps(slices, new TreeSet<>(requested.getRowsList()))
                     : slices;

@@ -6,7 +6,7 @@ import java.util.Map;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.replica.WorkerReleases;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
@@ -57,7 +57,7 @@ record PeerIdLocator(Membership membership, RpcChannels channels, WorkerReleases
                 NodeInfo worker = membership.findNode(workerId).orElse(null);
                 if (worker != null) {
                     return RpcErrors.invokeCall(
-                            () -> ChunkServiceGrpc.newBlockingStub(channels.getChannel(worker, Lane.BULK))
+                            () -> ChunkServiceGrpc.newBlockingStub(channels.getChannel(worker, PriorityClass.BULK))
                                     .withDeadlineAfter(CALL_TIMEOUT)
                                     .locateIds(request));
                 }

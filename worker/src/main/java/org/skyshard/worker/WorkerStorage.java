@@ -24,7 +24,7 @@ import org.skyshard.storage.ChunkStore;
 import org.skyshard.storage.file.CorruptFileException;
 import org.skyshard.storage.file.LookupBudget;
 import org.skyshard.storage.file.StorageOptions;
-import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.QueryManifests;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.RowLocation;
@@ -96,7 +96,7 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
                 Math.ceilDiv(CONCURRENT_INDEX_REQUEST_COUNT, Math.max(1, request.getStageTaskCount())));
     }
 
-    ChunkVisit openLookup(ReleaseManifest manifest, int chunk, LookupBudget budget) {
+    ChunkRead openLookup(ReleaseManifest manifest, int chunk, LookupBudget budget) {
         return store.openLookup(manifest, chunk, budget);
     }
 

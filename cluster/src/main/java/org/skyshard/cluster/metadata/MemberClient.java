@@ -21,8 +21,6 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileBlocks;
-import org.skyshard.cluster.proto.Allowance;
-import org.skyshard.cluster.proto.AllowanceRequest;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.FileBlock;
 import org.skyshard.cluster.proto.FlagRequest;
@@ -31,6 +29,8 @@ import org.skyshard.cluster.proto.ForceRequest;
 import org.skyshard.cluster.proto.MemberServiceGrpc;
 import org.skyshard.cluster.proto.MemberState;
 import org.skyshard.cluster.proto.ProbeRequest;
+import org.skyshard.cluster.proto.Quota;
+import org.skyshard.cluster.proto.QuotaRequest;
 import org.skyshard.cluster.proto.ShutdownRecord;
 import org.skyshard.cluster.rpc.GrpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
@@ -41,7 +41,7 @@ import org.skyshard.common.SkyshardException;
 /** Calls the control service of the metadata members. Thread-safe. */
 public final class MemberClient implements AutoCloseable {
     private static final Duration SELECTION_TIMEOUT = Duration.ofSeconds(1);
-    private static final Duration ALLOWANCE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration QUOTA_TIMEOUT = Duration.ofSeconds(5);
 
     private final List<MemberAddress> members;
     private final GrpcChannels channels;
@@ -101,13 +101,13 @@ public final class MemberClient implements AutoCloseable {
     }
 
     /** Returns the first answer, or {@code maximumBytes} if there is none, as from members of an earlier version. */
-    long fetchAllowance(String path, long maximumBytes) {
-        AllowanceRequest request = AllowanceRequest.newBuilder()
+    long fetchQuota(String path, long maximumBytes) {
+        QuotaRequest request = QuotaRequest.newBuilder()
                 .setPath(path)
                 .setMaximumBytes(maximumBytes)
                 .build();
-        for (ListenableFuture<Allowance> answer : Futures.inCompletionOrder(members.stream()
-                .map(member -> createFutureStub(member, ALLOWANCE_TIMEOUT).getAllowance(request))
+        for (ListenableFuture<Quota> answer : Futures.inCompletionOrder(members.stream()
+                .map(member -> createFutureStub(member, QUOTA_TIMEOUT).getAllowance(request))
                 .toList())) {
             try {
                 return answer.get().getByteCount();

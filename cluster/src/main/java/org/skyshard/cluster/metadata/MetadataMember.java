@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.node.DirectoryLock;
-import org.skyshard.cluster.proto.Allowance;
-import org.skyshard.cluster.proto.AllowanceRequest;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.FileBlock;
 import org.skyshard.cluster.proto.FlagRequest;
@@ -31,6 +29,8 @@ import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberServiceGrpc;
 import org.skyshard.cluster.proto.MemberState;
 import org.skyshard.cluster.proto.ProbeRequest;
+import org.skyshard.cluster.proto.Quota;
+import org.skyshard.cluster.proto.QuotaRequest;
 import org.skyshard.cluster.proto.ShutdownRecord;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.rpc.RpcServer;
@@ -471,14 +471,14 @@ public final class MetadataMember implements AutoCloseable {
         }
 
         @Override
-        public void getAllowance(AllowanceRequest request, StreamObserver<Allowance> observer) {
+        public void getAllowance(QuotaRequest request, StreamObserver<Quota> observer) {
             RpcErrors.sendResponse(observer, () -> {
                 EmbeddedZooKeeper running = zooKeeper;
                 if (running == null || !isServing()) {
                     throw new SkyshardException(ErrorCode.UNAVAILABLE, "this member is not part of a quorum");
                 }
-                return Allowance.newBuilder()
-                        .setByteCount(HeapAllowance.computeAllowance(
+                return Quota.newBuilder()
+                        .setByteCount(HeapQuota.computeQuota(
                                 running.getTree(), request.getPath(), smallestHeapBytes, request.getMaximumBytes()))
                         .build();
             });

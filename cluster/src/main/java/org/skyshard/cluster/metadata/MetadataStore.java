@@ -25,7 +25,7 @@ public interface MetadataStore {
      * Returns the bytes of the members' heap, up to {@code maximumBytes}, by which the subtree at {@code path} may grow without
      * displacing others. Commits do not enforce it. It is {@code maximumBytes} if no member tells.
      */
-    default long fetchAllowance(String path, long maximumBytes) {
+    default long fetchQuota(String path, long maximumBytes) {
         return maximumBytes;
     }
 

@@ -68,8 +68,8 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     }
 
     @Override
-    public long fetchAllowance(String path, long maximumBytes) {
-        return isConnected() ? session.getMemberClient().fetchAllowance(path, maximumBytes) : maximumBytes;
+    public long fetchQuota(String path, long maximumBytes) {
+        return isConnected() ? session.getMemberClient().fetchQuota(path, maximumBytes) : maximumBytes;
     }
 
     @Override

@@ -20,7 +20,7 @@ import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.ReplicaServiceGrpc;
 import org.skyshard.cluster.registry.NodeRegistration;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;
@@ -44,7 +44,7 @@ public record ReleaseServices(
     public static final int HUNG_FILE_TIMEOUT_FACTOR = 5;
 
     public ReplicaServiceGrpc.ReplicaServiceBlockingStub createReplicaStub(NodeInfo worker) {
-        return ReplicaServiceGrpc.newBlockingStub(channels.getChannel(worker, Lane.BULK));
+        return ReplicaServiceGrpc.newBlockingStub(channels.getChannel(worker, PriorityClass.BULK));
     }
 
     /** Returns a local file that blocks a load. */

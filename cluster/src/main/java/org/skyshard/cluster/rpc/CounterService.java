@@ -20,7 +20,7 @@ public final class CounterService extends CounterServiceGrpc.CounterServiceImplB
     /** Fetches the counters of any coordinator or worker. */
     public static Map<String, Long> fetchCounters(RpcChannels channels, NodeInfo node) {
         return RpcErrors.invokeCall(
-                        () -> CounterServiceGrpc.newBlockingStub(channels.getChannel(node, Lane.INTERACTIVE))
+                        () -> CounterServiceGrpc.newBlockingStub(channels.getChannel(node, PriorityClass.INTERACTIVE))
                                 .withDeadlineAfter(Duration.ofSeconds(5))
                                 .getCounters(EmptyMessage.getDefaultInstance()))
                 .getValuesMap();

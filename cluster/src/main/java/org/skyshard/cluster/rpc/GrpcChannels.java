@@ -33,7 +33,7 @@ import org.skyshard.common.SkyshardException;
 public final class GrpcChannels implements RpcChannels, AutoCloseable {
     private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private record Target(String nodeId, long incarnation, String host, int port, Lane lane) {}
+    private record Target(String nodeId, long incarnation, String host, int port, PriorityClass priorityClass) {}
 
     private record Connection(ManagedChannel channel, AtomicLong lastReconnectNanos) {}
 
@@ -59,13 +59,13 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
     }
 
     @Override
-    public Channel getChannel(NodeInfo node, Lane lane) {
-        return getChannel(new Target(node.id(), node.incarnation(), node.host(), node.rpcPort(), lane));
+    public Channel getChannel(NodeInfo node, PriorityClass priorityClass) {
+        return getChannel(new Target(node.id(), node.incarnation(), node.host(), node.rpcPort(), priorityClass));
     }
 
     @Override
     public Channel getChannel(String nodeId, HostAndPort address) {
-        return getChannel(new Target(nodeId, 0, address.getHost(), address.getPort(), Lane.BULK));
+        return getChannel(new Target(nodeId, 0, address.getHost(), address.getPort(), PriorityClass.BULK));
     }
 
     private Channel getChannel(Target target) {
@@ -84,9 +84,9 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
     private Connection createConnection(Target target) {
         Metadata headers = new Metadata();
         headers.put(RpcServer.TARGET_NODE_KEY, target.nodeId());
-        headers.put(RpcServer.LANE_KEY, target.lane().name());
+        headers.put(RpcServer.PRIORITY_CLASS_KEY, target.priorityClass().name());
         NettyChannelBuilder builder = NettyChannelBuilder.forAddress(target.host(), target.port(), channelCredentials);
-        if (target.lane() == Lane.INTERACTIVE) {
+        if (target.priorityClass() == PriorityClass.INTERACTIVE) {
             builder.eventLoopGroup(getInteractiveEventLoops()).channelType(NioSocketChannel.class);
         }
         ManagedChannel channel = builder.overrideAuthority(NodeCredentials.NODE_DNS_NAME)
@@ -98,7 +98,7 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, 10_000)
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
                 .maxInboundMetadataSize(RpcServer.MAX_METADATA_BYTES)
-                .idleTimeout(target.lane() == Lane.INTERACTIVE ? 600 : 60, TimeUnit.SECONDS)
+                .idleTimeout(target.priorityClass() == PriorityClass.INTERACTIVE ? 600 : 60, TimeUnit.SECONDS)
                 .keepAliveTime(10, TimeUnit.SECONDS)
                 .keepAliveTimeout(20, TimeUnit.SECONDS)
                 .build();

@@ -16,7 +16,7 @@ public interface RpcChannels {
      * connects on first use and disconnects when idle. Calls fail at once when the node refuses connections, but have no
      * default deadline: set one.
      */
-    Channel getChannel(NodeInfo node, Lane lane);
+    Channel getChannel(NodeInfo node, PriorityClass priorityClass);
 
     /** Returns a bulk channel to the server at {@code address}, which must identify itself as {@code nodeId}. */
     Channel getChannel(String nodeId, HostAndPort address);

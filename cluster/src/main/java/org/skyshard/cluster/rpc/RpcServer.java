@@ -35,11 +35,12 @@ public final class RpcServer implements AutoCloseable {
     static final Metadata.Key<String> TARGET_NODE_KEY =
             Metadata.Key.of("skyshard-node", Metadata.ASCII_STRING_MARSHALLER);
 
-    static final Metadata.Key<String> LANE_KEY = Metadata.Key.of("skyshard-lane", Metadata.ASCII_STRING_MARSHALLER);
+    static final Metadata.Key<String> PRIORITY_CLASS_KEY =
+            Metadata.Key.of("skyshard-lane", Metadata.ASCII_STRING_MARSHALLER);
 
     static final int MAX_METADATA_BYTES = 256 << 10;
 
-    /** A service with a method that never blocks. Its calls in {@link Lane#INTERACTIVE} run on the network thread, ahead of queued bulk calls. */
+    /** A service with a method that never blocks. Its calls in {@link PriorityClass#INTERACTIVE} run on the network thread, ahead of queued bulk calls. */
     public interface InteractiveService {
         MethodDescriptor<?, ?> getNonBlockingMethod();
     }
@@ -117,7 +118,7 @@ public final class RpcServer implements AutoCloseable {
         @Override
         public <Q, R> Executor getExecutor(ServerCall<Q, R> call, Metadata headers) {
             if (nonBlockingMethods.contains(call.getMethodDescriptor().getFullMethodName())
-                    && Lane.INTERACTIVE.name().equals(headers.get(LANE_KEY))) {
+                    && PriorityClass.INTERACTIVE.name().equals(headers.get(PRIORITY_CLASS_KEY))) {
                 return MoreExecutors.directExecutor();
             }
             return diskBoundServices.contains(call.getMethodDescriptor().getServiceName())

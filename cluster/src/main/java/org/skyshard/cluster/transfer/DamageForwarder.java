@@ -11,7 +11,7 @@ import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.JobRepairServiceGrpc;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.SkyshardException;
 import org.slf4j.Logger;
@@ -50,7 +50,7 @@ public final class DamageForwarder {
         Collections.shuffle(coordinators);
         for (NodeInfo coordinator : coordinators) {
             try {
-                var _ = JobRepairServiceGrpc.newBlockingStub(channels.getChannel(coordinator, Lane.BULK))
+                var _ = JobRepairServiceGrpc.newBlockingStub(channels.getChannel(coordinator, PriorityClass.BULK))
                         .withDeadlineAfter(CALL_TIMEOUT)
                         .reportDamagedFile(FileReferenceMessage.newBuilder()
                                 .setName(fileName)

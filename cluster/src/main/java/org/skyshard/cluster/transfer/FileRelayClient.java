@@ -11,8 +11,8 @@ import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.FileBlock;
 import org.skyshard.cluster.proto.FileRelayServiceGrpc;
-import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.rpc.NodeCalls;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -86,7 +86,7 @@ public record FileRelayClient(
 
     /** The timeout covers two transfers: to or from the peer, and between the peer and the workers. */
     private FileRelayServiceGrpc.FileRelayServiceBlockingV2Stub createStub(NodeInfo peer, FileInfo file) {
-        return FileRelayServiceGrpc.newBlockingV2Stub(channels.getChannel(peer, Lane.BULK))
+        return FileRelayServiceGrpc.newBlockingV2Stub(channels.getChannel(peer, PriorityClass.BULK))
                 .withDeadlineAfter(
                         GrpcRemoteFiles.computeTimeout(file.sizeBytes()).multipliedBy(2));
     }

@@ -25,8 +25,8 @@ import org.skyshard.cluster.proto.ListFilesRequest;
 import org.skyshard.cluster.proto.ReadFileRequest;
 import org.skyshard.cluster.proto.VerifyFileRequest;
 import org.skyshard.cluster.proto.VerifyFileResponse;
-import org.skyshard.cluster.rpc.Lane;
 import org.skyshard.cluster.rpc.NodeCalls;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -189,6 +189,6 @@ public final class GrpcRemoteFiles implements RemoteFiles {
     }
 
     private FileServiceGrpc.FileServiceBlockingV2Stub createStub(NodeInfo node) {
-        return FileServiceGrpc.newBlockingV2Stub(channels.getChannel(node, Lane.BULK));
+        return FileServiceGrpc.newBlockingV2Stub(channels.getChannel(node, PriorityClass.BULK));
     }
 }

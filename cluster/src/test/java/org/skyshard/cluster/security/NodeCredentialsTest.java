@@ -26,7 +26,7 @@ import org.skyshard.cluster.proto.CounterServiceGrpc;
 import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.rpc.CounterService;
 import org.skyshard.cluster.rpc.GrpcChannels;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.setting.Settings;
 
 @Isolated("ZooKeeper selects its transport by a system property")
@@ -108,7 +108,7 @@ class NodeCredentialsTest {
                 try (GrpcChannels channels = new GrpcChannels(rejected);
                         ZooKeeperStore store = new ZooKeeperStore(addresses, SESSION_TIMEOUT, rejected)) {
                     assertThatThrownBy(() -> CounterServiceGrpc.newBlockingStub(
-                                            channels.getChannel(worker.getLocalNode(), Lane.INTERACTIVE))
+                                            channels.getChannel(worker.getLocalNode(), PriorityClass.INTERACTIVE))
                                     .getCounters(EmptyMessage.getDefaultInstance()))
                             .hasMessageContaining("UNAVAILABLE");
                     return assertThatThrownBy(() -> store.listChildren("/")).hasMessageContaining("no metadata quorum");

@@ -3,7 +3,7 @@ package org.skyshard.common.chunk;
 import java.util.Arrays;
 import java.util.function.Supplier;
 
-/** One visit to one chunk, shared by the threads that execute its slices. */
+/** One chunk read to one chunk, shared by the threads that execute its slices. */
 public interface ChunkData {
     int getChunkId();
 
@@ -24,6 +24,6 @@ public interface ChunkData {
         return Arrays.copyOfRange(getChildOffsets(childTable), firstParent, endParent + 1);
     }
 
-    /** Returns the value for the key, computed once in this visit: for example, a neighbor index. */
+    /** Returns the value for the key, computed once in this chunk read: for example, a neighbor index. */
     <T> T getShared(Object key, Class<T> type, Supplier<T> supplier);
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.Counters;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
@@ -78,7 +78,7 @@ final class PeerClient {
     private QueryResult openResult(NodeInfo peer, ForwardedRequest request) {
         counters.getCounter("forwarded_requests").increment();
         BlockingClientCall<?, ResultHeader> call =
-                createStub(peer, Lane.INTERACTIVE).openResult(request);
+                createStub(peer, PriorityClass.INTERACTIVE).openResult(request);
         Runnable cancellation = () -> call.cancel("the result is no longer needed", null);
         try {
             ResultHeader header = readMessage(peer, call, QueryRouter.MAXIMUM_RESTART_AGE);
@@ -113,7 +113,7 @@ final class PeerClient {
                     ErrorCode.UNAVAILABLE,
                     "coordinator " + peer.id() + " runs a version that cannot forward a range of rows");
         }
-        BlockingClientCall<?, ResultFrame> call = createStub(peer, Lane.BULK)
+        BlockingClientCall<?, ResultFrame> call = createStub(peer, PriorityClass.BULK)
                 .readResult(header.getHandle().toBuilder()
                         .setFirstRow(firstRow)
                         .setRowCount(rowCount)
@@ -154,7 +154,8 @@ final class PeerClient {
         }
     }
 
-    private ForwardingServiceGrpc.ForwardingServiceBlockingV2Stub createStub(NodeInfo peer, Lane lane) {
-        return ForwardingServiceGrpc.newBlockingV2Stub(channels.getChannel(peer, lane));
+    private ForwardingServiceGrpc.ForwardingServiceBlockingV2Stub createStub(
+            NodeInfo peer, PriorityClass priorityClass) {
+        return ForwardingServiceGrpc.newBlockingV2Stub(channels.getChannel(peer, priorityClass));
     }
 }

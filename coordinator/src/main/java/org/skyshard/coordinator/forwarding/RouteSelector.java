@@ -11,7 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.release.ReleaseCatalog;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.protocol.ConnectivityRequest;
@@ -125,7 +125,7 @@ final class RouteSelector {
 
     private boolean isPeerConnected(NodeInfo peer) {
         try {
-            return ForwardingServiceGrpc.newBlockingStub(channels.getChannel(peer, Lane.INTERACTIVE))
+            return ForwardingServiceGrpc.newBlockingStub(channels.getChannel(peer, PriorityClass.INTERACTIVE))
                     .withDeadlineAfter(PEER_TIMEOUT)
                     .checkConnectivity(ConnectivityRequest.newBuilder()
                             .addAllWorkerIds(sampleSilentWorkers())

@@ -179,7 +179,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         long byteCount = stored.getPartsList().stream()
                 .mapToLong(FileReferenceMessage::getSizeBytes)
                 .sum();
-        boolean prefersFile = tableChange != null || !context.store().hasAllowance(query.user());
+        boolean prefersFile = tableChange != null || !context.store().hasQuota(query.user());
         Payload result = context.files().writeResult(lease.key().getId(), stored, prefersFile);
         Consumer<JobRecord.Builder> completion = record -> record.setPhase(JobRecord.Phase.COMPLETED)
                 .setEndTime(context.clock().getMillis())

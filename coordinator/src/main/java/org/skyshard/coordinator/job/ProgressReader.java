@@ -2,7 +2,7 @@ package org.skyshard.coordinator.job;
 
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobProgress;
@@ -45,7 +45,7 @@ record ProgressReader(JobContext context, JobSupervisor supervisor) {
                     .filter(node -> node.getProcessName().equals(record.getOwner()))
                     .findFirst()
                     .map(owner -> RpcErrors.invokeCall(() -> JobProgressServiceGrpc.newBlockingStub(
-                                    context.channels().getChannel(owner, Lane.INTERACTIVE))
+                                    context.channels().getChannel(owner, PriorityClass.INTERACTIVE))
                             .withDeadlineAfter(1, TimeUnit.SECONDS)
                             .getProgress(ProgressRequest.newBuilder()
                                     .setJobId(record.getId())

@@ -26,7 +26,7 @@ import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.release.ReleaseCatalog;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
@@ -277,14 +277,15 @@ final class ResultWriter implements AutoCloseable {
 
     private PersistPartialResponse persistPartial(Partial partial, NodeInfo holder, String name) {
         try {
-            return RpcErrors.invokeCall(() -> ChunkServiceGrpc.newBlockingStub(channels.getChannel(holder, Lane.BULK))
-                    // Allows for a disk that syncs 10 MB each second.
-                    .withDeadlineAfter(20 + partial.getByteCount() / 10_000_000, TimeUnit.SECONDS)
-                    .persistPartial(PersistPartialRequest.newBuilder()
-                            .setQueryId(key.getId())
-                            .setName(partial.getName())
-                            .setFileName(name)
-                            .build()));
+            return RpcErrors.invokeCall(
+                    () -> ChunkServiceGrpc.newBlockingStub(channels.getChannel(holder, PriorityClass.BULK))
+                            // Allows for a disk that syncs 10 MB each second.
+                            .withDeadlineAfter(20 + partial.getByteCount() / 10_000_000, TimeUnit.SECONDS)
+                            .persistPartial(PersistPartialRequest.newBuilder()
+                                    .setQueryId(key.getId())
+                                    .setName(partial.getName())
+                                    .setFileName(name)
+                                    .build()));
         } catch (SkyshardException e) {
             throw e.getCode().isRetryable() ? new UnreadablePartialException(partial, e) : e;
         }

@@ -17,7 +17,7 @@ record SubmissionPlaceholder(JobContext context, JobSweeper sweeper, String jobI
     /** The time after which a sweep deletes the placeholder of a coordinator that has crashed. */
     private static final Duration LIFETIME = Duration.ofHours(1);
 
-    /** Fails as the creation of {@code job} would if its user has no allowance. */
+    /** Fails as the creation of {@code job} would if its user has no quota. */
     void createRecord(JobRecord job) {
         context.store()
                 .createRecord(job.toBuilder()

@@ -48,15 +48,15 @@ final class SurplusFileDeleter {
     private static final Duration RECENT_JOB_AGE = Duration.ofHours(1);
 
     /** {@code isDelayed} once the worker's deletion delay has begun. */
-    private record Visit(long dueNanos, boolean isDelayed) {}
+    private record Sweep(long dueNanos, boolean isDelayed) {}
 
     private final JobContext context;
     private final Consumer<String> deletionListener;
 
     /** By job ID and worker ID. Only the task's thread changes an inner map. */
-    private final Map<String, Map<String, Visit>> visits = new ConcurrentHashMap<>();
+    private final Map<String, Map<String, Sweep>> sweeps = new ConcurrentHashMap<>();
 
-    private final BackgroundTask task = new BackgroundTask("surplus-file-deleter", INTERVAL, this::visitWorkers);
+    private final BackgroundTask task = new BackgroundTask("surplus-file-deleter", INTERVAL, this::sweepWorkers);
 
     /** {@code deletionListener} receives the job's ID, since a concurrent repair may have adopted a deleted replica. */
     SurplusFileDeleter(JobContext context, Consumer<String> deletionListener) {
@@ -97,11 +97,11 @@ final class SurplusFileDeleter {
             }
         }
         if (!workerIds.isEmpty()) {
-            visits.put(record.getId(), new HashMap<>(Maps.toMap(workerIds, _ -> new Visit(System.nanoTime(), false))));
+            sweeps.put(record.getId(), new HashMap<>(Maps.toMap(workerIds, _ -> new Sweep(System.nanoTime(), false))));
         }
     }
 
-    /** Returns the workers that are down. They become former holders, which every later maintainer of the job visits. */
+    /** Returns the workers that are down. They become former holders, which every later maintainer of the job sweeps. */
     private List<String> recordAbsentWorkers(JobRecord record) {
         List<String> absentIds = JobRemover.listAbsentWorkers(context);
         if (!record.getFormerHolderIdsList().containsAll(absentIds)) {
@@ -114,53 +114,53 @@ final class SurplusFileDeleter {
         return record.getEndTime() != 0 && !JobStore.isActive(record) && !record.getDeleted();
     }
 
-    private void visitWorkers() {
+    private void sweepWorkers() {
         Set<String> drainingIds = context.catalog().getDrainingWorkerIds();
-        visits.forEach((jobId, visitsByWorker) -> {
-            visitsByWorker
+        sweeps.forEach((jobId, sweepsByWorker) -> {
+            sweepsByWorker
                     .keySet()
                     .removeIf(id -> drainingIds.contains(id)
                             && context.membership().findNode(id).isEmpty());
-            List<NodeInfo> dueWorkers = visitsByWorker.entrySet().stream()
+            List<NodeInfo> dueWorkers = sweepsByWorker.entrySet().stream()
                     .filter(entry -> System.nanoTime() - entry.getValue().dueNanos() >= 0)
                     .flatMap(entry -> context.membership().findNode(entry.getKey()).stream())
                     .toList();
             if (!dueWorkers.isEmpty()) {
-                visitJob(jobId, dueWorkers, visitsByWorker);
+                sweepJob(jobId, dueWorkers, sweepsByWorker);
             }
-            if (visitsByWorker.isEmpty()) {
-                visits.remove(jobId, visitsByWorker);
+            if (sweepsByWorker.isEmpty()) {
+                sweeps.remove(jobId, sweepsByWorker);
             }
         });
     }
 
-    private void visitJob(String jobId, List<NodeInfo> workers, Map<String, Visit> visitsByWorker) {
+    private void sweepJob(String jobId, List<NodeInfo> workers, Map<String, Sweep> sweepsByWorker) {
         JobRecord record = context.store()
                 .findRecord(jobId)
                 .filter(SurplusFileDeleter::hasEnded)
                 .orElse(null);
         if (record == null) {
-            visitsByWorker.clear();
+            sweepsByWorker.clear();
             return;
         }
         Supplier<Map<String, FileReferenceMessage>> references =
                 Suppliers.memoize(() -> context.files().listFiles(record).stream()
                         .collect(Collectors.toMap(FileReferenceMessage::getName, file -> file, (first, _) -> first)));
         for (NodeInfo worker : workers) {
-            Visit visit = requireNonNull(visitsByWorker.remove(worker.id()));
+            Sweep sweep = requireNonNull(sweepsByWorker.remove(worker.id()));
             try {
                 FileListing listing =
                         context.files().getReplicatedFiles().listFiles(worker, JobFiles.getDirectory(jobId));
                 List<String> surplusNames = listing.getNamesList().stream()
                         .filter(name -> isSurplus(jobId, name, references.get().get(name), worker))
                         .toList();
-                if (visit.isDelayed()) {
+                if (sweep.isDelayed()) {
                     surplusNames.forEach(
                             name -> deleteFile(record, name, references.get().get(name), worker));
                 } else if (!surplusNames.isEmpty()) {
-                    visitsByWorker.put(
+                    sweepsByWorker.put(
                             worker.id(),
-                            new Visit(
+                            new Sweep(
                                     System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(listing.getDeletionDelayMillis()),
                                     true));
                 }
@@ -169,7 +169,7 @@ final class SurplusFileDeleter {
                     throw e;
                 }
                 LOG.debug("cannot delete the surplus files of job {} on {}: {}", jobId, worker.id(), e.getMessage());
-                visitsByWorker.put(worker.id(), new Visit(System.nanoTime() + RETRY_DELAY.toNanos(), false));
+                sweepsByWorker.put(worker.id(), new Sweep(System.nanoTime() + RETRY_DELAY.toNanos(), false));
             }
         }
     }

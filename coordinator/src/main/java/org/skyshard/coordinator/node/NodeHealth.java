@@ -13,7 +13,7 @@ import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.SkyshardException;
@@ -146,9 +146,10 @@ public final class NodeHealth {
 
     /** Sends a lease request, which may be empty, and waits briefly for the answer. */
     public LeaseResponse callNode(NodeInfo node, LeaseRequest request) {
-        return RpcErrors.invokeCall(() -> TaskServiceGrpc.newBlockingStub(channels.getChannel(node, Lane.INTERACTIVE))
-                .withDeadlineAfter(PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .updateLeases(request));
+        return RpcErrors.invokeCall(
+                () -> TaskServiceGrpc.newBlockingStub(channels.getChannel(node, PriorityClass.INTERACTIVE))
+                        .withDeadlineAfter(PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                        .updateLeases(request));
     }
 
     private void suspectNode(NodeInfo node) {

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.Counters;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
@@ -69,7 +69,7 @@ public final class StalledWorkers {
     public void startTrial(String workerId, Supplier<TaskRequest> request, Duration timeout) {
         NodeInfo worker = membership.findNode(workerId).orElse(null);
         if (worker != null && trialWorkerIds.add(workerId)) {
-            TaskServiceGrpc.newStub(channels.getChannel(worker, Lane.BULK))
+            TaskServiceGrpc.newStub(channels.getChannel(worker, PriorityClass.BULK))
                     .withDeadlineAfter(timeout)
                     .executeTask(request.get(), new TrialObserver(workerId));
         }

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.Membership;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.SkyshardException;
@@ -86,7 +86,8 @@ public final class ClusterQueries extends QueryRegistryServiceGrpc.QueryRegistry
             Function<QueryRegistryServiceGrpc.QueryRegistryServiceBlockingStub, T> call) {
         return Concurrency.mapInParallel(membership.getCoordinators(), node -> {
             try {
-                var stub = QueryRegistryServiceGrpc.newBlockingStub(channels.getChannel(node, Lane.INTERACTIVE))
+                var stub = QueryRegistryServiceGrpc.newBlockingStub(
+                                channels.getChannel(node, PriorityClass.INTERACTIVE))
                         .withDeadlineAfter(CALL_TIMEOUT);
                 return Map.entry(node.id(), Optional.of(RpcErrors.invokeCall(() -> call.apply(stub))));
             } catch (SkyshardException _) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.release.PinnedRelease;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
@@ -51,18 +51,18 @@ final class IdLocator {
     private final NodeHealth health;
     private final SchedulerSettings settings;
 
-    private final Lane lane;
+    private final PriorityClass priorityClass;
     private final HedgeDelay.ByCost hedgeDelays;
     private final LocationCache cache;
 
-    /** A locator in the BULK lane serves long key lists: it hedges late, and caches nothing. */
+    /** A locator in the BULK priority class serves long key lists: it hedges late, and caches nothing. */
     IdLocator(
             NodeConfiguration configuration,
             RpcChannels channels,
             NodeHealth health,
             SchedulerSettings settings,
-            Lane lane) {
-        this.lane = lane;
+            PriorityClass priorityClass) {
+        this.priorityClass = priorityClass;
         this.channels = channels;
         this.health = health;
         this.settings = settings;
@@ -91,7 +91,7 @@ final class IdLocator {
             this.release = release;
             this.table = table;
             for (long key : keys) {
-                List<RowLocation> cached = lane == Lane.BULK
+                List<RowLocation> cached = priorityClass == PriorityClass.BULK
                         ? null
                         : cache.findLocations(release.getManifest().getHash(), table, key);
                 if (cached == null) {
@@ -115,7 +115,7 @@ final class IdLocator {
         Map<Integer, ChunkRows> execute() throws InterruptedException {
             long startNanos = System.nanoTime();
             // The waits double, so a third replica is asked soon if the second is slow too.
-            long waitNanos = lane == Lane.BULK ? RETRY_NANOS : hedgeDelay.getNanos();
+            long waitNanos = priorityClass == PriorityClass.BULK ? RETRY_NANOS : hedgeDelay.getNanos();
             long deadlineNanos = startNanos + waitNanos;
             askReplicas(missingKeys.keySet());
             while (!missingKeys.isEmpty()) {
@@ -123,7 +123,7 @@ final class IdLocator {
                 if (reply != null) {
                     handleReply(reply);
                     // Each request of a long list takes long, so only a silence counts.
-                    deadlineNanos = lane == Lane.BULK ? System.nanoTime() + waitNanos : deadlineNanos;
+                    deadlineNanos = priorityClass == PriorityClass.BULK ? System.nanoTime() + waitNanos : deadlineNanos;
                 } else {
                     checkGracePeriod(startNanos);
                     hedgeRequests(waitNanos >= RETRY_NANOS);
@@ -191,7 +191,7 @@ final class IdLocator {
                 reply.rows()
                         .getChunksList()
                         .forEach(rows -> getRows(rows.getChunk()).mergeFrom(rows));
-                if (lane == Lane.INTERACTIVE) {
+                if (priorityClass == PriorityClass.INTERACTIVE) {
                     cache.addReply(reply.request(), reply.rows());
                 }
                 missingKeys.keySet().removeAll(reply.shards());
@@ -231,7 +231,7 @@ final class IdLocator {
             long sendNanos = System.nanoTime();
             health.recordRequest();
             Futures.addCallback(
-                    ChunkServiceGrpc.newFutureStub(channels.getChannel(worker, lane))
+                    ChunkServiceGrpc.newFutureStub(channels.getChannel(worker, priorityClass))
                             .withExecutor(MoreExecutors.directExecutor())
                             .withDeadlineAfter(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                             .locateIds(request),

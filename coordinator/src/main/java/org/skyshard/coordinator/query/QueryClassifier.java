@@ -7,7 +7,7 @@ import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
 
-/** Decides from its estimated cost whether a query starts in the interactive lane. A wrong guess is demoted later. */
+/** Decides from its estimated cost whether a query starts in the interactive priority class. A wrong guess is demoted later. */
 final class QueryClassifier {
     /** About 100 ms of one core. */
     private static final double MAXIMUM_ROW_COUNT = 5_000_000;

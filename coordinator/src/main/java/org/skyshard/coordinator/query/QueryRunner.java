@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -56,7 +56,7 @@ public final class QueryRunner {
     private final PartialLeases leases;
     private final AdmissionQueue admission;
 
-    /** No connection limits interactive jobs, of which a burst would overload the workers' interactive lanes. */
+    /** No connection limits interactive jobs, of which a burst would overload the workers' interactive priority classes. */
     private final AdmissionQueue interactiveJobs;
 
     private final SchedulerSettings settings;
@@ -104,9 +104,9 @@ public final class QueryRunner {
         this.scanStepPermits = new Semaphore(Math.max(2, configuration.coreCount() / 3), true);
         this.settings = SchedulerSettings.readSettings(configuration.settings());
         this.chunkSelector =
-                new ChunkSelector(new IdLocator(configuration, channels, health, settings, Lane.INTERACTIVE));
+                new ChunkSelector(new IdLocator(configuration, channels, health, settings, PriorityClass.INTERACTIVE));
         this.hedgeDelays = new HedgeDelay.ByCost(settings.hedgeDelay());
-        this.bulkLocator = new IdLocator(configuration, channels, health, settings, Lane.BULK);
+        this.bulkLocator = new IdLocator(configuration, channels, health, settings, PriorityClass.BULK);
         this.interactiveCount = counters.getCounter("interactive_queries");
         this.scanCount = counters.getCounter("scan_queries");
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeConfiguration;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.coordinator.api.QueryTrace;
 import org.skyshard.coordinator.node.NodeHealth;
@@ -25,7 +25,7 @@ import org.skyshard.coordinator.schedule.SchedulerEnvironment;
 import org.skyshard.coordinator.schedule.Task;
 import org.skyshard.coordinator.schedule.WorkerLoads;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
-import org.skyshard.exchange.protocol.ExpediteRequest;
+import org.skyshard.exchange.protocol.PrioritizeRequest;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
@@ -164,8 +164,8 @@ final class RpcEnvironment implements SchedulerEnvironment {
             health.recordRequest();
         }
         // The callbacks only enqueue, so they run on the network thread.
-        TaskServiceGrpc.newStub(
-                        channels.getChannel(node.get(), request.getInteractive() ? Lane.INTERACTIVE : Lane.BULK))
+        TaskServiceGrpc.newStub(channels.getChannel(
+                        node.get(), request.getInteractive() ? PriorityClass.INTERACTIVE : PriorityClass.BULK))
                 .withExecutor(MoreExecutors.directExecutor())
                 .executeTask(request, call);
         return call::cancel;
@@ -183,12 +183,12 @@ final class RpcEnvironment implements SchedulerEnvironment {
     }
 
     @Override
-    public void expediteScan(List<String> workerIds, ExpediteRequest request) {
+    public void prioritizeScan(List<String> workerIds, PrioritizeRequest request) {
         for (String workerId : workerIds) {
             health.findReachableNode(workerId).ifPresent(node -> {
-                var _ = ChunkServiceGrpc.newFutureStub(channels.getChannel(node, Lane.BULK))
+                var _ = ChunkServiceGrpc.newFutureStub(channels.getChannel(node, PriorityClass.BULK))
                         .withDeadlineAfter(10, TimeUnit.SECONDS)
-                        .expediteScan(request);
+                        .prioritizeScan(request);
             });
         }
     }
@@ -197,7 +197,7 @@ final class RpcEnvironment implements SchedulerEnvironment {
         Optional<NodeInfo> node = health.findReachableNode(workerId);
         try {
             return node.isPresent()
-                    && ChunkServiceGrpc.newBlockingV2Stub(channels.getChannel(node.get(), Lane.BULK))
+                    && ChunkServiceGrpc.newBlockingV2Stub(channels.getChannel(node.get(), PriorityClass.BULK))
                                     .withDeadlineAfter(1, TimeUnit.SECONDS)
                                     .yieldChunks(request)
                                     .getChunkCount()

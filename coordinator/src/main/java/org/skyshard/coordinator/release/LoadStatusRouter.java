@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
@@ -48,7 +48,7 @@ public final class LoadStatusRouter extends LoadStatusServiceGrpc.LoadStatusServ
                 .orElseThrow(() -> new SkyshardException(
                         ErrorCode.UNAVAILABLE, "coordinator " + coordinatorId + " is not registered"));
         LoadStatusResponse response = RpcErrors.invokeCall(() -> LoadStatusServiceGrpc.newBlockingStub(
-                        channels.getChannel(coordinator, Lane.INTERACTIVE))
+                        channels.getChannel(coordinator, PriorityClass.INTERACTIVE))
                 .withDeadlineAfter(CALL_TIMEOUT)
                 .getStatus(LoadStatusRequest.newBuilder().setRelease(release).build()));
         return new LoadStatus(

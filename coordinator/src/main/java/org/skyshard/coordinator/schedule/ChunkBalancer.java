@@ -8,7 +8,7 @@ import java.util.Objects;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.Backlogs;
 import org.skyshard.exchange.UnitSets;
-import org.skyshard.exchange.protocol.ExpediteRequest;
+import org.skyshard.exchange.protocol.PrioritizeRequest;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.YieldRequest;
 
@@ -29,10 +29,10 @@ final class ChunkBalancer {
             task.reportedBacklog = true;
             environment.getWorkerLoads().recordBacklog(task.getNodeId(), event.getBacklogNanos(), task.eventNanos);
         }
-        if (event.getExpedited()) {
-            environment.expediteScan(
+        if (event.getPrioritized()) {
+            environment.prioritizeScan(
                     task.stage.tasks.stream().map(Task::getNodeId).distinct().toList(),
-                    ExpediteRequest.newBuilder()
+                    PrioritizeRequest.newBuilder()
                             .setQueryId(query.key().getId())
                             .setStageId(task.stage.id)
                             .build());

@@ -3,7 +3,7 @@ package org.skyshard.coordinator.schedule;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
-import org.skyshard.exchange.protocol.ExpediteRequest;
+import org.skyshard.exchange.protocol.PrioritizeRequest;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.YieldRequest;
 
@@ -58,7 +58,7 @@ public interface SchedulerEnvironment {
     void requestYield(List<String> workerIds, YieldRequest request);
 
     /** Sends the request to all of the workers. Nothing depends on its effect. */
-    default void expediteScan(List<String> workerIds, ExpediteRequest request) {}
+    default void prioritizeScan(List<String> workerIds, PrioritizeRequest request) {}
 
     WorkerLoads getWorkerLoads();
 

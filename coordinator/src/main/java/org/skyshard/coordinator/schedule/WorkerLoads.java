@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What all scans of one coordinator know about the workers' speeds: their backlogs, and the chunks that slower workers
- * gave to faster ones. A chunk moves for all queries together, so every coordinator with a rider records the same move, and
+ * gave to faster ones. A chunk moves for all queries together, so every coordinator with an attached scan records the same move, and
  * their later scans still meet on one replica. A missed move costs only a second read. Thread-safe.
  */
 public final class WorkerLoads {

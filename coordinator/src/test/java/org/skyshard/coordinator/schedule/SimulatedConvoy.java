@@ -19,11 +19,11 @@ import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.task.SealInterval;
 
 /**
- * A worker of {@link LongJobSimulation}. One visit of a chunk serves all scans that need it, and writes 200 MB of shuffle
+ * A worker of {@link LongJobSimulation}. One read of a chunk serves all scans that need it, and writes 200 MB of shuffle
  * output for each. The tasks of later stages take a fixed time for each partition.
  */
 final class SimulatedConvoy {
-    static final long VISIT_NANOS =
+    static final long CHUNK_READ_NANOS =
             Duration.ofHours(8).toNanos() / (LongJobSimulation.CHUNK_COUNT / LongJobSimulation.WORKER_COUNT);
     private static final long PARTITION_NANOS = Duration.ofMinutes(2).toNanos();
     private static final long OUTPUT_BYTES_PER_CHUNK = 200_000_000;
@@ -37,10 +37,10 @@ final class SimulatedConvoy {
     private final List<SimulatedTask> tasks = new ArrayList<>();
     private final Map<String, Integer> fileCounts = new HashMap<>();
     private int nextChunk;
-    private long visitEndNanos;
+    private long chunkReadEndNanos;
     private long requestNanos;
     private long backlogNanos;
-    private List<SimulatedTask> riders = List.of();
+    private List<SimulatedTask> attachedScans = List.of();
 
     private final class SimulatedTask {
         final TaskRequest request;
@@ -72,7 +72,7 @@ final class SimulatedConvoy {
                             .setUnits(UnitSets.encode(unsealedUnits))
                             .setRowCount(unitCount)
                             .setByteCount(unitCount * OUTPUT_BYTES_PER_CHUNK)
-                            .setExecutionNanos(unitCount * (isScan() ? VISIT_NANOS : PARTITION_NANOS))
+                            .setExecutionNanos(unitCount * (isScan() ? CHUNK_READ_NANOS : PARTITION_NANOS))
                             .setHolderId(id)
                             .setHolderIncarnation(incarnation))
                     .build());
@@ -100,7 +100,7 @@ final class SimulatedConvoy {
         incarnation++;
         tasks.forEach(task -> task.listener.accept(null));
         tasks.clear();
-        riders = List.of();
+        attachedScans = List.of();
     }
 
     Runnable startTask(TaskRequest request, Consumer<TaskEvent> listener) {
@@ -133,13 +133,13 @@ final class SimulatedConvoy {
     }
 
     void advanceTime() {
-        if (simulation.nanos >= visitEndNanos) {
-            beginNextVisit();
+        if (simulation.nanos >= chunkReadEndNanos) {
+            beginNextChunkRead();
         }
         TaskEvent heartbeat = createEvent().build();
         for (SimulatedTask task : List.copyOf(tasks)) {
             task.listener.accept(heartbeat);
-            if (task.pendingUnits.isEmpty() && !riders.contains(task)) {
+            if (task.pendingUnits.isEmpty() && !attachedScans.contains(task)) {
                 if (!task.unsealedUnits.isEmpty()) {
                     task.sealPartial();
                 }
@@ -150,25 +150,27 @@ final class SimulatedConvoy {
         }
     }
 
-    private void beginNextVisit() {
-        for (SimulatedTask rider : riders) {
+    private void beginNextChunkRead() {
+        for (SimulatedTask attachedScan : attachedScans) {
             executionCount++;
-            rider.unsealedUnits.add(nextChunk - 1);
-            if (simulation.nanos - rider.sealNanos > rider.sealInterval.getNanos(tasks.size())) {
-                rider.sealPartial();
+            attachedScan.unsealedUnits.add(nextChunk - 1);
+            if (simulation.nanos - attachedScan.sealNanos > attachedScan.sealInterval.getNanos(tasks.size())) {
+                attachedScan.sealPartial();
             }
         }
         RoaringBitmap pending = listPendingChunks();
-        backlogNanos = pending.getCardinality() * VISIT_NANOS;
-        visitEndNanos = (riders.isEmpty() ? simulation.nanos : visitEndNanos) + (pending.isEmpty() ? 0 : VISIT_NANOS);
+        backlogNanos = pending.getCardinality() * CHUNK_READ_NANOS;
+        chunkReadEndNanos = (attachedScans.isEmpty() ? simulation.nanos : chunkReadEndNanos)
+                + (pending.isEmpty() ? 0 : CHUNK_READ_NANOS);
         int chunk = (int) (pending.nextValue(nextChunk) >= 0 ? pending.nextValue(nextChunk) : pending.nextValue(0));
         nextChunk = chunk + 1;
-        riders = tasks.stream()
+        attachedScans = tasks.stream()
                 .filter(task -> task.isScan() && task.pendingUnits.checkedRemove(chunk))
                 .toList();
-        if (!riders.isEmpty() && simulation.nanos - requestNanos > backlogNanos / 4) {
+        if (!attachedScans.isEmpty() && simulation.nanos - requestNanos > backlogNanos / 4) {
             requestNanos = simulation.nanos;
-            riders.getLast()
+            attachedScans
+                    .getLast()
                     .listener
                     .accept(createEvent().setRequestsChunks(true).build());
         }

@@ -17,7 +17,7 @@ import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeConfiguration;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.setting.NodeSettings;
@@ -221,7 +221,7 @@ public final class QueryScopes {
             }
             NodeInfo coordinator = coordinators.get(ThreadLocalRandom.current().nextInt(coordinators.size()));
             return Set.copyOf(RpcErrors.invokeCall(() -> JobStateServiceGrpc.newBlockingStub(
-                                    channels.getChannel(coordinator, Lane.BULK))
+                                    channels.getChannel(coordinator, PriorityClass.BULK))
                             .withDeadlineAfter(Duration.ofSeconds(20))
                             .selectEndedJobs(
                                     JobIdList.newBuilder().addAllIds(jobIds).build()))

@@ -11,7 +11,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
-/** Threads for bulk work, which the operating system runs only when the interactive lane leaves a core free. */
+/** Threads for bulk work, which the operating system runs only when the interactive priority class leaves a core free. */
 public final class ExecutionThreads {
     private static final int PRIO_PROCESS = 0;
     private static final int BULK_NICE_VALUE = 12;

@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.SkyshardException;
@@ -60,9 +60,10 @@ final class OrphanMonitor implements AutoCloseable {
 
     private boolean probeNode(NodeInfo node) {
         try {
-            var _ = RpcErrors.invokeCall(() -> TaskServiceGrpc.newBlockingStub(channels.getChannel(node, Lane.BULK))
-                    .withDeadlineAfter(INTERVAL)
-                    .updateLeases(LeaseRequest.getDefaultInstance()));
+            var _ = RpcErrors.invokeCall(
+                    () -> TaskServiceGrpc.newBlockingStub(channels.getChannel(node, PriorityClass.BULK))
+                            .withDeadlineAfter(INTERVAL)
+                            .updateLeases(LeaseRequest.getDefaultInstance()));
             return true;
         } catch (SkyshardException _) {
             return false;

@@ -164,7 +164,7 @@ public final class RunningTask implements FragmentContext {
         long rowBytes = columnCount * BATCH_BYTES_PER_VALUE;
         if (wideBatchPermit == null
                 && rowBytes * Math.min(sliceRowCount, Batch.TARGET_ROW_COUNT) >= MINIMUM_WIDE_BATCH_BYTES) {
-            InteractiveLane.releaseSlot();
+            InteractiveSlots.releaseSlot();
             wideBatchPermit = acquirePermits(executor.wideBatchMemory, (int) (rowBytes * Batch.TARGET_ROW_COUNT >> 20));
         }
     }
@@ -175,7 +175,7 @@ public final class RunningTask implements FragmentContext {
         long streamBytes = request.getInteractive() ? Math.min(MAXIMUM_STREAM_BYTES, countStoredUnitBytes()) : 0;
         int mebibytes = (int) ((executor.tables.estimateCopiedBytes(request, stage) + streamBytes) >> 20);
         if (mebibytes > 0 && request.getInteractive()) {
-            InteractiveLane.releaseSlot();
+            InteractiveSlots.releaseSlot();
             wideBatchPermit = acquirePermits(executor.wideBatchMemory, mebibytes);
         } else if (mebibytes > 0) {
             wideBatchPermit = acquirePermits(executor.wideScanMemory, mebibytes);
@@ -248,7 +248,7 @@ public final class RunningTask implements FragmentContext {
             partial.setRoutedChunks(UnitSets.encode(writer.listPartitions()));
         }
         TaskEvent.Builder event = TaskEvent.newBuilder().setPartial(writer.seal(partial, limit));
-        return request.getInteractive() ? event.setTiming(InteractiveLane.measureTask(startNanos)) : event;
+        return request.getInteractive() ? event.setTiming(InteractiveSlots.measureTask(startNanos)) : event;
     }
 
     /** Gives units back to the owner, with a failure if they cannot run here. */
@@ -277,8 +277,8 @@ public final class RunningTask implements FragmentContext {
     }
 
     /** Tells the owner that this leading task runs ahead of its convoy. */
-    public void reportExpedited() {
-        sendEvent(TaskEvent.newBuilder().setExpedited(true));
+    public void reportPrioritized() {
+        sendEvent(TaskEvent.newBuilder().setPrioritized(true));
     }
 
     public void fail(Throwable cause) {
@@ -420,7 +420,7 @@ public final class RunningTask implements FragmentContext {
     @Override
     public void checkCancelled() {
         recordProgress();
-        if (request.getInteractive() && InteractiveLane.hasOverrun()) {
+        if (request.getInteractive() && InteractiveSlots.hasOverrun()) {
             stop(TaskEvent.newBuilder().setDemoted(true));
         }
         Runnable overrun = overrunListener;

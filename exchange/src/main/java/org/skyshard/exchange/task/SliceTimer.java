@@ -31,9 +31,9 @@ public final class SliceTimer {
 
     /** Runs {@code work}, which belongs to {@code task} alone, and adds its processor time to the task's cost. */
     public static void runMeasured(RunningTask task, Runnable work) {
-        long startCpuNanos = InteractiveLane.getCpuNanos();
+        long startCpuNanos = InteractiveSlots.getCpuNanos();
         runSlice(work);
-        task.addProcessorNanos(InteractiveLane.getCpuNanos() - startCpuNanos);
+        task.addProcessorNanos(InteractiveSlots.getCpuNanos() - startCpuNanos);
     }
 
     /** Returns true if this thread executes a slice, of which {@code caller} has used too much without interruption. */
@@ -52,7 +52,7 @@ public final class SliceTimer {
         if (nanos - startNanos < UNMEASURED_NANOS) {
             return 0;
         }
-        long cpuNanos = InteractiveLane.getCpuNanos();
+        long cpuNanos = InteractiveSlots.getCpuNanos();
         if (cpuBaselineNanos < 0) {
             cpuBaselineNanos = cpuNanos;
         } else {

@@ -67,7 +67,7 @@ public final class TaskExecutor implements AutoCloseable {
     private final PartialFetcher fetcher;
     private final int unitThreadCount;
     private final Set<RunningTask> tasks = ConcurrentHashMap.newKeySet();
-    private final InteractiveLane interactiveLane;
+    private final InteractiveSlots interactiveSlots;
     private final StartLimiter scanStarter;
     private final AdoptableTasks adoptableTasks;
     private final OrphanMonitor orphanMonitor;
@@ -105,7 +105,7 @@ public final class TaskExecutor implements AutoCloseable {
         this.unitThreadCount = Math.clamp(configuration.memoryBytes() >>> 28, 1, coreCount);
         this.scopeExpiry =
                 new BackgroundTask("scope-expiry", scopes.getLeaseDuration().dividedBy(8), scopes::removeExpiredScopes);
-        this.interactiveLane = new InteractiveLane(coreCount, InteractiveLane.QUEUE_TIMEOUT);
+        this.interactiveSlots = new InteractiveSlots(coreCount, InteractiveSlots.QUEUE_TIMEOUT);
         this.scanStarter = new StartLimiter(coreCount);
         this.adoptableTasks = new AdoptableTasks(
                 this::submitTask,
@@ -116,7 +116,7 @@ public final class TaskExecutor implements AutoCloseable {
         heartbeats.start();
         scopeExpiry.start();
         counters.registerGauge("running_tasks", tasks::size);
-        counters.registerGauge("queued_interactive_tasks", interactiveLane::getWaitingCount);
+        counters.registerGauge("queued_interactive_tasks", interactiveSlots::getWaitingCount);
         counters.registerGauge("open_queries", scopes::getScopeCount);
         counters.registerGauge("reserved_memory_bytes", scopes::getReservedMemoryBytes);
     }
@@ -156,7 +156,7 @@ public final class TaskExecutor implements AutoCloseable {
         tasks.add(task);
         Runnable work = request.hasMaintenance() ? () -> runMaintenance(task) : () -> runTask(task);
         if (request.getInteractive()) {
-            interactiveLane.submitTask(request.getUser(), work, refusal -> {
+            interactiveSlots.submitTask(request.getUser(), work, refusal -> {
                 task.fail(refusal);
                 task.finish(false);
             });
@@ -272,7 +272,7 @@ public final class TaskExecutor implements AutoCloseable {
         orphanMonitor.close();
         heartbeats.close();
         scopeExpiry.close();
-        interactiveLane.close();
+        interactiveSlots.close();
         stageThreads.shutdownNow();
     }
 }

@@ -27,7 +27,7 @@ import org.skyshard.plan.ValueType;
 /**
  * Evaluates a chain of Filter and Project nodes over a CHUNK_WITH_OVERLAP scan. Rows keep their stored positions (the
  * chunk's, then the overlap's), so that queries with different filters share stored columns and the index on them. Each
- * column and filter is computed on first use, once for each chunk visit. Thread-safe.
+ * column and filter is computed on first use, once for each chunk read. Thread-safe.
  */
 final class ChunkRelation {
     private static final int BLOCK_ROW_COUNT = Batch.TARGET_ROW_COUNT;

@@ -235,8 +235,8 @@ class SharedScanTest {
         // Queries join the compiled passes, are skipped, and return beside other queries.
         for (Slice slice : slices) {
             int firstCount = seed % 5 == 0 ? instances.size() : random.nextInt(1, instances.size());
-            for (List<FragmentInstance> riders : Lists.partition(instances, firstCount)) {
-                scan.execute(chunk, slice, riders);
+            for (List<FragmentInstance> attachedScans : Lists.partition(instances, firstCount)) {
+                scan.execute(chunk, slice, attachedScans);
             }
             instances = instances.reversed();
         }

@@ -2,7 +2,7 @@ package org.skyshard.ingest.shuffle;
 
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeRole;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.ingest.proto.IngestGrpc;
 import org.skyshard.ingest.proto.Peer;
@@ -36,6 +36,6 @@ public final class Peers {
     }
 
     public static IngestGrpc.IngestBlockingStub createStub(RpcChannels channels, NodeInfo worker) {
-        return IngestGrpc.newBlockingStub(channels.getChannel(worker, Lane.BULK));
+        return IngestGrpc.newBlockingStub(channels.getChannel(worker, PriorityClass.BULK));
     }
 }

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
@@ -115,7 +115,7 @@ public final class ShuffleReader {
                 request,
                 worker.getId().equals(localNode.id())
                         ? null
-                        : IngestGrpc.newFutureStub(channels.getChannel(Peers.toNodeInfo(worker), Lane.BULK))
+                        : IngestGrpc.newFutureStub(channels.getChannel(Peers.toNodeInfo(worker), PriorityClass.BULK))
                                 .withDeadlineAfter(FETCH_TIMEOUT)
                                 .fetchBlocks(request));
     }

@@ -6,7 +6,7 @@ import org.skyshard.storage.parquet.PageSource;
 import org.skyshard.storage.parquet.ParquetTable;
 import org.skyshard.storage.parquet.directory.PageDirectory;
 
-/** The reads of one visit from one file. */
+/** The reads of one chunk read from one file. */
 public abstract class FileSource implements PageSource {
     public final OpenFile file;
 

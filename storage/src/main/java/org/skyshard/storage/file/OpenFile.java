@@ -20,7 +20,7 @@ import org.skyshard.storage.parquet.directory.PageDirectory;
 import org.skyshard.storage.parquet.directory.RangeReader;
 import org.skyshard.storage.proto.FileEntry;
 
-/** A file whose size and directory root match its manifest entry. Shared by all visits while it is cached. */
+/** A file whose size and directory root match its manifest entry. Shared by all chunk reads while it is cached. */
 public final class OpenFile {
     private final String name;
     private final Path path;
@@ -66,7 +66,7 @@ public final class OpenFile {
         return entry;
     }
 
-    /** Returns a view for one visit, whose blocks and row copy are read in the given class. */
+    /** Returns a view for one chunk read, whose blocks and row copy are read in the given class. */
     public PageDirectory openDirectory(IoClass ioClass) {
         return openDirectory(new RangeReader() {
             @Override
@@ -159,7 +159,7 @@ public final class OpenFile {
         }
     }
 
-    /** Works after {@link #close} too, because the cache may evict a file that a visit still reads. */
+    /** Works after {@link #close} too, because the cache may evict a file that a chunk read still reads. */
     private void readBuffer(long offset, ByteBuffer target) throws IOException {
         FileChannel shared = channel;
         try {

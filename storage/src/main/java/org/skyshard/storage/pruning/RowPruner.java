@@ -17,7 +17,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.parquet.ParquetTable;
 import org.skyshard.storage.parquet.directory.PageDirectory;
 import org.skyshard.storage.proto.ChunkTableEntry;
-import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.Coordinates;
 import org.skyshard.storage.release.IdKeys;
 import org.skyshard.storage.release.RowLocation;
@@ -30,17 +30,17 @@ public final class RowPruner {
     /** With more regions than this on one page, the whole page is selected instead of testing its rows. */
     private static final int MAX_TESTED_REGION_COUNT = 32;
 
-    private final ChunkVisit visit;
+    private final ChunkRead chunkRead;
     private final TableSchema parent;
     private final int parentRowCount;
     private final boolean readsPositions;
 
     /** @param readsPositions whether a region selects single rows instead of whole pages */
-    public RowPruner(ChunkVisit visit, String sliceTable, boolean readsPositions) {
+    public RowPruner(ChunkRead chunkRead, String sliceTable, boolean readsPositions) {
         this.readsPositions = readsPositions;
-        this.visit = visit;
-        parent = visit.getSchema(sliceTable);
-        parentRowCount = visit.getPart(sliceTable).getRows().getRowCount();
+        this.chunkRead = chunkRead;
+        parent = chunkRead.getSchema(sliceTable);
+        parentRowCount = chunkRead.getPart(sliceTable).getRows().getRowCount();
     }
 
     /** Returns the rows that may satisfy all the constraints. */
@@ -72,7 +72,7 @@ public final class RowPruner {
     private void collectIdRows(long[] keys, BitSet rows) {
         long[] sorted = keys.clone();
         Arrays.sort(sorted);
-        ColumnReader reader = visit.getTable(parent.name()).openColumn(parent.idColumn());
+        ColumnReader reader = chunkRead.getTable(parent.name()).openColumn(parent.idColumn());
         for (int firstRow = 0; firstRow < parentRowCount; firstRow += Batch.TARGET_ROW_COUNT) {
             int rowCount = Math.min(Batch.TARGET_ROW_COUNT, parentRowCount - firstRow);
             ColumnVector ids = reader.read(firstRow, rowCount);
@@ -87,10 +87,10 @@ public final class RowPruner {
     }
 
     private void collectRangeRows(RowConstraint.Range range, BitSet rows) {
-        if (!visit.getPart(range.table()).hasRows()) {
+        if (!chunkRead.getPart(range.table()).hasRows()) {
             return;
         }
-        PageDirectory pages = visit.getParquetTable(range.table()).getDirectory();
+        PageDirectory pages = chunkRead.getParquetTable(range.table()).getDirectory();
         for (int page = 0, firstPage = 0; page <= pages.getPageCount(); page++) {
             if (page == pages.getPageCount()
                     || !(pages.getMinimum(range.column(), page) <= range.maximum()
@@ -104,9 +104,9 @@ public final class RowPruner {
     }
 
     private void collectSampleRows(String table, RowSample sample, BitSet rows) {
-        int rowCount = visit.getPart(table).getRows().getRowCount();
+        int rowCount = chunkRead.getPart(table).getRows().getRowCount();
         for (int firstRow = 0; firstRow < rowCount; firstRow += sample.blockRowCount()) {
-            if (sample.containsBlock(visit.getChunkId(), firstRow / sample.blockRowCount())) {
+            if (sample.containsBlock(chunkRead.getChunkId(), firstRow / sample.blockRowCount())) {
                 selectParents(table, firstRow, Math.min(rowCount, firstRow + sample.blockRowCount()), rows);
             }
         }
@@ -114,8 +114,8 @@ public final class RowPruner {
 
     /** Selects the rows {@code [firstRow, endRow)} of {@code table} or, if it is a child, their parents. */
     private void selectParents(String table, int firstRow, int endRow, BitSet rows) {
-        if (visit.getSchema(table).kind() == TableKind.CHILD) {
-            PageDirectory pages = visit.getParquetTable(table).getDirectory();
+        if (chunkRead.getSchema(table).kind() == TableKind.CHILD) {
+            PageDirectory pages = chunkRead.getParquetTable(table).getDirectory();
             rows.set(pages.findParent(firstRow), pages.findParent(endRow - 1) + 1);
         } else {
             rows.set(firstRow, endRow);
@@ -123,15 +123,15 @@ public final class RowPruner {
     }
 
     private void collectRegionRows(RowConstraint.Regions constraint, BitSet rows) {
-        TableSchema table = visit.getSchema(constraint.table());
-        ChunkTableEntry part = visit.getPart(constraint.table());
+        TableSchema table = chunkRead.getSchema(constraint.table());
+        ChunkTableEntry part = chunkRead.getPart(constraint.table());
         if (!part.hasRows() || !Coordinates.hasPosition(table)) {
             rows.set(0, part.hasRows() ? parentRowCount + 1 : 0);
             return;
         }
-        SkyPosition center =
-                Healpix.getCenter(visit.getEntry().getOrder(), visit.getEntry().getCell());
-        double cellRadius = Healpix.getCellRadius(visit.getEntry().getOrder());
+        SkyPosition center = Healpix.getCenter(
+                chunkRead.getEntry().getOrder(), chunkRead.getEntry().getCell());
+        double cellRadius = Healpix.getCellRadius(chunkRead.getEntry().getOrder());
         List<SkyRegion> regions = Coordinates.narrowRegions(constraint.regions(), table);
         if (part.getOrphanCount() > 0
                 && part.getOrphanRadius() >= 0
@@ -153,7 +153,7 @@ public final class RowPruner {
     }
 
     private void collectBoundedRows(List<CoordinateRange> bounds, BitSet rows) {
-        ParquetTable table = visit.getParquetTable(parent.name());
+        ParquetTable table = chunkRead.getParquetTable(parent.name());
         PageDirectory pages = table.getDirectory();
         ColumnReader raReader = table.openColumn(parent.raColumn());
         ColumnReader decReader = table.openColumn(parent.decColumn());

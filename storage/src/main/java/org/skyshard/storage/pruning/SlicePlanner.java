@@ -6,7 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import org.skyshard.common.chunk.Slice;
 import org.skyshard.storage.parquet.directory.PageDirectory;
-import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkRead;
 
 /** Cuts the rows of a chunk that may satisfy some constraints into slices. */
 public final class SlicePlanner {
@@ -32,32 +32,33 @@ public final class SlicePlanner {
      * @param targetRowCount the parent and child rows of a slice; one parent's rows are never divided
      */
     public static List<Slice> findSlices(
-            ChunkVisit visit,
+            ChunkRead chunkRead,
             String sliceTable,
             Collection<String> childTables,
             List<RowConstraint> constraints,
             int targetRowCount) {
         return divideRows(
-                visit,
+                chunkRead,
                 sliceTable,
                 childTables,
-                new RowPruner(visit, sliceTable, true).findRows(constraints),
+                new RowPruner(chunkRead, sliceTable, true).findRows(constraints),
                 targetRowCount);
     }
 
     /** As {@link #findSlices}, for rows that a {@link RowPruner} found. It modifies {@code rows}. */
     public static List<Slice> divideRows(
-            ChunkVisit visit, String sliceTable, Collection<String> childTables, BitSet rows, int targetRowCount) {
+            ChunkRead chunkRead, String sliceTable, Collection<String> childTables, BitSet rows, int targetRowCount) {
         if (rows.isEmpty()) {
             return List.of();
         }
-        int parentRowCount = visit.getPart(sliceTable).getRows().getRowCount();
+        int parentRowCount = chunkRead.getPart(sliceTable).getRows().getRowCount();
         boolean includesOrphans = rows.get(parentRowCount)
-                && childTables.stream().anyMatch(child -> visit.getPart(child).getOrphanCount() > 0);
+                && childTables.stream()
+                        .anyMatch(child -> chunkRead.getPart(child).getOrphanCount() > 0);
         rows.clear(parentRowCount);
         List<PageDirectory> children = childTables.stream()
-                .filter(child -> visit.getPart(child).hasRows())
-                .map(child -> visit.getParquetTable(child).getDirectory())
+                .filter(child -> chunkRead.getPart(child).hasRows())
+                .map(child -> chunkRead.getParquetTable(child).getDirectory())
                 .toList();
         SlicePlanner planner = new SlicePlanner(sliceTable, children, targetRowCount);
         planner.addRows(rows);

@@ -17,14 +17,14 @@ public final class LookupPlanner {
 
     private LookupPlanner() {}
 
-    /** Makes the visit read the slices' table from its row copy, if it has one that costs less than the columns' pages. */
-    public static void chooseLayout(ChunkVisit visit, List<Slice> slices, int[] columns) {
+    /** Makes the chunk read read the slices' table from its row copy, if it has one that costs less than the columns' pages. */
+    public static void chooseLayout(ChunkRead chunkRead, List<Slice> slices, int[] columns) {
         String table = slices.getFirst().table();
-        if (!visit.getPart(table).hasRows()
-                || !visit.getSource(table).getDirectory().hasRowCopy()) {
+        if (!chunkRead.getPart(table).hasRows()
+                || !chunkRead.getSource(table).getDirectory().hasRowCopy()) {
             return;
         }
-        PageDirectory directory = visit.getSource(table).getDirectory();
+        PageDirectory directory = chunkRead.getSource(table).getDirectory();
         BitSet pages = new BitSet();
         long rowCopyCost = 0;
         for (Slice slice : slices) {
@@ -34,7 +34,7 @@ public final class LookupPlanner {
                         + (slice.endRow() - slice.firstRow()) * directory.estimateRecordBytes();
             }
         }
-        TableSchema schema = visit.getSchema(table);
+        TableSchema schema = chunkRead.getSchema(table);
         double rowBytes = (double) Arrays.stream(columns)
                         .mapToLong(column -> schema.statistics().get(column).byteCount())
                         .sum()
@@ -43,21 +43,21 @@ public final class LookupPlanner {
         double pageCost = rowBytes * directory.getFirstRow(1) * pages.cardinality()
                 + (double) (runCount * columns.length * LookupSource.OPERATION_BYTES);
         if (rowCopyCost < pageCost) {
-            visit.selectRowCopy(table);
+            chunkRead.selectRowCopy(table);
         }
     }
 
     /** Starts reading what the slices need of the columns of their table or of a child table. */
-    public static void adviseSlices(ChunkVisit visit, List<Slice> slices, String table, int[] columns) {
+    public static void adviseSlices(ChunkRead chunkRead, List<Slice> slices, String table, int[] columns) {
         List<Extent> extents = new ArrayList<>();
         long byteCount = 0;
         for (Slice slice : slices) {
             boolean isParent = table.equals(slice.table());
-            int firstRow = isParent ? slice.firstRow() : visit.getChildOffset(table, slice.firstRow());
-            int endRow = isParent ? slice.endRow() : visit.getChildOffset(table, slice.endRow());
+            int firstRow = isParent ? slice.firstRow() : chunkRead.getChildOffset(table, slice.firstRow());
+            int endRow = isParent ? slice.endRow() : chunkRead.getChildOffset(table, slice.endRow());
             if (firstRow < endRow && byteCount < MAXIMUM_ADVISED_BYTES) {
-                PageDirectory directory = visit.getSource(table).getDirectory();
-                List<Extent> sliceExtents = visit.readsRowCopy(table)
+                PageDirectory directory = chunkRead.getSource(table).getDirectory();
+                List<Extent> sliceExtents = chunkRead.readsRowCopy(table)
                         ? findRecordExtents(directory, firstRow, endRow)
                         : findPageExtents(directory, columns, firstRow, endRow);
                 byteCount += sliceExtents.stream().mapToLong(Extent::length).sum();
@@ -65,7 +65,7 @@ public final class LookupPlanner {
             }
         }
         if (!extents.isEmpty()) {
-            visit.getSource(table).adviseExtents(extents);
+            chunkRead.getSource(table).adviseExtents(extents);
         }
     }
 

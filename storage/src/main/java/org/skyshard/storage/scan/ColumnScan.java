@@ -21,14 +21,14 @@ import org.skyshard.storage.proto.ChunkTableEntry;
 import org.skyshard.storage.proto.FileEntry;
 import org.skyshard.storage.pruning.RowPruner;
 import org.skyshard.storage.pruning.SlicePlanner;
-import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkRead;
 
 /** Reads the pages that hold the rows which the demands' constraints allow. */
 final class ColumnScan implements ChunkScan {
     private record SliceGroup(List<Slice> slices, long byteCount) {}
 
     private final ScanStore store;
-    private final ChunkVisit visit;
+    private final ChunkRead chunkRead;
     private final String sliceTable;
     private final List<ScanDemand> demands;
     private final List<BitSet> rowsByDemand = new ArrayList<>();
@@ -37,12 +37,12 @@ final class ColumnScan implements ChunkScan {
     private final long segmentByteLimit;
     private long seekCount;
 
-    ColumnScan(ScanStore store, ChunkVisit visit, String sliceTable, List<ScanDemand> demands, ScanSizes sizes) {
+    ColumnScan(ScanStore store, ChunkRead chunkRead, String sliceTable, List<ScanDemand> demands, ScanSizes sizes) {
         this.store = store;
-        this.visit = visit;
+        this.chunkRead = chunkRead;
         this.sliceTable = sliceTable;
         this.demands = demands;
-        RowPruner pruner = new RowPruner(visit, sliceTable, false);
+        RowPruner pruner = new RowPruner(chunkRead, sliceTable, false);
         BitSet rows = new BitSet();
         for (ScanDemand demand : demands) {
             rowsByDemand.add(pruner.findRows(demand.constraints()));
@@ -55,14 +55,14 @@ final class ColumnScan implements ChunkScan {
         double byteCount = 0;
         long rowCount = 1;
         for (Map.Entry<String, BitSet> entry : columns.entrySet()) {
-            int tableRowCount = visit.getPart(entry.getKey()).getRows().getRowCount();
+            int tableRowCount = chunkRead.getPart(entry.getKey()).getRows().getRowCount();
             byteCount += tableRowCount * estimateRowBytes(entry.getKey(), entry.getValue());
             rowCount += tableRowCount;
         }
         segmentByteLimit = sizes.getSegmentBytes(
                 columns.values().stream().mapToInt(BitSet::cardinality).sum());
         List<Slice> slices = SlicePlanner.divideRows(
-                visit,
+                chunkRead,
                 sliceTable,
                 childTables,
                 rows,
@@ -84,7 +84,7 @@ final class ColumnScan implements ChunkScan {
 
     @Override
     public ScanSegment planSegment(int index, IntPredicate isActive) {
-        SegmentData data = new SegmentData(visit, new HashMap<>(), new HashMap<>());
+        SegmentData data = new SegmentData(chunkRead, new HashMap<>(), new HashMap<>());
         List<ScanSlice> slices = new ArrayList<>();
         BitSet demandIndexes = new BitSet();
         for (Slice slice : segments.get(index).slices) {
@@ -95,7 +95,7 @@ final class ColumnScan implements ChunkScan {
                 demandIndexes.stream().mapToObj(demands::get).toList());
         SegmentReads segmentReads = store.planReads(segmentByteLimit, reads -> {
             union.getAllColumns().forEach((table, columns) -> {
-                ChunkTableEntry part = visit.getPart(table);
+                ChunkTableEntry part = chunkRead.getPart(table);
                 BitSet wholeColumns = union.wholeColumns().getOrDefault(table, new BitSet());
                 if (part.getRows().getRowCount() > 0) {
                     data.tables().put(table, planFile(index, reads, table, part.getRows(), columns, wholeColumns));
@@ -111,11 +111,11 @@ final class ColumnScan implements ChunkScan {
 
     @Override
     public void close() {
-        visit.close();
+        chunkRead.close();
     }
 
     private double estimateRowBytes(String table, BitSet columns) {
-        TableSchema schema = visit.getSchema(table);
+        TableSchema schema = chunkRead.getSchema(table);
         return (double) columns.stream()
                         .mapToLong(column -> schema.statistics().get(column).byteCount())
                         .sum()
@@ -129,7 +129,7 @@ final class ColumnScan implements ChunkScan {
         for (int index = 0; index < slices.size(); index++) {
             Range<Integer> rows = findRows(slices.get(index), table);
             if (!rows.isEmpty()) {
-                PageDirectory directory = visit.getSource(table).getDirectory();
+                PageDirectory directory = chunkRead.getSource(table).getDirectory();
                 int firstRow = directory.getFirstRow(directory.findPage(rows.lowerEndpoint()));
                 int endRow = directory.getFirstRow(directory.findPage(rows.upperEndpoint() - 1) + 1);
                 seekCount += firstRow > countedEndRow ? columns.cardinality() : 0;
@@ -160,10 +160,10 @@ final class ColumnScan implements ChunkScan {
             return Range.closedOpen(slice.firstRow(), slice.endRow());
         }
         return Range.closedOpen(
-                visit.getChildOffset(table, slice.firstRow()),
+                chunkRead.getChildOffset(table, slice.firstRow()),
                 slice.includesOrphans()
-                        ? visit.getPart(table).getRows().getRowCount()
-                        : visit.getChildOffset(table, slice.endRow()));
+                        ? chunkRead.getPart(table).getRows().getRowCount()
+                        : chunkRead.getChildOffset(table, slice.endRow()));
     }
 
     private BitSet findDemands(Slice slice, IntPredicate isActive) {
@@ -177,7 +177,7 @@ final class ColumnScan implements ChunkScan {
 
     private TableData planFile(
             int index, SegmentReads reads, String table, FileEntry entry, BitSet columnIndexes, BitSet wholeColumns) {
-        FileSegment segment = new FileSegment(store, (ScanFile) visit.getFileSource(entry), reads);
+        FileSegment segment = new FileSegment(store, (ScanFile) chunkRead.getFileSource(entry), reads);
         PageDirectory directory = segment.file.getDirectory();
         boolean hasNext = index + 1 < segments.size();
         RangeSet<Integer> allRows = TreeRangeSet.create(List.of(Range.closedOpen(0, entry.getRowCount())));
@@ -191,7 +191,7 @@ final class ColumnScan implements ChunkScan {
         }
         loadEntries(directory, wholeColumns.isEmpty() ? sliceRows : allRows, columnIndexes);
         List<ColumnCache.Column> columns =
-                store.columnCache.getColumns(visit.getManifest(), table, columnIndexes, new RoaringBitmap());
+                store.columnCache.getColumns(chunkRead.getManifest(), table, columnIndexes, new RoaringBitmap());
         store.columnCache.prepareUse(columns);
         int[] scanCounts = scanCountsByTable.computeIfAbsent(table, this::countScansByColumn);
         for (ColumnCache.Column column : columns) {
@@ -207,7 +207,7 @@ final class ColumnScan implements ChunkScan {
     }
 
     private int[] countScansByColumn(String table) {
-        int[] counts = new int[visit.getSchema(table).columns().size()];
+        int[] counts = new int[chunkRead.getSchema(table).columns().size()];
         for (ScanDemand demand : demands) {
             BitSet columns = demand.getColumns(table);
             for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {

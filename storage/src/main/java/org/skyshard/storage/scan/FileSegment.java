@@ -94,7 +94,7 @@ final class FileSegment implements PageSource, RangeReader {
 
     @Override
     public void readRange(long offset, int length, byte[] target) throws IOException {
-        // A value that the visit shares may be computed again, after a failure, through a released segment.
+        // A value that the chunk read shares may be computed again, after a failure, through a released segment.
         if (!loadedRanges.copyBytes(offset, length, target) || reads.isClosed()) {
             file.readOnDemand(offset, length, target);
         }

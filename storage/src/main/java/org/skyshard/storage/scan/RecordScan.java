@@ -9,7 +9,7 @@ import java.util.function.IntPredicate;
 import org.skyshard.common.chunk.Slice;
 import org.skyshard.storage.parquet.ParquetTable;
 import org.skyshard.storage.parquet.directory.PageDirectory;
-import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkRead;
 
 /**
  * Reads listed rows from a table's row copy, for one demand. Each segment is one slice of a table that has only the segment's
@@ -19,7 +19,7 @@ final class RecordScan implements ChunkScan {
     private static final int MAXIMUM_SEGMENT_ROW_COUNT = 1024;
 
     private final ScanStore store;
-    private final ChunkVisit visit;
+    private final ChunkRead chunkRead;
     private final String table;
     private final int[] rows;
     private final ScanFile file;
@@ -30,12 +30,12 @@ final class RecordScan implements ChunkScan {
     private final int maximumGapBytes;
 
     /** @param rows ascending */
-    RecordScan(ScanStore store, ChunkVisit visit, String table, int[] rows, ScanSizes sizes) {
+    RecordScan(ScanStore store, ChunkRead chunkRead, String table, int[] rows, ScanSizes sizes) {
         this.store = store;
-        this.visit = visit;
+        this.chunkRead = chunkRead;
         this.table = table;
         this.rows = rows;
-        file = (ScanFile) visit.getSource(table);
+        file = (ScanFile) chunkRead.getSource(table);
         recordBytes = file.getDirectory().estimateRecordBytes();
         maximumGapBytes = 2 * store.seekCost.getBytes();
         segmentByteLimit = sizes.getSliceBytes();
@@ -62,7 +62,7 @@ final class RecordScan implements ChunkScan {
     @Override
     public ScanSegment planSegment(int index, IntPredicate isActive) {
         int[] segmentRows = getRows(index);
-        SegmentData data = new SegmentData(visit, new HashMap<>(), Map.of());
+        SegmentData data = new SegmentData(chunkRead, new HashMap<>(), Map.of());
         SegmentReads segmentReads = store.planReads(segmentByteLimit, reads -> {
             FileSegment segment = new FileSegment(store, file, reads);
             PageDirectory directory = file.file.openDirectory(segment);
@@ -78,7 +78,7 @@ final class RecordScan implements ChunkScan {
 
     @Override
     public void close() {
-        visit.close();
+        chunkRead.close();
     }
 
     private int[] getRows(int index) {

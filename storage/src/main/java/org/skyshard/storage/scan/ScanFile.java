@@ -17,11 +17,11 @@ import org.skyshard.storage.parquet.directory.PageDirectory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One file of a scan's visit. As a page source it reads on demand what no {@link FileSegment} has loaded. Thread-safe. */
+/** One file of a scan's chunk read. As a page source it reads on demand what no {@link FileSegment} has loaded. Thread-safe. */
 final class ScanFile extends FileSource {
     private static final Logger LOG = LoggerFactory.getLogger(ScanFile.class);
 
-    /** Null if the file left its cache while the visit opened it. */
+    /** Null if the file left its cache while the chunk read opened it. */
     final @Nullable MemorySegment mapping;
 
     final LongConsumer byteCounter;

@@ -13,7 +13,7 @@ import org.skyshard.storage.file.StorageOptions;
 import org.skyshard.storage.file.StorageOptions.ScanMode;
 import org.skyshard.storage.parquet.directory.PageDirectory;
 import org.skyshard.storage.pruning.RowConstraint;
-import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.scan.SegmentReads.Source;
 
@@ -52,7 +52,7 @@ public final class ScanStore {
     /** Reads page directories, prunes the chunk's rows and divides them. */
     public ChunkScan openScan(
             ReleaseManifest manifest, int chunkId, String sliceTable, List<ScanDemand> demands, ScanSizes sizes) {
-        return createScan(manifest, chunkId, visit -> new ColumnScan(this, visit, sliceTable, demands, sizes));
+        return createScan(manifest, chunkId, chunkRead -> new ColumnScan(this, chunkRead, sliceTable, demands, sizes));
     }
 
     /**
@@ -62,15 +62,15 @@ public final class ScanStore {
     public ChunkScan openRows(
             ReleaseManifest manifest, int chunkId, ScanDemand demand, RowConstraint.Rows rows, ScanSizes sizes) {
         String table = rows.table();
-        return createScan(manifest, chunkId, visit -> {
-            ChunkScan pages = new ColumnScan(this, visit, table, List.of(demand.withConstraint(rows)), sizes);
+        return createScan(manifest, chunkId, chunkRead -> {
+            ChunkScan pages = new ColumnScan(this, chunkRead, table, List.of(demand.withConstraint(rows)), sizes);
             if (pages.estimateCostBytes() == 0
                     || !demand.wholeColumns().isEmpty()
                     || !demand.sliceColumns().keySet().stream().allMatch(table::equals)
-                    || !visit.getSource(table).getDirectory().hasRowCopy()) {
+                    || !chunkRead.getSource(table).getDirectory().hasRowCopy()) {
                 return pages;
             }
-            ChunkScan records = new RecordScan(this, visit, table, rows.rows(), sizes);
+            ChunkScan records = new RecordScan(this, chunkRead, table, rows.rows(), sizes);
             return records.estimateCostBytes() < pages.estimateCostBytes() ? records : pages;
         });
     }
@@ -78,11 +78,11 @@ public final class ScanStore {
     /** Returns the parent rows of a chunk's child rows, with the parent row count for orphans. */
     public BitSet findParentRows(ReleaseManifest manifest, int chunkId, String childTable, BitSet childRows) {
         BitSet parents = new BitSet();
-        try (ChunkVisit visit = openVisit(manifest, chunkId)) {
-            int parentCount =
-                    manifest.getRowCount(chunkId, visit.getSchema(childTable).parent());
+        try (ChunkRead chunkRead = openChunkRead(manifest, chunkId)) {
+            int parentCount = manifest.getRowCount(
+                    chunkId, chunkRead.getSchema(childTable).parent());
             for (int row = childRows.nextSetBit(0); row >= 0; ) {
-                PageDirectory directory = visit.getSource(childTable).getDirectory();
+                PageDirectory directory = chunkRead.getSource(childTable).getDirectory();
                 int parent = directory.findParent(row);
                 parents.set(parent);
                 row = parent == parentCount ? -1 : childRows.nextSetBit(directory.getChildOffset(parent + 1));
@@ -141,18 +141,18 @@ public final class ScanStore {
         return throttle.isLimited() || !(isSelective ? admitted : source.isResident());
     }
 
-    private ChunkScan createScan(ReleaseManifest manifest, int chunkId, Function<ChunkVisit, ChunkScan> factory) {
-        ChunkVisit visit = openVisit(manifest, chunkId);
+    private ChunkScan createScan(ReleaseManifest manifest, int chunkId, Function<ChunkRead, ChunkScan> factory) {
+        ChunkRead chunkRead = openChunkRead(manifest, chunkId);
         try {
-            return factory.apply(visit);
+            return factory.apply(chunkRead);
         } catch (RuntimeException | Error e) {
-            visit.close();
+            chunkRead.close();
             throw e;
         }
     }
 
-    private ChunkVisit openVisit(ReleaseManifest manifest, int chunkId) {
-        return new ChunkVisit(
+    private ChunkRead openChunkRead(ReleaseManifest manifest, int chunkId) {
+        return new ChunkRead(
                 manifest,
                 chunkId,
                 bytesRead,

@@ -4,40 +4,40 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.skyshard.common.chunk.ChunkData;
 import org.skyshard.common.chunk.TableData;
-import org.skyshard.storage.release.ChunkVisit;
+import org.skyshard.storage.release.ChunkRead;
 
-/** A visit in which some tables and overlaps read from the buffers of one segment. */
-record SegmentData(ChunkVisit visit, Map<String, TableData> tables, Map<String, TableData> overlaps)
+/** A chunk read in which some tables and overlaps read from the buffers of one segment. */
+record SegmentData(ChunkRead chunkRead, Map<String, TableData> tables, Map<String, TableData> overlaps)
         implements ChunkData {
     @Override
     public int getChunkId() {
-        return visit.getChunkId();
+        return chunkRead.getChunkId();
     }
 
     @Override
     public TableData getTable(String table) {
         TableData data = tables.get(table);
-        return data == null ? visit.getTable(table) : data;
+        return data == null ? chunkRead.getTable(table) : data;
     }
 
     @Override
     public TableData getOverlap(String table) {
         TableData data = overlaps.get(table);
-        return data == null ? visit.getOverlap(table) : data;
+        return data == null ? chunkRead.getOverlap(table) : data;
     }
 
     @Override
     public int[] getChildOffsets(String childTable) {
-        return visit.getChildOffsets(childTable);
+        return chunkRead.getChildOffsets(childTable);
     }
 
     @Override
     public int[] getChildOffsets(String childTable, int firstParent, int endParent) {
-        return visit.getChildOffsets(childTable, firstParent, endParent);
+        return chunkRead.getChildOffsets(childTable, firstParent, endParent);
     }
 
     @Override
     public <T> T getShared(Object key, Class<T> type, Supplier<T> supplier) {
-        return visit.getShared(key, type, supplier);
+        return chunkRead.getShared(key, type, supplier);
     }
 }

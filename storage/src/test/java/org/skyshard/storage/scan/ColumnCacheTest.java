@@ -58,7 +58,7 @@ class ColumnCacheTest {
     }
 
     private void scanColumn(Column column, int passCount, int scanCount) {
-        for (int visit = 0; visit < passCount * chunkCount; visit++) {
+        for (int chunkRead = 0; chunkRead < passCount * chunkCount; chunkRead++) {
             nanos += 5_000_000_000L / chunkCount;
             cache.prepareUse(List.of(column));
             cache.recordUses(List.of(new ColumnCache.Use(column, scanCount, Math.round(column.getBytesPerChunk()), 0)));

@@ -33,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs lookups of a few rows, a few at a time, once a release is published. They make the JIT compiler compile the interactive lane here and on
+ * Runs lookups of a few rows, a few at a time, once a release is published. They make the JIT compiler compile the interactive priority class here and on
  * the workers, and open its connections. See journal/cold-start.md.
  */
 public final class LookupWarmUp implements AutoCloseable {

@@ -27,7 +27,7 @@ import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.client.TapClient;
@@ -57,8 +57,10 @@ class CoordinatorPartitionTest {
 
     private record PartitionedChannels(RpcChannels channels) implements RpcChannels {
         @Override
-        public Channel getChannel(NodeInfo node, Lane lane) {
-            return isUnreachable.test(node.id()) ? getChannel(node.id(), null) : channels.getChannel(node, lane);
+        public Channel getChannel(NodeInfo node, PriorityClass priorityClass) {
+            return isUnreachable.test(node.id())
+                    ? getChannel(node.id(), null)
+                    : channels.getChannel(node, priorityClass);
         }
 
         @Override

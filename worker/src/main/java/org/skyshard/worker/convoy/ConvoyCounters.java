@@ -3,9 +3,9 @@ package org.skyshard.worker.convoy;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
-/** {@code chunkVisits} counts reads of a chunk; {@code chunkExecutions} counts each query that such a read served, unless it stopped before the first slice. */
+/** {@code chunkReads} counts reads of a chunk; {@code chunkExecutions} counts each query that such a read served, unless it stopped before the first slice. */
 public record ConvoyCounters(
-        LongAdder chunkVisits,
+        LongAdder chunkReads,
         LongAdder chunkExecutions,
         LongAdder yieldedChunks,
         LongAdder outlierTasks,

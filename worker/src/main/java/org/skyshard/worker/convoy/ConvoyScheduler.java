@@ -18,7 +18,7 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.Backlogs;
 import org.skyshard.exchange.UnitSets;
-import org.skyshard.exchange.protocol.ExpediteRequest;
+import org.skyshard.exchange.protocol.PrioritizeRequest;
 import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.executor.api.Fragment;
@@ -31,9 +31,9 @@ import org.skyshard.worker.schedule.ConvoyKey;
 import org.skyshard.worker.schedule.ConvoyPolicy;
 import org.skyshard.worker.schedule.ScanRequest;
 import org.skyshard.worker.schedule.ScanSchedule;
+import org.skyshard.worker.schedule.ScheduledChunkRead;
 import org.skyshard.worker.schedule.Segment;
 import org.skyshard.worker.schedule.Step;
-import org.skyshard.worker.schedule.Visit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,9 +56,9 @@ public final class ConvoyScheduler implements AutoCloseable {
     private final Set<ScanTask> tasks = new LinkedHashSet<>();
 
     /** A request can arrive before its task. */
-    private final Queue<ExpediteRequest> expediteRequests = EvictingQueue.create(REMEMBERED_REQUEST_COUNT);
+    private final Queue<PrioritizeRequest> prioritizeRequests = EvictingQueue.create(REMEMBERED_REQUEST_COUNT);
 
-    private final Map<Visit, VisitRun> runs = new HashMap<>();
+    private final Map<ScheduledChunkRead, ChunkReadRun> runs = new HashMap<>();
     private final Map<ConvoyKey, @Nullable SharedScan[]> sharedScans = new HashMap<>();
 
     private final List<ScanTask> drainedTasks = new ArrayList<>();
@@ -94,7 +94,7 @@ public final class ConvoyScheduler implements AutoCloseable {
                 return;
             }
             task.requestChunks();
-            expediteRequests.forEach(task::expediteIfNamed);
+            prioritizeRequests.forEach(task::prioritizeIfNamed);
             detachIfFullyScheduled(task);
         });
         running.setStopListener(() -> dispatcher.runLocked(() -> {
@@ -104,10 +104,10 @@ public final class ConvoyScheduler implements AutoCloseable {
     }
 
     /** Runs a scan ahead of its convoy. */
-    public void expediteScan(ExpediteRequest request) {
+    public void prioritizeScan(PrioritizeRequest request) {
         dispatcher.runLocked(() -> {
-            expediteRequests.add(request);
-            tasks.forEach(task -> task.expediteIfNamed(request));
+            prioritizeRequests.add(request);
+            tasks.forEach(task -> task.prioritizeIfNamed(request));
         });
     }
 
@@ -173,9 +173,9 @@ public final class ConvoyScheduler implements AutoCloseable {
         dispatcher.close();
     }
 
-    /** Removes a task that needs no further visit. It ends when its open partials have. */
+    /** Removes a task that needs no further chunk read. It ends when its open partials have. */
     private void detachIfFullyScheduled(ScanTask task) {
-        if (task.needsVisit() || !tasks.remove(task)) {
+        if (task.needsChunkRead() || !tasks.remove(task)) {
             return;
         }
         if (tasks.isEmpty()) {
@@ -197,29 +197,31 @@ public final class ConvoyScheduler implements AutoCloseable {
 
     private Work createWork(Step step) {
         return switch (step) {
-            case Step.Open(Visit visit) -> createOpenWork(visit);
-            case Step.Plan(Segment segment) -> createPlanWork(segment, getRun(segment.visit));
-            case Step.Read(Segment segment, int index) -> createReadWork(segment, getRun(segment.visit), index);
-            case Step.Execute(Segment segment, int index) -> createExecuteWork(segment, getRun(segment.visit), index);
-            case Step.Release(Segment segment) -> createReleaseWork(segment, getRun(segment.visit));
-            case Step.Close(Visit visit) -> createCloseWork(visit, getRun(visit));
+            case Step.Open(ScheduledChunkRead chunkRead) -> createOpenWork(chunkRead);
+            case Step.Plan(Segment segment) -> createPlanWork(segment, getRun(segment.chunkRead));
+            case Step.Read(Segment segment, int index) -> createReadWork(segment, getRun(segment.chunkRead), index);
+            case Step.Execute(Segment segment, int index) ->
+                createExecuteWork(segment, getRun(segment.chunkRead), index);
+            case Step.Release(Segment segment) -> createReleaseWork(segment, getRun(segment.chunkRead));
+            case Step.Close(ScheduledChunkRead chunkRead) -> createCloseWork(chunkRead, getRun(chunkRead));
         };
     }
 
-    private VisitRun getRun(Visit visit) {
-        return Objects.requireNonNull(runs.get(visit));
+    private ChunkReadRun getRun(ScheduledChunkRead chunkRead) {
+        return Objects.requireNonNull(runs.get(chunkRead));
     }
 
-    private Work createOpenWork(Visit visit) {
-        VisitRun run = new VisitRun(visit, sharedScans.computeIfAbsent(visit.getKey(), this::findOrCreateScans));
-        runs.put(visit, run);
-        for (ScanRequest rider : visit.getExpeditedLeaders()) {
-            dispatcher.runAfterRelease(((TaskPart) rider).task.running::reportExpedited);
+    private Work createOpenWork(ScheduledChunkRead chunkRead) {
+        ChunkReadRun run =
+                new ChunkReadRun(chunkRead, sharedScans.computeIfAbsent(chunkRead.getKey(), this::findOrCreateScans));
+        runs.put(chunkRead, run);
+        for (ScanRequest attachedScan : chunkRead.getPrioritizedLeaders()) {
+            dispatcher.runAfterRelease(((TaskPart) attachedScan).task.running::reportPrioritized);
         }
-        run.riders.forEach(rider -> detachIfFullyScheduled(rider.getTask()));
-        return _ -> performStep(visit, run, () -> schedule.finishOpen(visit, new long[0]), () -> {
+        run.attachedScans.forEach(attachedScan -> detachIfFullyScheduled(attachedScan.getTask()));
+        return _ -> performStep(chunkRead, run, () -> schedule.finishOpen(chunkRead, new long[0]), () -> {
             long[] segmentBytes = run.openScan();
-            return () -> schedule.finishOpen(visit, segmentBytes);
+            return () -> schedule.finishOpen(chunkRead, segmentBytes);
         });
     }
 
@@ -234,8 +236,8 @@ public final class ConvoyScheduler implements AutoCloseable {
         return new SharedScan[settings.limits().threadCount()];
     }
 
-    private Work createPlanWork(Segment segment, VisitRun run) {
-        return _ -> performStep(segment.visit, run, () -> schedule.finishPlan(segment, 0, 0, 0, 0), () -> {
+    private Work createPlanWork(Segment segment, ChunkReadRun run) {
+        return _ -> performStep(segment.chunkRead, run, () -> schedule.finishPlan(segment, 0, 0, 0, 0), () -> {
             ScanSegment plan = run.planSegment(segment.index);
             return () -> schedule.finishPlan(
                     segment,
@@ -246,68 +248,69 @@ public final class ConvoyScheduler implements AutoCloseable {
         });
     }
 
-    private Work createReadWork(Segment segment, VisitRun run, int readIndex) {
-        return _ -> performStep(segment.visit, run, () -> schedule.finishRead(segment, 0), () -> {
+    private Work createReadWork(Segment segment, ChunkReadRun run, int readIndex) {
+        return _ -> performStep(segment.chunkRead, run, () -> schedule.finishRead(segment, 0), () -> {
             long byteCount = run.executeRead(segment.index, readIndex);
             return () -> schedule.finishRead(segment, byteCount);
         });
     }
 
-    private Work createExecuteWork(Segment segment, VisitRun run, int sliceIndex) {
-        return threadIndex -> performStep(segment.visit, run, () -> schedule.finishExecute(segment, 0), () -> {
+    private Work createExecuteWork(Segment segment, ChunkReadRun run, int sliceIndex) {
+        return threadIndex -> performStep(segment.chunkRead, run, () -> schedule.finishExecute(segment, 0), () -> {
             SliceRunner runner = new SliceRunner(run, segment, threadIndex);
             long nanos = runner.executeSlice(sliceIndex);
             counters.scanNanos().add(nanos);
             return () -> {
-                runner.chargeRiders(schedule);
+                runner.chargeAttachedScans(schedule);
                 schedule.finishExecute(segment, nanos);
             };
         });
     }
 
-    private Work createReleaseWork(Segment segment, VisitRun run) {
+    private Work createReleaseWork(Segment segment, ChunkReadRun run) {
         return _ -> {
             run.releaseSegment(segment.index);
             return () -> counters.outlierTasks().add(schedule.finishRelease(segment) ? 1 : 0);
         };
     }
 
-    private Work createCloseWork(Visit visit, VisitRun run) {
+    private Work createCloseWork(ScheduledChunkRead chunkRead, ChunkReadRun run) {
         return _ -> {
             run.closeScan();
-            counters.chunkVisits().increment();
+            counters.chunkReads().increment();
             SkyshardException failure = run.failure;
             if (failure != null) {
-                for (Rider rider : run.riders) {
-                    rider.getTask().referenceCount.incrementAndGet();
-                    completer.failChunk(rider.getTask(), visit.chunk, failure);
+                for (AttachedScan attachedScan : run.attachedScans) {
+                    attachedScan.getTask().referenceCount.incrementAndGet();
+                    completer.failChunk(attachedScan.getTask(), chunkRead.chunk, failure);
                 }
             }
-            return () -> finishVisit(visit, run);
+            return () -> finishChunkRead(chunkRead, run);
         };
     }
 
-    /** Returns the completion that {@code step} returns. If it throws, the visit is aborted and {@code failedCompletion} runs. */
-    private Runnable performStep(Visit visit, VisitRun run, Runnable failedCompletion, Supplier<Runnable> step) {
+    /** Returns the completion that {@code step} returns. If it throws, the chunk read is aborted and {@code failedCompletion} runs. */
+    private Runnable performStep(
+            ScheduledChunkRead chunkRead, ChunkReadRun run, Runnable failedCompletion, Supplier<Runnable> step) {
         try {
             return step.get();
         } catch (RuntimeException | Error e) {
             run.failure = SkyshardException.classify(e);
             return () -> {
-                schedule.abortVisit(visit);
+                schedule.abortChunkRead(chunkRead);
                 failedCompletion.run();
             };
         }
     }
 
-    private void finishVisit(Visit visit, VisitRun run) {
-        runs.remove(visit);
-        schedule.finishClose(visit);
-        for (Rider rider : run.riders) {
-            switch (rider) {
-                case OpenPartial partial -> finishChunk(partial, visit.chunk, run);
+    private void finishChunkRead(ScheduledChunkRead chunkRead, ChunkReadRun run) {
+        runs.remove(chunkRead);
+        schedule.finishClose(chunkRead);
+        for (AttachedScan attachedScan : run.attachedScans) {
+            switch (attachedScan) {
+                case OpenPartial partial -> finishChunk(partial, chunkRead.chunk, run);
                 case PrefilterRun prefilter -> {
-                    prefilter.scheduleChunk(visit.chunk, run.failure == null);
+                    prefilter.scheduleChunk(chunkRead.chunk, run.failure == null);
                     detachIfFullyScheduled(prefilter.getTask());
                 }
             }
@@ -315,11 +318,11 @@ public final class ConvoyScheduler implements AutoCloseable {
         updateBacklog();
         // An idle worker asks with a task's last event instead.
         if (backlog.getNanos() > 0 && backlog.tryRequestChunks()) {
-            dispatcher.runAfterRelease(run.riders.getLast().getTask().running::requestChunks);
+            dispatcher.runAfterRelease(run.attachedScans.getLast().getTask().running::requestChunks);
         }
     }
 
-    private void finishChunk(OpenPartial partial, int chunk, VisitRun run) {
+    private void finishChunk(OpenPartial partial, int chunk, ChunkReadRun run) {
         if (partial.isActive() || run.executed) {
             counters.chunkExecutions().increment();
             LOG.debug(
@@ -332,7 +335,7 @@ public final class ConvoyScheduler implements AutoCloseable {
             partial.invalid |= run.executed;
         }
         partial.closed |= partial.invalid || partial.task.isSealDue(partial);
-        if (--partial.unfinishedVisitCount == 0 && partial.closed) {
+        if (--partial.unfinishedChunkReadCount == 0 && partial.closed) {
             dispatcher.runUrgently(completer.createSealingSteps(partial));
         }
     }

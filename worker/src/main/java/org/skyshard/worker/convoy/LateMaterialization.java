@@ -14,7 +14,7 @@ import org.skyshard.worker.schedule.Convoys;
 
 /**
  * Sends a task's chunks through its {@link Prefilter}, so that its other columns are read only for the selected rows. A chunk
- * that must then be read whole has missed its convoy's visit. A task that is not wide therefore tries one chunk first, and
+ * that must then be read whole has missed its convoy's chunk read. A task that is not wide therefore tries one chunk first, and
  * filters the others only if that saved bytes. Guarded by the scheduler's lock.
  */
 final class LateMaterialization implements ColumnCost {

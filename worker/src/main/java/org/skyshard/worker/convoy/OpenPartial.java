@@ -13,15 +13,15 @@ import org.skyshard.executor.api.FragmentInstance;
 /**
  * The chunks that a scan is folding into its next partial result, with one fragment instance for each scan thread.
  * The non-final fields and {@code chunks} are guarded by the scheduler's lock. Instance i belongs to thread i while a
- * visit is unfinished.
+ * chunk read is unfinished.
  */
-final class OpenPartial implements Rider {
+final class OpenPartial implements AttachedScan {
     final ScanTask task;
     final PartialWriter writer;
     final RoaringBitmap chunks = new RoaringBitmap();
     final long openNanos = System.nanoTime();
     final AtomicLong executionNanos = new AtomicLong();
-    int unfinishedVisitCount;
+    int unfinishedChunkReadCount;
     /** Set when no further chunk may join. */
     boolean closed;
     /** Set when a chunk failed after its first slice began, so that the state includes part of it. */

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * Collects the rows of one chunk that pass a task's prefilter. After any failure the chunk is read whole, which reports the
  * failure if the task's own stage meets it.
  */
-final class PrefilterRun implements Rider {
+final class PrefilterRun implements AttachedScan {
     private static final Logger LOG = LoggerFactory.getLogger(PrefilterRun.class);
     /** Other scans may share a read of all rows, so reading the selected ones must cost clearly less. */
     private static final double MAXIMUM_COST_SHARE = 0.6;

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
-import org.skyshard.exchange.protocol.ExpediteRequest;
+import org.skyshard.exchange.protocol.PrioritizeRequest;
 import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.executor.api.Fragment;
 import org.skyshard.plan.Stage;
@@ -88,7 +88,7 @@ final class ScanTask {
         }
     }
 
-    /** Removes those of the chunks that are in no open visit and not finished, and returns them. */
+    /** Removes those of the chunks that are in no open chunk read and not finished, and returns them. */
     RoaringBitmap removeChunks(RoaringBitmap chunks) {
         RoaringBitmap removed = new RoaringBitmap();
         listParts().forEach(part -> removed.or(convoys.removeChunks(part, chunks)));
@@ -99,14 +99,14 @@ final class ScanTask {
         return removed;
     }
 
-    void expediteIfNamed(ExpediteRequest request) {
+    void prioritizeIfNamed(PrioritizeRequest request) {
         if (request.getStageId() == running.getRequest().getStageId()
                 && request.getQueryId().equals(running.getRequest().getQuery().getId())) {
-            listParts().forEach(convoys::expediteRequest);
+            listParts().forEach(convoys::prioritizeRequest);
         }
     }
 
-    boolean needsVisit() {
+    boolean needsChunkRead() {
         return allRows.hasPendingChunks()
                 || late != null && (late.prefilter.hasUnfinishedChunks() || late.selectedRows.hasPendingChunks());
     }
@@ -129,7 +129,7 @@ final class ScanTask {
             openPartial = partial;
         }
         partial.chunks.add(chunk);
-        partial.unfinishedVisitCount++;
+        partial.unfinishedChunkReadCount++;
         return partial;
     }
 
@@ -146,7 +146,7 @@ final class ScanTask {
                 : MAXIMUM_PARTIAL_BYTES;
     }
 
-    /** Closes the open partial, and returns it if no visit remains to seal it. */
+    /** Closes the open partial, and returns it if no chunk read remains to seal it. */
     @Nullable
     OpenPartial closePartial() {
         OpenPartial partial = openPartial;
@@ -155,6 +155,6 @@ final class ScanTask {
             return null;
         }
         partial.closed = true;
-        return partial.unfinishedVisitCount == 0 ? partial : null;
+        return partial.unfinishedChunkReadCount == 0 ? partial : null;
     }
 }

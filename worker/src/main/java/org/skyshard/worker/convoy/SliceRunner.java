@@ -12,22 +12,22 @@ import org.skyshard.storage.scan.ChunkScan.ScanSlice;
 import org.skyshard.worker.schedule.ScanSchedule;
 import org.skyshard.worker.schedule.Segment;
 
-/** Executes one slice on a scan thread, for the riders that are still active. */
+/** Executes one slice on a scan thread, for the attached scans that are still active. */
 final class SliceRunner {
-    private final VisitRun run;
+    private final ChunkReadRun run;
     private final Segment segment;
     private final int threadIndex;
-    private final List<Integer> riderIndexes = new ArrayList<>();
-    private final List<Long> riderNanos = new ArrayList<>();
+    private final List<Integer> attachedScanIndexes = new ArrayList<>();
+    private final List<Long> attachedScanNanos = new ArrayList<>();
     private int rowCount;
 
-    SliceRunner(VisitRun run, Segment segment, int threadIndex) {
+    SliceRunner(ChunkReadRun run, Segment segment, int threadIndex) {
         this.run = run;
         this.segment = segment;
         this.threadIndex = threadIndex;
     }
 
-    /** Returns the time taken, and throws a failure to read the chunk. A rider's own failure stops only that rider. */
+    /** Returns the time taken, and throws a failure to read the chunk. An attached scan's own failure stops only that attached scan. */
     long executeSlice(int sliceIndex) {
         long startNanos = System.nanoTime();
         ScanSegment data = run.getSegment(segment.index);
@@ -47,37 +47,40 @@ final class SliceRunner {
             run.sharedScans[threadIndex] = scan;
         }
         for (int i = 0; i < instances.size(); i++) {
-            Rider rider = run.riders.get(riderIndexes.get(i));
-            riderNanos.add(instances.get(i).getExecutionNanos() - previousNanos[i]);
-            rider.addExecutionNanos(riderNanos.getLast());
-            rider.getTask().running.addProcessorNanos(riderNanos.getLast());
-            rider.getTask().running.recordProgress();
+            AttachedScan attachedScan = run.attachedScans.get(attachedScanIndexes.get(i));
+            attachedScanNanos.add(instances.get(i).getExecutionNanos() - previousNanos[i]);
+            attachedScan.addExecutionNanos(attachedScanNanos.getLast());
+            attachedScan.getTask().running.addProcessorNanos(attachedScanNanos.getLast());
+            attachedScan.getTask().running.recordProgress();
             SkyshardException failure = instances.get(i).getFailure();
             if (failure != null) {
-                rider.recordFailure(failure);
+                attachedScan.recordFailure(failure);
             }
         }
         return System.nanoTime() - startNanos;
     }
 
     /** Requires the scheduler's lock. */
-    void chargeRiders(ScanSchedule schedule) {
-        for (int i = 0; i < riderNanos.size(); i++) {
-            schedule.chargeRider(segment.visit.riders.get(riderIndexes.get(i)), riderNanos.get(i), rowCount);
+    void chargeAttachedScans(ScanSchedule schedule) {
+        for (int i = 0; i < attachedScanNanos.size(); i++) {
+            schedule.chargeAttachedScan(
+                    segment.chunkRead.attachedScans.get(attachedScanIndexes.get(i)),
+                    attachedScanNanos.get(i),
+                    rowCount);
         }
     }
 
     private List<FragmentInstance> getInstances(ScanSlice slice) {
-        List<FragmentInstance> instances = new ArrayList<>(run.riders.size());
+        List<FragmentInstance> instances = new ArrayList<>(run.attachedScans.size());
         slice.demandIndexes().stream().forEach(index -> {
-            Rider rider = run.riders.get(index);
+            AttachedScan attachedScan = run.attachedScans.get(index);
             try {
-                if (rider.isActive()) {
-                    instances.add(rider.getInstance(threadIndex));
-                    riderIndexes.add(index);
+                if (attachedScan.isActive()) {
+                    instances.add(attachedScan.getInstance(threadIndex));
+                    attachedScanIndexes.add(index);
                 }
             } catch (RuntimeException | Error e) {
-                rider.recordFailure(e);
+                attachedScan.recordFailure(e);
             }
         });
         return instances;

@@ -137,7 +137,7 @@ final class StepDispatcher implements AutoCloseable {
             if (step == null) {
                 return;
             }
-            String user = step.getVisit().getKey().user();
+            String user = step.getChunkRead().getKey().user();
             int threadIndex = IntStream.range(0, settings.limits().threadCount())
                     .filter(index -> !expensiveThreadIndexes.containsEntry(user, index))
                     .findFirst()

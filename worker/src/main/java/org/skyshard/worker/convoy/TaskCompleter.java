@@ -14,7 +14,7 @@ final class TaskCompleter {
     }
 
     /**
-     * Returns the steps that seal a closed partial whose visits have all finished: one for each fragment instance. They may run
+     * Returns the steps that seal a closed partial whose chunk reads have all finished: one for each fragment instance. They may run
      * at once on any threads.
      */
     List<Runnable> createSealingSteps(OpenPartial partial) {

@@ -13,7 +13,7 @@ final class TaskPart extends ScanRequest {
         ALL_ROWS,
         /** Executes its {@link Prefilter}. The chunk then moves to one of the other parts. */
         PREFILTER,
-        /** Executes its stage on the rows that the prefilter selected, in visits that no other task shares. */
+        /** Executes its stage on the rows that the prefilter selected, in chunk reads that no other task shares. */
         SELECTED_ROWS
     }
 

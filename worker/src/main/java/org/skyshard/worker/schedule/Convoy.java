@@ -13,7 +13,7 @@ import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.Backlogs;
 import org.skyshard.storage.scan.ColumnCost;
 
-/** The requests that may share visits, with the measured speed of those visits. */
+/** The requests that may share chunk reads, with the measured speed of those chunk reads. */
 final class Convoy {
     /** A new convoy reads nothing more while requests keep arriving at shorter intervals than this, up to a maximum. */
     private static final long ARRIVAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
@@ -21,14 +21,14 @@ final class Convoy {
     private static final long MAXIMUM_GATHERING_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MINIMUM_GATHERED_REQUEST_COUNT = 3;
     private static final int MAXIMUM_REGIONAL_REQUEST_COUNT = 8;
-    private static final int AVERAGED_VISIT_COUNT = 16;
-    /** Chunks differ in size, so only a visit that takes this multiple of the average raises the backlog before it ends. */
-    private static final double OVERDUE_VISIT_RATIO = 4;
+    private static final int AVERAGED_CHUNK_READ_COUNT = 16;
+    /** Chunks differ in size, so only a chunk read that takes this multiple of the average raises the backlog before it ends. */
+    private static final double OVERDUE_CHUNK_READ_RATIO = 4;
 
     /** After a segment that needed the disk, this many must need none before the convoy counts as cached again. */
     private static final int CACHED_SEGMENT_COUNT = 8;
 
-    /** Groups have a token bucket of this share of a pass's disk time, which complete visits refill. */
+    /** Groups have a token bucket of this share of a pass's disk time, which complete chunk reads refill. */
     static final double GROUP_BUDGET_SHARE = 0.15;
 
     private static final double GROUP_REFILL_SHARE = 0.1;
@@ -39,10 +39,10 @@ final class Convoy {
     /** Loaded segments that have slices to start, oldest first. */
     final List<Segment> readySegments = new ArrayList<>();
 
-    int openVisitCount;
+    int openChunkReadCount;
     /** Whether the last planned reads were small, in the sense of {@link ReadOrder}. */
     boolean smallReads = true;
-    /** Processor time for each rider. The convoy with the least runs next. */
+    /** Processor time for each attached scan. The convoy with the least runs next. */
     double virtualNanos;
     /** The policy's choice, until the pending chunks or the weights change. */
     ConvoyPolicy.@Nullable Proposal proposal;
@@ -57,10 +57,10 @@ final class Convoy {
     private double groupNanos;
     private long arrivalNanos;
     private long finishNanos;
-    private int finishedVisitCount;
-    private double nanosPerVisit;
-    private double executionNanosPerVisit;
-    private double ridersPerVisit = 1;
+    private int finishedChunkReadCount;
+    private double nanosPerChunkRead;
+    private double executionNanosPerChunkRead;
+    private double attachedScansPerChunkRead = 1;
 
     Convoy(ConvoyKey key, int threadCount, long nanos) {
         this.key = key;
@@ -74,7 +74,7 @@ final class Convoy {
         requests.add(request);
         arrivalNanos = nanos;
         if (getGatheringNanos(nanos) > 0) {
-            // The wait is no part of a visit's duration.
+            // The wait is no part of a chunk read's duration.
             finishNanos = nanos + getGatheringNanos(nanos);
         }
     }
@@ -90,7 +90,7 @@ final class Convoy {
                 : Math.min(arrivalNanos + ARRIVAL_GAP_NANOS, creationNanos + MAXIMUM_GATHERING_NANOS) - nanos;
     }
 
-    boolean canBeginVisit(long nanos) {
+    boolean canBeginChunkRead(long nanos) {
         return !requests.isEmpty() && getGatheringNanos(nanos) <= 0;
     }
 
@@ -103,15 +103,15 @@ final class Convoy {
         return readySegments.size() < 3 || queuedSliceCount < 4 * threadCount;
     }
 
-    /** Returns the request's first pending chunk after that of the last complete visit. */
+    /** Returns the request's first pending chunk after that of the last complete chunk read. */
     int findNextChunk(ScanRequest request) {
         return request.findNextChunk(nextChunk);
     }
 
-    /** Returns whether recent groups took less than their share of a pass whose visits take {@code visitNanos} on the disk. */
-    boolean hasGroupBudget(double visitNanos) {
+    /** Returns whether recent groups took less than their share of a pass whose chunk reads take {@code chunkReadNanos} on the disk. */
+    boolean hasGroupBudget(double chunkReadNanos) {
 
-        double budgetNanos = GROUP_BUDGET_SHARE * getPassChunkCount() * visitNanos;
+        double budgetNanos = GROUP_BUDGET_SHARE * getPassChunkCount() * chunkReadNanos;
         // Urgent groups exceed the budget, but must not use up that of later passes.
         groupNanos = Math.min(groupNanos, 2 * budgetNanos);
         return groupNanos < budgetNanos;
@@ -126,17 +126,17 @@ final class Convoy {
         return regional.size() > MAXIMUM_REGIONAL_REQUEST_COUNT ? List.of() : regional;
     }
 
-    void beginVisit(Visit visit) {
-        if (visit.proposal.group().isEmpty()) {
-            nextChunk = visit.chunk + 1;
-            visit.riders.forEach(rider -> rider.completeVisitCount++);
-            groupNanos = Math.max(0, groupNanos - GROUP_REFILL_SHARE * visit.proposal.diskNanos());
+    void beginChunkRead(ScheduledChunkRead chunkRead) {
+        if (chunkRead.proposal.group().isEmpty()) {
+            nextChunk = chunkRead.chunk + 1;
+            chunkRead.attachedScans.forEach(attachedScan -> attachedScan.completeChunkReadCount++);
+            groupNanos = Math.max(0, groupNanos - GROUP_REFILL_SHARE * chunkRead.proposal.diskNanos());
         } else {
-            groupNanos += visit.proposal.diskNanos();
+            groupNanos += chunkRead.proposal.diskNanos();
         }
-        openVisitCount++;
+        openChunkReadCount++;
         proposal = null;
-        visit.riders.forEach(rider -> rider.pendingChunks.remove(visit.chunk));
+        chunkRead.attachedScans.forEach(attachedScan -> attachedScan.pendingChunks.remove(chunkRead.chunk));
         requests.removeIf(request -> !request.hasPendingChunks());
     }
 
@@ -144,12 +144,13 @@ final class Convoy {
         requiredCachedSegmentCount = needsDisk ? CACHED_SEGMENT_COUNT : Math.max(0, requiredCachedSegmentCount - 1);
     }
 
-    void finishVisit(Visit visit, long nanos) {
-        openVisitCount--;
-        finishedVisitCount = Math.min(finishedVisitCount + 1, AVERAGED_VISIT_COUNT);
-        nanosPerVisit += (Math.max(0, nanos - finishNanos) - nanosPerVisit) / finishedVisitCount;
-        executionNanosPerVisit += (visit.executionNanos - executionNanosPerVisit) / finishedVisitCount;
-        ridersPerVisit += (visit.riders.size() - ridersPerVisit) / finishedVisitCount;
+    void finishChunkRead(ScheduledChunkRead chunkRead, long nanos) {
+        openChunkReadCount--;
+        finishedChunkReadCount = Math.min(finishedChunkReadCount + 1, AVERAGED_CHUNK_READ_COUNT);
+        nanosPerChunkRead += (Math.max(0, nanos - finishNanos) - nanosPerChunkRead) / finishedChunkReadCount;
+        executionNanosPerChunkRead += (chunkRead.executionNanos - executionNanosPerChunkRead) / finishedChunkReadCount;
+        attachedScansPerChunkRead +=
+                (chunkRead.attachedScans.size() - attachedScansPerChunkRead) / finishedChunkReadCount;
         finishNanos = Math.max(finishNanos, nanos);
     }
 
@@ -164,9 +165,9 @@ final class Convoy {
         return requiredCachedSegmentCount == 0;
     }
 
-    /** Returns the time that all scan threads together take to execute one chunk for this many riders; positive. */
-    double estimateProcessorNanos(long riderCount) {
-        return 1 + riderCount * executionNanosPerVisit / ridersPerVisit / threadCount;
+    /** Returns the time that all scan threads together take to execute one chunk for this many attached scans; positive. */
+    double estimateProcessorNanos(long attachedScanCount) {
+        return 1 + attachedScanCount * executionNanosPerChunkRead / attachedScansPerChunkRead / threadCount;
     }
 
     /** Returns the time that the pending chunks take on the scan threads. */
@@ -178,7 +179,7 @@ final class Convoy {
             return 0;
         }
         return isCached()
-                ? counts.getMax() * Math.max(nanosPerVisit, (nanos - finishNanos) / OVERDUE_VISIT_RATIO)
+                ? counts.getMax() * Math.max(nanosPerChunkRead, (nanos - finishNanos) / OVERDUE_CHUNK_READ_RATIO)
                 : estimateProcessorNanos(counts.getSum());
     }
 
@@ -199,7 +200,7 @@ final class Convoy {
 
     /**
      * Returns the pending candidates to give to a worker with the given backlog: a quarter of the pending chunks if it is
-     * idle, and fewer the closer the backlogs are. Chunks with the most riders go first, and then those that would be visited last.
+     * idle, and fewer the closer the backlogs are. Chunks with the most attached scans go first, and then those that would be visited last.
      */
     RoaringBitmap selectYieldedChunks(RoaringBitmap candidates, long backlogNanos, long successorBacklogNanos) {
         RoaringBitmap yielded = new RoaringBitmap();
@@ -208,11 +209,11 @@ final class Convoy {
                     requests.stream().map(request -> request.pendingChunks).iterator());
             double excessShare = 1 - (double) successorBacklogNanos / backlogNanos;
             RoaringBitmap.and(pending, candidates).stream()
-                    .mapToObj(chunk ->
-                            new YieldCandidate(chunk, countRiders(chunk), Integer.toUnsignedLong(chunk - nextChunk)))
+                    .mapToObj(chunk -> new YieldCandidate(
+                            chunk, countAttachedScans(chunk), Integer.toUnsignedLong(chunk - nextChunk)))
                     .collect(Comparators.greatest(
                             (int) Math.ceil(pending.getCardinality() * excessShare * excessShare / 4),
-                            Comparator.comparingLong(YieldCandidate::riderCount)
+                            Comparator.comparingLong(YieldCandidate::attachedScanCount)
                                     .thenComparingLong(YieldCandidate::distance)))
                     .forEach(candidate -> yielded.add(candidate.chunk()));
         }
@@ -226,11 +227,11 @@ final class Convoy {
                 .orElse(0);
     }
 
-    private long countRiders(int chunk) {
+    private long countAttachedScans(int chunk) {
         return requests.stream()
                 .filter(request -> request.pendingChunks.contains(chunk))
                 .count();
     }
 
-    private record YieldCandidate(int chunk, long riderCount, long distance) {}
+    private record YieldCandidate(int chunk, long attachedScanCount, long distance) {}
 }

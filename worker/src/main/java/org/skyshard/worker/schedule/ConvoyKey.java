@@ -1,12 +1,12 @@
 package org.skyshard.worker.schedule;
 
 /**
- * Requests with equal keys may share visits.
+ * Requests with equal keys may share chunk reads.
  *
  * @param readsChildren separates the short passes over a partitioned table from those over its much larger children
  * @param wide separates the requests for hundreds of columns, whose decoding alone would delay the others
  * @param expensive selects the second set of scan threads, for slices that are too long to share threads with others
- * @param user the user of expensive requests, which share no visit with another user's; otherwise empty
+ * @param user the user of expensive requests, which share no chunk read with another user's; otherwise empty
  * @param tier how often the requests were split off as outliers; negative and unique for a request that shares nothing
  * @param cachedColumns separates the requests that hardly need the disk, which run while the others wait for it
  */

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.skyshard.storage.scan.ColumnCost;
 
 /**
- * Chooses a convoy's next chunk and its riders. Usually all requests that need the chunk ride. A <em>group</em> of requests for
+ * Chooses a convoy's next chunk and its attached scans. Usually all requests that need the chunk ride. A <em>group</em> of requests for
  * the same few uncached columns goes ahead by itself if that serves far more weight for each byte. journal/scan-scheduling.md
  * compares the parameters' values.
  *
@@ -29,11 +29,11 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
     /** Requests that leave a pass one by one delay each other as long as the pass would, so they age later for that. */
     private static final double GROUP_AGING_FACTOR = 1.6;
 
-    /** A request that needs more of a complete visit's disk time than this takes under three times as long by riding it. */
+    /** A request that needs more of a complete chunk read's disk time than this takes under three times as long by riding it. */
     private static final double MAXIMUM_GROUP_SHARE = 0.35;
-    /** A request joins a group if it adds at most this share of the disk time that an average rider costs. */
+    /** A request joins a group if it adds at most this share of the disk time that an average attached scan costs. */
     private static final double COMPATIBLE_SHARE = 0.3;
-    /** If the processors limit a visit, leaving riders out saves nothing and repeats shared work later. */
+    /** If the processors limit a chunk read, leaving attached scans out saves nothing and repeats shared work later. */
     private static final double MINIMUM_DISK_SHARE = 0.67;
     /** Beyond the convoy's budget, a group needs this multiple of the advantage. */
     private static final double NO_BUDGET_FACTOR = 2.5;
@@ -59,19 +59,19 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
     private static final double MINIMUM_SCAN_NANOS = 100e6;
 
     /**
-     * @param nanos the visit's time on the disk or on the scan threads, whichever is longer
-     * @param group the riders that run ahead of the pass; empty if all requests that need the chunk ride
+     * @param nanos the chunk read's time on the disk or on the scan threads, whichever is longer
+     * @param group the attached scans that run ahead of the pass; empty if all requests that need the chunk ride
      */
     record Proposal(
             int chunk,
-            List<ScanRequest> riders,
+            List<ScanRequest> attachedScans,
             int columnCount,
             double diskNanos,
             double nanos,
             List<ScanRequest> group) {}
 
     /** The convoy must have a request. */
-    Proposal proposeVisit(Convoy convoy, DiskModel disk, long nanos) {
+    Proposal proposeChunkRead(Convoy convoy, DiskModel disk, long nanos) {
         List<ScanRequest> requests = convoy.requests;
         // If all requests have waited long, serving the oldest by themselves would make all wait longer still.
         double toleratedSlowdown = GROUP_AGING_FACTOR
@@ -80,7 +80,7 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
                 .mapToDouble(
                         request -> computeWeight(request, computeSlowdown(request, disk, nanos) / toleratedSlowdown))
                 .toArray();
-        RiderSet all = RiderSet.create(requests, weights, disk);
+        AttachedScanSet all = AttachedScanSet.create(requests, weights, disk);
         int chunk = IntStream.range(0, weights.length)
                 .boxed()
                 .sorted(Comparator.comparingDouble(
@@ -91,7 +91,7 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
                 .max(Comparator.comparingDouble(
                         candidate -> all.selectPending(candidate).sumWeights(this::computeProgressFactor)))
                 .orElseThrow();
-        RiderSet complete = all.selectPending(chunk);
+        AttachedScanSet complete = all.selectPending(chunk);
         Proposal proposal = createProposal(convoy, chunk, complete, List.of());
         if (complete.getDiskNanos() < MINIMUM_DISK_SHARE * proposal.nanos) {
             return proposal;
@@ -100,13 +100,15 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
         return proposeGroup(convoy, chunk, all, complete).orElse(proposal);
     }
 
-    /** Returns the weight that the proposed visit serves, relative to its time. */
+    /** Returns the weight that the proposed chunk read serves, relative to its time. */
     double computePriority(Proposal proposal, DiskModel disk, long nanos) {
-        // A few aged riders must not let a long visit preempt all short ones.
-        double age = computeMedianSlowdown(proposal.riders, disk, nanos) / agingSlowdown;
+        // A few aged attached scans must not let a long chunk read preempt all short ones.
+        double age = computeMedianSlowdown(proposal.attachedScans, disk, nanos) / agingSlowdown;
         double weight = 0;
-        for (ScanRequest rider : proposal.riders) {
-            weight += rider.isCancelled() ? 0 : computeProgressFactor(rider) * computeWeight(rider, age);
+        for (ScanRequest attachedScan : proposal.attachedScans) {
+            weight += attachedScan.isCancelled()
+                    ? 0
+                    : computeProgressFactor(attachedScan) * computeWeight(attachedScan, age);
         }
         return weight / Math.pow(proposal.nanos, PRIORITY_EXPONENT);
     }
@@ -138,53 +140,67 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
     }
 
     /** Each request defines a group: itself and the requests that need little more from the disk. */
-    private Optional<Proposal> proposeGroup(Convoy convoy, int nextChunk, RiderSet all, RiderSet complete) {
-        double addedNanos = COMPATIBLE_SHARE * all.getDiskNanos() / all.getRiderCount();
-        double minimumWeight =
-                Math.min(SMALL_GROUP_SIZE, all.getRiderCount() - 1) * all.getWeight() / all.getRiderCount();
+    private Optional<Proposal> proposeGroup(
+            Convoy convoy, int nextChunk, AttachedScanSet all, AttachedScanSet complete) {
+        double addedNanos = COMPATIBLE_SHARE * all.getDiskNanos() / all.getAttachedScanCount();
+        double minimumWeight = Math.min(SMALL_GROUP_SIZE, all.getAttachedScanCount() - 1)
+                * all.getWeight()
+                / all.getAttachedScanCount();
         List<ScanRequest> regional = convoy.listRegionalRequests();
         double affordableNanos =
                 convoy.hasGroupBudget(all.getDiskNanos()) ? Convoy.GROUP_BUDGET_SHARE * all.getDiskNanos() : 0;
         Proposal best = null;
         double bestRate = 0;
-        for (int index = 0; index < all.getRiderCount(); index++) {
+        for (int index = 0; index < all.getAttachedScanCount(); index++) {
             ScanRequest request = convoy.requests.get(index);
-            RiderSet first = all.selectRider(index);
+            AttachedScanSet first = all.selectAttachedScan(index);
             if (first.getDiskNanos() > MAXIMUM_GROUP_SHARE * complete.getDiskNanos()) {
                 continue;
             }
             int chunk = request.findNextChunk(nextChunk);
-            RiderSet riders = all.selectCompatible(first, addedNanos).selectPending(chunk);
-            double rate = riders.sumWeights(this::computeProgressFactor) / (1 + riders.getDiskNanos());
+            AttachedScanSet attachedScans =
+                    all.selectCompatible(first, addedNanos).selectPending(chunk);
+            double rate = attachedScans.sumWeights(this::computeProgressFactor) / (1 + attachedScans.getDiskNanos());
             double otherRate = (all.getWeight() - first.getWeight()) / all.getDiskNanos();
             double advantage = groupAdvantage
-                    * (riders.getDiskNanos() <= affordableNanos || all.getRiderCount() == 2 ? 1 : NO_BUDGET_FACTOR);
-            double sizeFactor = Math.min(1, riders.getWeight() / minimumWeight);
+                    * (attachedScans.getDiskNanos() <= affordableNanos || all.getAttachedScanCount() == 2
+                            ? 1
+                            : NO_BUDGET_FACTOR);
+            double sizeFactor = Math.min(1, attachedScans.getWeight() / minimumWeight);
             boolean efficient = sizeFactor
-                            * riders.sumWeights(
-                                    rider -> regional.contains(rider) ? REGIONAL_FACTOR : getGroupFactor(rider))
-                    > advantage * otherRate * riders.getDiskNanos();
-            if (rate > bestRate && (efficient || request.expedited)) {
-                // Riders with more chunks left share the reads, but do not finish with the group.
+                            * attachedScans.sumWeights(attachedScan ->
+                                    regional.contains(attachedScan) ? REGIONAL_FACTOR : getGroupFactor(attachedScan))
+                    > advantage * otherRate * attachedScans.getDiskNanos();
+            if (rate > bestRate && (efficient || request.prioritized)) {
+                // Attached scans with more chunks left share the reads, but do not finish with the group.
                 double chunkLimit = request.unfinishedChunkCount + LATE_MEMBER_SHARE * request.totalChunkCount;
-                List<ScanRequest> group = riders.getRequests().stream()
-                        .filter(rider -> rider.expedited || efficient && rider.unfinishedChunkCount <= chunkLimit)
+                List<ScanRequest> group = attachedScans.getRequests().stream()
+                        .filter(attachedScan -> attachedScan.prioritized
+                                || efficient && attachedScan.unfinishedChunkCount <= chunkLimit)
                         .toList();
                 bestRate = rate;
-                best = createProposal(convoy, chunk, riders, group);
+                best = createProposal(convoy, chunk, attachedScans, group);
             }
         }
         return Optional.ofNullable(best);
     }
 
     private static double getGroupFactor(ScanRequest request) {
-        return request.leading && request.completeVisitCount <= NEW_REQUEST_PROGRESS * request.totalChunkCount
+        return request.leading && request.completeChunkReadCount <= NEW_REQUEST_PROGRESS * request.totalChunkCount
                 ? 1
                 : FOLLOWER_FACTOR;
     }
 
-    private static Proposal createProposal(Convoy convoy, int chunk, RiderSet riders, List<ScanRequest> group) {
-        double nanos = Math.max(riders.getDiskNanos(), convoy.estimateProcessorNanos(riders.getRiderCount()));
-        return new Proposal(chunk, riders.getRequests(), riders.getColumnCount(), riders.getDiskNanos(), nanos, group);
+    private static Proposal createProposal(
+            Convoy convoy, int chunk, AttachedScanSet attachedScans, List<ScanRequest> group) {
+        double nanos = Math.max(
+                attachedScans.getDiskNanos(), convoy.estimateProcessorNanos(attachedScans.getAttachedScanCount()));
+        return new Proposal(
+                chunk,
+                attachedScans.getRequests(),
+                attachedScans.getColumnCount(),
+                attachedScans.getDiskNanos(),
+                nanos,
+                group);
     }
 }

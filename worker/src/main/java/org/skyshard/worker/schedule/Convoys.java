@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.roaringbitmap.RoaringBitmap;
 
-/** The pending chunks of all requests, grouped into convoys. A convoy exists while it has a pending chunk or a visit. */
+/** The pending chunks of all requests, grouped into convoys. A convoy exists while it has a pending chunk or a chunk read. */
 public final class Convoys {
     private static final int MAXIMUM_TIER = 2;
     private static final double LONG_PASS_NANOS = 3e9;
@@ -55,8 +55,8 @@ public final class Convoys {
         return removed;
     }
 
-    public void expediteRequest(ScanRequest request) {
-        request.expedited = true;
+    public void prioritizeRequest(ScanRequest request) {
+        request.prioritized = true;
         if (request.hasPendingChunks()) {
             getConvoy(request).proposal = null;
         }
@@ -91,7 +91,7 @@ public final class Convoys {
     }
 
     void removeIfUnused(Convoy convoy) {
-        if (convoy.requests.isEmpty() && convoy.openVisitCount == 0) {
+        if (convoy.requests.isEmpty() && convoy.openChunkReadCount == 0) {
             convoys.remove(convoy.key);
         }
     }

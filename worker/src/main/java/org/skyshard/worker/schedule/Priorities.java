@@ -5,7 +5,7 @@ import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Work of similar priority runs in arrival order, so that few visits are open and their reads are sequential. */
+/** Work of similar priority runs in arrival order, so that few chunk reads are open and their reads are sequential. */
 final class Priorities {
     private static final double PREEMPTION_RATIO = 2;
 

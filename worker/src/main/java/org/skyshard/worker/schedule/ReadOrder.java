@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the visit whose read starts next. A disk limits operations and bytes separately, so small and large reads
+ * Chooses the chunk read whose read starts next. A disk limits operations and bytes separately, so small and large reads
  * complement each other. The most urgent read earns credit for reads of the other size, whatever their priority.
  */
 final class ReadOrder {
@@ -18,31 +18,33 @@ final class ReadOrder {
     private double smallReadCredit;
 
     @Nullable
-    Visit selectVisit(List<Visit> visits) {
-        Visit small = findMostUrgent(visits, true);
-        Visit large = findMostUrgent(visits, false);
+    ScheduledChunkRead selectChunkRead(List<ScheduledChunkRead> chunkReads) {
+        ScheduledChunkRead small = findMostUrgent(chunkReads, true);
+        ScheduledChunkRead large = findMostUrgent(chunkReads, false);
         if (small == null || large == null) {
             return small == null ? large : small;
         }
         if (small.priority >= large.priority) {
-            Visit selected = largeReadCredit >= Math.max(BALANCED_READ_BYTES, large.bytesPerRead) ? large : small;
+            ScheduledChunkRead selected =
+                    largeReadCredit >= Math.max(BALANCED_READ_BYTES, large.bytesPerRead) ? large : small;
             largeReadCredit += selected.equals(small)
                     ? BALANCED_READ_BYTES - small.bytesPerRead
                     : -Math.max(BALANCED_READ_BYTES, large.bytesPerRead);
             return selected;
         }
         double smallReadCost = Math.max(BALANCED_READ_BYTES, small.bytesPerRead / SMALL_BYTE_SHARE);
-        Visit selected = smallReadCredit >= smallReadCost ? small : large;
+        ScheduledChunkRead selected = smallReadCredit >= smallReadCost ? small : large;
         smallReadCredit += selected.equals(small) ? -smallReadCost : large.bytesPerRead;
         return selected;
     }
 
-    private static @Nullable Visit findMostUrgent(List<Visit> visits, boolean smallReads) {
+    private static @Nullable ScheduledChunkRead findMostUrgent(
+            List<ScheduledChunkRead> chunkReads, boolean smallReads) {
         return Priorities.selectFirst(
-                visits,
-                visit -> visit.queuedReadCount > 0
-                        && visit.runningReadCount < ScheduleLimits.READS_PER_VISIT
-                        && visit.smallReads == smallReads,
-                visit -> visit.priority);
+                chunkReads,
+                chunkRead -> chunkRead.queuedReadCount > 0
+                        && chunkRead.runningReadCount < ScheduleLimits.READS_PER_CHUNK_READ
+                        && chunkRead.smallReads == smallReads,
+                chunkRead -> chunkRead.priority);
     }
 }

@@ -16,12 +16,12 @@ public class ScanRequest {
     final TaskCost cost = new TaskCost();
 
     ConvoyKey key;
-    /** The pending chunks and those of open visits. */
+    /** The pending chunks and those of open chunk reads. */
     int unfinishedChunkCount;
-    /** The visits that it shared with all other requests for the chunk. */
-    int completeVisitCount;
+    /** The chunk reads that it shared with all other requests for the chunk. */
+    int completeChunkReadCount;
     /** Whether the scan runs ahead of its convoy on all workers. */
-    boolean expedited;
+    boolean prioritized;
 
     private volatile boolean cancelled;
 

@@ -11,25 +11,25 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state machine of a worker's scans. A visit passes through the {@link Step}s Open, then for each of its segments Plan,
- * Read, Execute and Release, and at last Close. An aborted visit starts only Release and Close steps.
+ * The state machine of a worker's scans. A chunk read passes through the {@link Step}s Open, then for each of its segments Plan,
+ * Read, Execute and Release, and at last Close. An aborted chunk read starts only Release and Close steps.
  *
- * <p>The disk serves visits by the priority that {@link ConvoyPolicy} gives them, one read at a time, so an urgent visit
- * overtakes one in the middle of its chunk. Convoys share the scan threads in proportion to their riders. Not thread-safe.
+ * <p>The disk serves chunk reads by the priority that {@link ConvoyPolicy} gives them, one read at a time, so an urgent chunk read
+ * overtakes one in the middle of its chunk. Convoys share the scan threads in proportion to their attached scans. Not thread-safe.
  */
 public final class ScanSchedule {
     private static final long AGING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** The next segment of {@code visit}, or else the next visit of {@code convoy}. */
-    private record Candidate(Convoy convoy, @Nullable Visit visit, double priority) {}
+    /** The next segment of {@code chunkRead}, or else the next chunk read of {@code convoy}. */
+    private record Candidate(Convoy convoy, @Nullable ScheduledChunkRead chunkRead, double priority) {}
 
     private final ScheduleLimits limits;
     private final ConvoyPolicy policy;
     private final LongSupplier clock;
     private final DiskModel disk = new DiskModel();
     private final Convoys convoys;
-    /** The visits whose Close step is not due yet, oldest first. */
-    private final List<Visit> visits = new ArrayList<>();
+    /** The chunk reads whose Close step is not due yet, oldest first. */
+    private final List<ScheduledChunkRead> chunkReads = new ArrayList<>();
 
     private final ReadAhead readAhead;
     private final ReadOrder readOrder = new ReadOrder();
@@ -46,7 +46,7 @@ public final class ScanSchedule {
         this.policy = policy;
         this.clock = clock;
         convoys = new Convoys(limits.threadCount(), disk, clock);
-        readAhead = new ReadAhead(limits, visits);
+        readAhead = new ReadAhead(limits, chunkReads);
         agingNanos = clock.getAsLong();
     }
 
@@ -58,25 +58,25 @@ public final class ScanSchedule {
         return readAhead.getBufferBytes();
     }
 
-    /** Drops the request's pending chunks, and aborts the visits that serve no other request. */
+    /** Drops the request's pending chunks, and aborts the chunk reads that serve no other request. */
     public void cancelRequest(ScanRequest request) {
         request.markCancelled();
         convoys.removeChunks(request, request.pendingChunks);
-        for (Visit visit : List.copyOf(visits)) {
-            if (visit.riders.stream().allMatch(ScanRequest::isCancelled)) {
-                abortVisit(visit);
+        for (ScheduledChunkRead chunkRead : List.copyOf(chunkReads)) {
+            if (chunkRead.attachedScans.stream().allMatch(ScanRequest::isCancelled)) {
+                abortChunkRead(chunkRead);
             }
         }
     }
 
-    /** Starts no further work for the visit. Its running steps must still be finished. */
-    public void abortVisit(Visit visit) {
-        visit.aborted = true;
-        visit.queuedReadCount = 0;
-        visit.loadingSegments.clear();
-        visit.convoy.readySegments.removeAll(visit.unfinishedSegments);
-        List.copyOf(visit.unfinishedSegments).forEach(this::releaseIfFinished);
-        closeIfFinished(visit);
+    /** Starts no further work for the chunk read. Its running steps must still be finished. */
+    public void abortChunkRead(ScheduledChunkRead chunkRead) {
+        chunkRead.aborted = true;
+        chunkRead.queuedReadCount = 0;
+        chunkRead.loadingSegments.clear();
+        chunkRead.convoy.readySegments.removeAll(chunkRead.unfinishedSegments);
+        List.copyOf(chunkRead.unfinishedSegments).forEach(this::releaseIfFinished);
+        closeIfFinished(chunkRead);
     }
 
     /** Returns the time until a convoy stops waiting for a burst of requests, or 0 if none waits. Poll again then. */
@@ -100,8 +100,8 @@ public final class ScanSchedule {
             processorNanos = Math.max(processorNanos, convoy.estimateProcessorBacklogNanos(clock.getAsLong()));
             diskNanos += convoy.estimateDiskBacklogNanos(disk);
         }
-        for (Visit visit : visits) {
-            diskNanos += visit.convoy.isCached() ? 0 : visit.proposal.nanos() / 2;
+        for (ScheduledChunkRead chunkRead : chunkReads) {
+            diskNanos += chunkRead.convoy.isCached() ? 0 : chunkRead.proposal.nanos() / 2;
         }
         return Math.round(Math.max(processorNanos, diskNanos));
     }
@@ -119,8 +119,9 @@ public final class ScanSchedule {
         long nanos = clock.getAsLong();
         if (nanos - agingNanos > AGING_INTERVAL_NANOS) {
             agingNanos = nanos;
-            visits.forEach(visit -> visit.priority = policy.computePriority(visit.proposal, disk, nanos));
-            visits.forEach(this::raiseEarlierPriorities);
+            chunkReads.forEach(
+                    chunkRead -> chunkRead.priority = policy.computePriority(chunkRead.proposal, disk, nanos));
+            chunkReads.forEach(this::raiseEarlierPriorities);
             convoys.getAll().forEach(convoy -> convoy.proposal = null);
         }
         Step read = disk.getRunningReadCount() < limits.getReadCount() ? pollRead(nanos) : null;
@@ -146,10 +147,10 @@ public final class ScanSchedule {
         if (convoy == null) {
             return null;
         }
-        Segment segment = Priorities.selectFirst(convoy.readySegments, _ -> true, ready -> ready.visit.priority);
+        Segment segment = Priorities.selectFirst(convoy.readySegments, _ -> true, ready -> ready.chunkRead.priority);
         if (segment == null) {
-            Visit visit = findPlannableVisit(convoy);
-            return visit == null ? beginVisit(convoy) : beginSegment(visit);
+            ScheduledChunkRead chunkRead = findPlannableChunkRead(convoy);
+            return chunkRead == null ? beginChunkRead(convoy) : beginSegment(chunkRead);
         }
         int setIndex = convoy.key.getThreadSetIndex();
         virtualNanos[setIndex] = Math.max(virtualNanos[setIndex], convoy.virtualNanos);
@@ -161,72 +162,72 @@ public final class ScanSchedule {
     }
 
     /** @param segmentBytes the estimated size of each segment */
-    public void finishOpen(Visit visit, long[] segmentBytes) {
+    public void finishOpen(ScheduledChunkRead chunkRead, long[] segmentBytes) {
         preparingStepCount--;
-        visit.opened = true;
-        visit.segmentBytes = segmentBytes;
-        closeIfFinished(visit);
+        chunkRead.opened = true;
+        chunkRead.segmentBytes = segmentBytes;
+        closeIfFinished(chunkRead);
     }
 
-    /** @param sliceCount positive, unless the visit is aborted */
+    /** @param sliceCount positive, unless the chunk read is aborted */
     public void finishPlan(Segment segment, long bufferBytes, long readBytes, int readCount, int sliceCount) {
-        Visit visit = segment.visit;
+        ScheduledChunkRead chunkRead = segment.chunkRead;
         preparingStepCount--;
         readAhead.setBufferBytes(segment, bufferBytes);
         segment.planned = true;
         segment.readCount = readCount;
         segment.sliceCount = sliceCount;
-        visit.planning = false;
-        if (!visit.aborted) {
-            visit.recordReads(readCount, readBytes);
+        chunkRead.planning = false;
+        if (!chunkRead.aborted) {
+            chunkRead.recordReads(readCount, readBytes);
         }
         finishStep(segment);
     }
 
     public void finishRead(Segment segment, long byteCount) {
-        segment.visit.runningReadCount--;
+        segment.chunkRead.runningReadCount--;
         disk.finishRead(byteCount, clock.getAsLong());
         finishStep(segment);
     }
 
-    /** Records a rider's part of a slice's time, before {@link #finishExecute}. */
-    public void chargeRider(ScanRequest rider, long executionNanos, int rowCount) {
-        rider.cost.addSlice(executionNanos, rowCount);
+    /** Records an attached scan's part of a slice's time, before {@link #finishExecute}. */
+    public void chargeAttachedScan(ScanRequest attachedScan, long executionNanos, int rowCount) {
+        attachedScan.cost.addSlice(executionNanos, rowCount);
     }
 
     public void finishExecute(Segment segment, long executionNanos) {
-        Visit visit = segment.visit;
-        visit.executionNanos += executionNanos;
-        // Each query has an equal share of the processors, and a convoy has the shares of its riders.
-        visit.convoy.virtualNanos += (double) executionNanos / visit.riders.size();
+        ScheduledChunkRead chunkRead = segment.chunkRead;
+        chunkRead.executionNanos += executionNanos;
+        // Each query has an equal share of the processors, and a convoy has the shares of its attached scans.
+        chunkRead.convoy.virtualNanos += (double) executionNanos / chunkRead.attachedScans.size();
         finishStep(segment);
     }
 
     /** Returns true if a request was split off from the segment's convoy as an outlier. */
     public boolean finishRelease(Segment segment) {
         readAhead.setBufferBytes(segment, 0);
-        segment.visit.releasedSegmentCount++;
-        closeIfFinished(segment.visit);
-        return convoys.splitOffOutlier(segment.visit.convoy);
+        segment.chunkRead.releasedSegmentCount++;
+        closeIfFinished(segment.chunkRead);
+        return convoys.splitOffOutlier(segment.chunkRead.convoy);
     }
 
-    public void finishClose(Visit visit) {
-        visit.riders.forEach(rider -> rider.unfinishedChunkCount--);
-        visit.convoy.finishVisit(visit, clock.getAsLong());
-        convoys.removeIfUnused(visit.convoy);
+    public void finishClose(ScheduledChunkRead chunkRead) {
+        chunkRead.attachedScans.forEach(attachedScan -> attachedScan.unfinishedChunkCount--);
+        chunkRead.convoy.finishChunkRead(chunkRead, clock.getAsLong());
+        convoys.removeIfUnused(chunkRead.convoy);
     }
 
     private @Nullable Step pollRead(long nanos) {
-        Visit visit = readOrder.selectVisit(visits);
-        if (visit == null) {
+        ScheduledChunkRead chunkRead = readOrder.selectChunkRead(chunkReads);
+        if (chunkRead == null) {
             return null;
         }
-        Segment segment = visit.loadingSegments.stream()
+        Segment segment = chunkRead.loadingSegments.stream()
                 .filter(each -> each.startedReadCount < each.readCount)
                 .findFirst()
                 .orElseThrow();
-        visit.queuedReadCount--;
-        visit.runningReadCount++;
+        chunkRead.queuedReadCount--;
+        chunkRead.runningReadCount++;
         segment.runningStepCount++;
         disk.beginRead(nanos);
         return new Step.Read(segment, segment.startedReadCount++);
@@ -240,16 +241,16 @@ public final class ScanSchedule {
             if (candidate == null) {
                 return null;
             }
-            Visit visit = candidate.visit;
-            if (readAhead.needsReads(candidate.convoy, visit, candidate.priority)) {
-                if (visit == null) {
-                    return beginVisit(candidate.convoy);
+            ScheduledChunkRead chunkRead = candidate.chunkRead;
+            if (readAhead.needsReads(candidate.convoy, chunkRead, candidate.priority)) {
+                if (chunkRead == null) {
+                    return beginChunkRead(candidate.convoy);
                 }
-                if (!buffersAwaited && readAhead.hasBuffers(visit)) {
-                    return beginSegment(visit);
+                if (!buffersAwaited && readAhead.hasBuffers(chunkRead)) {
+                    return beginSegment(chunkRead);
                 }
                 // Smaller segments of lower priority would otherwise take all buffers that become free.
-                buffersAwaited |= !visit.getKey().expensive();
+                buffersAwaited |= !chunkRead.getKey().expensive();
                 candidates.removeIf(other -> other.convoy.equals(candidate.convoy));
             }
             candidates.remove(candidate);
@@ -258,13 +259,13 @@ public final class ScanSchedule {
 
     private List<Candidate> listCandidates(long nanos) {
         List<Candidate> candidates = new ArrayList<>();
-        for (Visit visit : visits) {
-            if (visit.canPlanSegment() && !visit.convoy.isCached() && visit.convoy.needsSegments()) {
-                candidates.add(new Candidate(visit.convoy, visit, visit.priority));
+        for (ScheduledChunkRead chunkRead : chunkReads) {
+            if (chunkRead.canPlanSegment() && !chunkRead.convoy.isCached() && chunkRead.convoy.needsSegments()) {
+                candidates.add(new Candidate(chunkRead.convoy, chunkRead, chunkRead.priority));
             }
         }
         for (Convoy convoy : convoys.getAll()) {
-            if (!convoy.isCached() && convoy.canBeginVisit(nanos) && convoy.needsSegments()) {
+            if (!convoy.isCached() && convoy.canBeginChunkRead(nanos) && convoy.needsSegments()) {
                 updateProposal(convoy);
                 candidates.add(new Candidate(convoy, null, convoy.proposalPriority));
             }
@@ -285,88 +286,94 @@ public final class ScanSchedule {
     }
 
     private boolean canPrepareSegment(Convoy convoy) {
-        Visit visit = findPlannableVisit(convoy);
-        return visit == null ? convoy.canBeginVisit(clock.getAsLong()) : readAhead.hasBuffers(visit);
+        ScheduledChunkRead chunkRead = findPlannableChunkRead(convoy);
+        return chunkRead == null ? convoy.canBeginChunkRead(clock.getAsLong()) : readAhead.hasBuffers(chunkRead);
     }
 
-    private @Nullable Visit findPlannableVisit(Convoy convoy) {
+    private @Nullable ScheduledChunkRead findPlannableChunkRead(Convoy convoy) {
         return Priorities.selectFirst(
-                visits, visit -> visit.convoy.equals(convoy) && visit.canPlanSegment(), visit -> visit.priority);
+                chunkReads,
+                chunkRead -> chunkRead.convoy.equals(convoy) && chunkRead.canPlanSegment(),
+                chunkRead -> chunkRead.priority);
     }
 
     private void updateProposal(Convoy convoy) {
         if (convoy.proposal == null) {
-            convoy.proposal = policy.proposeVisit(convoy, disk, clock.getAsLong());
+            convoy.proposal = policy.proposeChunkRead(convoy, disk, clock.getAsLong());
             convoy.proposalPriority = policy.computePriority(convoy.proposal, disk, clock.getAsLong());
         }
     }
 
-    private Step beginVisit(Convoy convoy) {
+    private Step beginChunkRead(Convoy convoy) {
         updateProposal(convoy);
-        Visit visit = new Visit(convoy, Objects.requireNonNull(convoy.proposal), convoy.proposalPriority);
-        List<ScanRequest> leaders = (convoy.key.cachedColumns() ? visit.riders : visit.proposal.group())
-                .stream().filter(rider -> rider.leading && !rider.expedited).toList();
+        ScheduledChunkRead chunkRead =
+                new ScheduledChunkRead(convoy, Objects.requireNonNull(convoy.proposal), convoy.proposalPriority);
+        List<ScanRequest> leaders = (convoy.key.cachedColumns() ? chunkRead.attachedScans : chunkRead.proposal.group())
+                .stream()
+                        .filter(attachedScan -> attachedScan.leading && !attachedScan.prioritized)
+                        .toList();
         if (!leaders.isEmpty() && convoys.hasLongPass(convoy.key)) {
-            leaders.forEach(convoys::expediteRequest);
-            visit.expeditedLeaders = leaders;
+            leaders.forEach(convoys::prioritizeRequest);
+            chunkRead.prioritizedLeaders = leaders;
         }
-        convoy.beginVisit(visit);
-        visits.add(visit);
-        raiseEarlierPriorities(visit);
+        convoy.beginChunkRead(chunkRead);
+        chunkReads.add(chunkRead);
+        raiseEarlierPriorities(chunkRead);
         preparingStepCount++;
-        return new Step.Open(visit);
+        return new Step.Open(chunkRead);
     }
 
     /**
-     * A visit that opened just before many requests arrived has few riders, and so a low priority. The later visits of the same pass would
+     * A chunk read that opened just before many requests arrived has few attached scans, and so a low priority. The later chunk reads of the same pass would
      * preempt it for as long as requests keep arriving.
      */
-    private void raiseEarlierPriorities(Visit visit) {
-        for (Visit earlier : visits.subList(0, visits.indexOf(visit))) {
-            if (earlier.convoy.equals(visit.convoy)
+    private void raiseEarlierPriorities(ScheduledChunkRead chunkRead) {
+        for (ScheduledChunkRead earlier : chunkReads.subList(0, chunkReads.indexOf(chunkRead))) {
+            if (earlier.convoy.equals(chunkRead.convoy)
                     && earlier.proposal.group().isEmpty()
-                    && visit.proposal.group().isEmpty()
-                    && earlier.riders.size() < visit.riders.size()) {
-                earlier.priority = Math.max(earlier.priority, visit.priority);
+                    && chunkRead.proposal.group().isEmpty()
+                    && earlier.attachedScans.size() < chunkRead.attachedScans.size()) {
+                earlier.priority = Math.max(earlier.priority, chunkRead.priority);
             }
         }
     }
 
-    private Step beginSegment(Visit visit) {
-        Segment segment = new Segment(visit, visit.startedSegmentCount++);
-        readAhead.setBufferBytes(segment, visit.segmentBytes[segment.index]);
+    private Step beginSegment(ScheduledChunkRead chunkRead) {
+        Segment segment = new Segment(chunkRead, chunkRead.startedSegmentCount++);
+        readAhead.setBufferBytes(segment, chunkRead.segmentBytes[segment.index]);
         segment.runningStepCount++;
-        visit.planning = true;
-        visit.loadingSegments.add(segment);
-        visit.unfinishedSegments.add(segment);
+        chunkRead.planning = true;
+        chunkRead.loadingSegments.add(segment);
+        chunkRead.unfinishedSegments.add(segment);
         preparingStepCount++;
         return new Step.Plan(segment);
     }
 
     private void finishStep(Segment segment) {
-        Visit visit = segment.visit;
+        ScheduledChunkRead chunkRead = segment.chunkRead;
         segment.runningStepCount--;
-        while (!visit.loadingSegments.isEmpty()
-                && visit.loadingSegments.element().isLoaded()) {
+        while (!chunkRead.loadingSegments.isEmpty()
+                && chunkRead.loadingSegments.element().isLoaded()) {
             // A convoy that waited for the disk or for requests gains no credit.
-            visit.convoy.virtualNanos = Math.max(
-                    visit.convoy.virtualNanos, virtualNanos[visit.getKey().getThreadSetIndex()]);
-            visit.convoy.readySegments.add(visit.loadingSegments.remove());
+            chunkRead.convoy.virtualNanos = Math.max(
+                    chunkRead.convoy.virtualNanos,
+                    virtualNanos[chunkRead.getKey().getThreadSetIndex()]);
+            chunkRead.convoy.readySegments.add(chunkRead.loadingSegments.remove());
         }
         releaseIfFinished(segment);
     }
 
     private void releaseIfFinished(Segment segment) {
         if (segment.runningStepCount == 0
-                && (segment.visit.aborted || segment.startedSliceCount == segment.sliceCount)) {
-            segment.visit.unfinishedSegments.remove(segment);
+                && (segment.chunkRead.aborted || segment.startedSliceCount == segment.sliceCount)) {
+            segment.chunkRead.unfinishedSegments.remove(segment);
             cleanupSteps.add(new Step.Release(segment));
         }
     }
 
-    private void closeIfFinished(Visit visit) {
-        if (visit.isFinished() && visits.remove(visit)) {
-            cleanupSteps.add(new Step.Close(visit));
+    private void closeIfFinished(ScheduledChunkRead chunkRead) {
+        if (chunkRead.isFinished() && chunkReads.remove(chunkRead)) {
+            cleanupSteps.add(new Step.Close(chunkRead));
         }
     }
 }

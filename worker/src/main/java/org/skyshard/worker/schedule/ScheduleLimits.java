@@ -9,8 +9,8 @@ import org.skyshard.storage.scan.ScanSizes;
  * @param bufferBytes the read buffers of all segments
  */
 public record ScheduleLimits(int threadCount, int diskCount, long bufferBytes) {
-    /** A visit reads mostly one file, and so from one disk. */
-    static final int READS_PER_VISIT = 8;
+    /** A chunk read reads mostly one file, and so from one disk. */
+    static final int READS_PER_CHUNK_READ = 8;
 
     public ScanSizes getScanSizes() {
         return new ScanSizes(bufferBytes / diskCount, Math.ceilDiv(threadCount, diskCount));
@@ -18,7 +18,7 @@ public record ScheduleLimits(int threadCount, int diskCount, long bufferBytes) {
 
     /** Returns the reads that may run at once. As many Open and Plan steps may run beside them. */
     public int getReadCount() {
-        // Visits are chosen regardless of their disks, so some share one.
-        return READS_PER_VISIT * (2 * diskCount - 1);
+        // Chunk reads are chosen regardless of their disks, so some share one.
+        return READS_PER_CHUNK_READ * (2 * diskCount - 1);
     }
 }

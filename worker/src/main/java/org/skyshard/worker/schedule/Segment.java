@@ -1,8 +1,8 @@
 package org.skyshard.worker.schedule;
 
-/** Successive slices of a visit whose bytes are loaded and released together. */
+/** Successive slices of a chunk read whose bytes are loaded and released together. */
 public final class Segment {
-    public final Visit visit;
+    public final ScheduledChunkRead chunkRead;
     public final int index;
 
     long bufferBytes;
@@ -13,8 +13,8 @@ public final class Segment {
     int runningStepCount;
     boolean planned;
 
-    Segment(Visit visit, int index) {
-        this.visit = visit;
+    Segment(ScheduledChunkRead chunkRead, int index) {
+        this.chunkRead = chunkRead;
         this.index = index;
     }
 

@@ -2,19 +2,19 @@ package org.skyshard.worker.schedule;
 
 /** Work that {@link ScanSchedule} hands out. The caller performs it and then calls the matching finish method. */
 public sealed interface Step {
-    default Visit getVisit() {
+    default ScheduledChunkRead getChunkRead() {
         return switch (this) {
-            case Open(Visit visit) -> visit;
-            case Plan(Segment segment) -> segment.visit;
-            case Read(Segment segment, int _) -> segment.visit;
-            case Execute(Segment segment, int _) -> segment.visit;
-            case Release(Segment segment) -> segment.visit;
-            case Close(Visit visit) -> visit;
+            case Open(ScheduledChunkRead chunkRead) -> chunkRead;
+            case Plan(Segment segment) -> segment.chunkRead;
+            case Read(Segment segment, int _) -> segment.chunkRead;
+            case Execute(Segment segment, int _) -> segment.chunkRead;
+            case Release(Segment segment) -> segment.chunkRead;
+            case Close(ScheduledChunkRead chunkRead) -> chunkRead;
         };
     }
 
     /** Opens the chunk's files and divides its rows into segments. */
-    record Open(Visit visit) implements Step {}
+    record Open(ScheduledChunkRead chunkRead) implements Step {}
 
     /** Finds the segment's bytes that are not in memory, and allocates their buffers. */
     record Plan(Segment segment) implements Step {}
@@ -26,6 +26,6 @@ public sealed interface Step {
     /** Frees the segment's buffers. No other step of the segment is running. */
     record Release(Segment segment) implements Step {}
 
-    /** Ends the visit, all of whose segments are released. */
-    record Close(Visit visit) implements Step {}
+    /** Ends the chunk read, all of whose segments are released. */
+    record Close(ScheduledChunkRead chunkRead) implements Step {}
 }

@@ -62,7 +62,7 @@ final class SampleRunner implements AutoCloseable {
         List<Fragment> fragments = new ArrayList<>();
         List<FragmentInstance> instances = new ArrayList<>();
         List<ScanDemand> demands = new ArrayList<>();
-        List<FragmentInstance> riders = new ArrayList<>();
+        List<FragmentInstance> attachedScans = new ArrayList<>();
         try {
             for (Query query : queries) {
                 if (stageId >= query.plan.getStagesCount()) {
@@ -77,14 +77,14 @@ final class SampleRunner implements AutoCloseable {
                 instances.add(instance);
                 if (stage.getKind() == Stage.Kind.CHUNKS) {
                     demands.add(ScanDemands.createDemand(stage));
-                    riders.add(instance);
+                    attachedScans.add(instance);
                 } else {
                     for (int unit = 0; unit < Math.max(1, stage.getUnitCount()); unit++) {
                         instance.executeUnit(unit);
                     }
                 }
             }
-            scanChunk(riders, demands);
+            scanChunk(attachedScans, demands);
             for (FragmentInstance instance : instances) {
                 if (instance.getFailure() != null) {
                     throw instance.getFailure();
@@ -97,8 +97,8 @@ final class SampleRunner implements AutoCloseable {
         }
     }
 
-    private void scanChunk(List<FragmentInstance> riders, List<ScanDemand> demands) {
-        if (riders.isEmpty()) {
+    private void scanChunk(List<FragmentInstance> attachedScans, List<ScanDemand> demands) {
+        if (attachedScans.isEmpty()) {
             return;
         }
         try (ChunkScan chunk = store.getScanStore().openScan(manifest, 0, "parent", demands, SIZES)) {
@@ -106,7 +106,7 @@ final class SampleRunner implements AutoCloseable {
                 ScanSegment segment = chunk.planSegment(index, _ -> true);
                 try (SegmentReads reads = segment.reads()) {
                     IntStream.range(0, reads.getReadCount()).forEach(reads::executeRead);
-                    segment.slices().forEach(slice -> scan.execute(segment.data(), slice.slice(), riders));
+                    segment.slices().forEach(slice -> scan.execute(segment.data(), slice.slice(), attachedScans));
                 }
             }
         }

@@ -52,11 +52,11 @@ class StepDispatcherTest {
 
     private StepDispatcher.Work createWork(Step step) {
         return _ -> switch (step) {
-            case Step.Open open -> () -> schedule.finishOpen(open.visit(), new long[] {SEGMENT_BYTES});
+            case Step.Open open -> () -> schedule.finishOpen(open.chunkRead(), new long[] {SEGMENT_BYTES});
             case Step.Plan plan -> () -> schedule.finishPlan(plan.segment(), SEGMENT_BYTES, 0, 0, SLICE_COUNT);
             case Step.Read read -> () -> schedule.finishRead(read.segment(), 0);
             case Step.Execute execute -> {
-                String user = step.getVisit().getKey().user();
+                String user = step.getChunkRead().getKey().user();
                 startedSlices.add(user);
                 if (user.equals("alice")) {
                     Uninterruptibles.awaitUninterruptibly(endOfLongSlices);
@@ -64,7 +64,7 @@ class StepDispatcherTest {
                 yield () -> schedule.finishExecute(execute.segment(), 1);
             }
             case Step.Release release -> () -> schedule.finishRelease(release.segment());
-            case Step.Close close -> () -> schedule.finishClose(close.visit());
+            case Step.Close close -> () -> schedule.finishClose(close.chunkRead());
         };
     }
 }

@@ -66,7 +66,7 @@ class ScanScheduleTest {
     }
 
     @Test
-    void finishesALoneVisitWhileBurstsOfRequestsKeepArriving() {
+    void finishesALoneChunkReadWhileBurstsOfRequestsKeepArriving() {
         SimulatedWorker worker = createWorker(simulation, 500);
         List<Column> columns = createColumns(1, 1e6);
         double passNanos = 500 * 1e6 * NANOS_PER_BYTE;
@@ -153,10 +153,10 @@ class ScanScheduleTest {
         RoaringBitmap readChunks = new RoaringBitmap();
         for (Step step = schedule.pollDiskStep(); step != null; step = schedule.pollDiskStep()) {
             switch (step) {
-                case Step.Open(Visit visit) -> schedule.finishOpen(visit, segmentBytes);
+                case Step.Open(ScheduledChunkRead chunkRead) -> schedule.finishOpen(chunkRead, segmentBytes);
                 case Step.Plan(Segment segment) ->
                     schedule.finishPlan(segment, segmentBytes[0], segmentBytes[0], 50, 2);
-                default -> readChunks.add(((Step.Read) step).segment().visit.chunk);
+                default -> readChunks.add(((Step.Read) step).segment().chunkRead.chunk);
             }
         }
         assertThat(readChunks).hasSizeBetween(5, 8);
@@ -186,7 +186,7 @@ class ScanScheduleTest {
     @ParameterizedTest
     @CsvSource({"true, false, 1", "false, false, 20", "false, true, 1"})
     void runsAGroupAheadOfThePassOnlyIfTheLeadingWorkerDoes(
-            boolean leading, boolean expedited, double groupColumnCount) {
+            boolean leading, boolean prioritized, double groupColumnCount) {
         SimulatedWorker worker = createWorker(simulation, 20);
         worker.leading = leading;
         RoaringBitmap chunks = RoaringBitmap.bitmapOfRange(0, 20);
@@ -198,9 +198,9 @@ class ScanScheduleTest {
                 .toList();
         Request cached = worker.addRequest(KEY, List.of(cachedColumn), chunks, 1e6);
         List<Request> reported = new ArrayList<>();
-        requests.forEach(request -> request.expediteListener = () -> reported.add(request));
-        if (expedited) {
-            worker.expediteRequest(requests.getLast());
+        requests.forEach(request -> request.prioritizeListener = () -> reported.add(request));
+        if (prioritized) {
+            worker.prioritizeRequest(requests.getLast());
         }
         simulation.runUntilIdle();
         double columnNanos = 20 * 3e6 * NANOS_PER_BYTE;

@@ -28,7 +28,7 @@ final class SimulatedWorker {
         final RoaringBitmap executedChunks = new RoaringBitmap();
         final RoaringBitmap failedChunks = new RoaringBitmap();
         Runnable finishListener = () -> {};
-        Runnable expediteListener = () -> {};
+        Runnable prioritizeListener = () -> {};
         long elapsedNanos = -1;
 
         Request(
@@ -43,7 +43,7 @@ final class SimulatedWorker {
         }
     }
 
-    private static final class VisitState {
+    private static final class ChunkReadState {
         double diskBytes;
         int readCount;
         int sliceCount;
@@ -61,10 +61,10 @@ final class SimulatedWorker {
     double diskNanos;
     double processorNanos;
     long peakBufferBytes;
-    int peakVisitCount;
+    int peakChunkReadCount;
 
     private final Simulation simulation;
-    private final Map<Visit, VisitState> visits = new HashMap<>();
+    private final Map<ScheduledChunkRead, ChunkReadState> chunkReads = new HashMap<>();
     private final int[] busyThreadCounts = new int[2];
     private final double[] chunkSizes;
     private double diskFreeNanos;
@@ -87,8 +87,8 @@ final class SimulatedWorker {
         return request;
     }
 
-    void expediteRequest(Request request) {
-        schedule.getConvoys().expediteRequest(request);
+    void prioritizeRequest(Request request) {
+        schedule.getConvoys().prioritizeRequest(request);
         startSteps();
     }
 
@@ -104,7 +104,7 @@ final class SimulatedWorker {
             startStep(step, () -> {});
         }
         peakBufferBytes = Math.max(peakBufferBytes, schedule.getBufferBytes());
-        peakVisitCount = Math.max(peakVisitCount, visits.size());
+        peakChunkReadCount = Math.max(peakChunkReadCount, chunkReads.size());
         if (!timerPending && schedule.getGatheringNanos() > 0) {
             timerPending = true;
             finishAfter((double) schedule.getGatheringNanos(), () -> {}, () -> timerPending = false);
@@ -113,18 +113,19 @@ final class SimulatedWorker {
 
     private void startStep(Step step, Runnable releaseThread) {
         switch (step) {
-            case Step.Open(Visit visit) -> {
-                visit.getExpeditedLeaders()
-                        .forEach(rider ->
-                                simulation.runAfter(MESSAGE_NANOS, () -> ((Request) rider).expediteListener.run()));
-                long[] segmentBytes = openVisit(visit);
-                finishAfter(visits.get(visit).readCount == 0 ? 5e4 : 2e6, releaseThread, () -> {
-                    injectFailure(visit);
-                    schedule.finishOpen(visit, segmentBytes);
+            case Step.Open(ScheduledChunkRead chunkRead) -> {
+                chunkRead
+                        .getPrioritizedLeaders()
+                        .forEach(attachedScan -> simulation.runAfter(
+                                MESSAGE_NANOS, () -> ((Request) attachedScan).prioritizeListener.run()));
+                long[] segmentBytes = openChunkRead(chunkRead);
+                finishAfter(chunkReads.get(chunkRead).readCount == 0 ? 5e4 : 2e6, releaseThread, () -> {
+                    injectFailure(chunkRead);
+                    schedule.finishOpen(chunkRead, segmentBytes);
                 });
             }
             case Step.Plan(Segment segment) -> {
-                VisitState state = visits.get(segment.visit);
+                ChunkReadState state = chunkReads.get(segment.chunkRead);
                 finishAfter(
                         segment,
                         1e5,
@@ -137,7 +138,7 @@ final class SimulatedWorker {
                                 state.sliceCount));
             }
             case Step.Read(Segment segment, int _) -> {
-                VisitState state = visits.get(segment.visit);
+                ChunkReadState state = chunkReads.get(segment.chunkRead);
                 double byteCount = state.diskBytes / state.readCount;
                 readBytes += byteCount;
                 double startNanos = Math.max(diskFreeNanos, (double) simulation.getNanos());
@@ -154,7 +155,7 @@ final class SimulatedWorker {
                 });
             }
             case Step.Execute(Segment segment, int _) -> {
-                VisitState state = visits.get(segment.visit);
+                ChunkReadState state = chunkReads.get(segment.chunkRead);
                 for (int index = 0; index <= segment.index; index++) {
                     verify(state.finishedReadCounts[index] == state.readCount, "segment %s is not loaded", index);
                 }
@@ -162,62 +163,63 @@ final class SimulatedWorker {
                 finishAfter(segment, state.sliceNanos, releaseThread, () -> {
                     state.finishedSliceCount++;
                     int sliceCount = state.sliceCount * state.finishedReadCounts.length;
-                    segment.visit.riders.forEach(rider -> schedule.chargeRider(
-                            rider, (long) ((Request) rider).processorNanosPerChunk / sliceCount, 1));
+                    segment.chunkRead.attachedScans.forEach(attachedScan -> schedule.chargeAttachedScan(
+                            attachedScan, (long) ((Request) attachedScan).processorNanosPerChunk / sliceCount, 1));
                     schedule.finishExecute(segment, (long) state.sliceNanos);
                 });
             }
             case Step.Release(Segment segment) -> {
-                int[] counts = visits.get(segment.visit).runningStepCounts;
+                int[] counts = chunkReads.get(segment.chunkRead).runningStepCounts;
                 verify(counts[segment.index]-- == 0, "segment %s is in use or released", segment.index);
                 finishAfter(1e4, releaseThread, () -> schedule.finishRelease(segment));
             }
-            case Step.Close(Visit visit) -> finishAfter(1e4, releaseThread, () -> closeVisit(visit));
+            case Step.Close(ScheduledChunkRead chunkRead) ->
+                finishAfter(1e4, releaseThread, () -> closeChunkRead(chunkRead));
         }
     }
 
-    private long[] openVisit(Visit visit) {
-        List<ColumnCost> columns = visit.riders.stream()
-                .flatMap(rider -> rider.columns.stream())
+    private long[] openChunkRead(ScheduledChunkRead chunkRead) {
+        List<ColumnCost> columns = chunkRead.attachedScans.stream()
+                .flatMap(attachedScan -> attachedScan.columns.stream())
                 .distinct()
                 .toList();
         List<ColumnCost> uncached =
                 columns.stream().filter(column -> column.getMissRate() > 0).toList();
-        double size = chunkSizes[visit.chunk];
+        double size = chunkSizes[chunkRead.chunk];
         double byteCount = size
                 * columns.stream().mapToDouble(ColumnCost::getBytesPerChunk).sum();
         int segmentCount = (int) Math.ceil(byteCount / SIZES.getSegmentBytes(columns.size()));
-        VisitState state = new VisitState();
+        ChunkReadState state = new ChunkReadState();
         state.diskBytes = size
                 * uncached.stream().mapToDouble(ColumnCost::getBytesPerChunk).sum()
                 / segmentCount;
         state.readCount = Math.max(uncached.size(), (int) Math.ceil(state.diskBytes / READ_BYTES));
         state.sliceCount = (int) Math.ceil(byteCount / segmentCount / SIZES.getSliceBytes());
         state.sliceNanos = size
-                * visit.riders.stream()
-                        .mapToDouble(rider -> ((Request) rider).processorNanosPerChunk)
+                * chunkRead.attachedScans.stream()
+                        .mapToDouble(attachedScan -> ((Request) attachedScan).processorNanosPerChunk)
                         .sum()
                 / segmentCount
                 / state.sliceCount;
         state.finishedReadCounts = new int[segmentCount];
         state.runningStepCounts = new int[segmentCount];
-        visits.put(visit, state);
+        chunkReads.put(chunkRead, state);
         long[] segmentBytes = new long[segmentCount];
         Arrays.fill(segmentBytes, (long) (byteCount / segmentCount));
         return segmentBytes;
     }
 
-    private void closeVisit(Visit visit) {
-        VisitState state = visits.remove(visit);
-        schedule.finishClose(visit);
-        for (ScanRequest rider : visit.riders) {
-            Request request = (Request) rider;
+    private void closeChunkRead(ScheduledChunkRead chunkRead) {
+        ChunkReadState state = chunkReads.remove(chunkRead);
+        schedule.finishClose(chunkRead);
+        for (ScanRequest attachedScan : chunkRead.attachedScans) {
+            Request request = (Request) attachedScan;
             boolean complete = state.finishedSliceCount == state.sliceCount * state.finishedReadCounts.length;
-            verify(complete || state.failed || request.isCancelled(), "chunk %s is incomplete", visit.chunk);
+            verify(complete || state.failed || request.isCancelled(), "chunk %s is incomplete", chunkRead.chunk);
             verify(
-                    (state.failed ? request.failedChunks : request.executedChunks).checkedAdd(visit.chunk),
+                    (state.failed ? request.failedChunks : request.executedChunks).checkedAdd(chunkRead.chunk),
                     "chunk %s is repeated",
-                    visit.chunk);
+                    chunkRead.chunk);
             if (!request.hasUnfinishedChunks()) {
                 request.elapsedNanos = simulation.getNanos() - request.startNanos;
                 request.finishListener.run();
@@ -225,19 +227,19 @@ final class SimulatedWorker {
         }
     }
 
-    private void injectFailure(Visit visit) {
+    private void injectFailure(ScheduledChunkRead chunkRead) {
         if (failureProbability > 0 && simulation.random.nextDouble() < failureProbability) {
-            visits.get(visit).failed = true;
-            schedule.abortVisit(visit);
+            chunkReads.get(chunkRead).failed = true;
+            schedule.abortChunkRead(chunkRead);
         }
     }
 
     private void finishAfter(Segment segment, double nanos, Runnable releaseThread, Runnable finishStep) {
-        int[] counts = visits.get(segment.visit).runningStepCounts;
+        int[] counts = chunkReads.get(segment.chunkRead).runningStepCounts;
         verify(counts[segment.index]++ >= 0, "segment %s is released", segment.index);
         finishAfter(nanos, releaseThread, () -> {
             counts[segment.index]--;
-            injectFailure(segment.visit);
+            injectFailure(segment.chunkRead);
             finishStep.run();
         });
     }

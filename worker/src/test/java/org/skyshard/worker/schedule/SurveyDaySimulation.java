@@ -183,12 +183,12 @@ final class SurveyDaySimulation {
         long startNanos = simulation.getNanos();
         AtomicInteger remainingCount = new AtomicInteger(workers.size());
         ConvoyKey key = new ConvoyKey("", "object", scan.readsChildren, false, false, 0);
-        List<Runnable> expediteActions = new ArrayList<>();
+        List<Runnable> prioritizeActions = new ArrayList<>();
         for (SimulatedWorker worker : workers) {
             var request =
                     worker.addRequest(key, scan.columns, RoaringBitmap.bitmapOfRange(0, CHUNK_COUNT), processorNanos);
-            expediteActions.add(() -> worker.expediteRequest(request));
-            request.expediteListener = () -> expediteActions.forEach(Runnable::run);
+            prioritizeActions.add(() -> worker.prioritizeRequest(request));
+            request.prioritizeListener = () -> prioritizeActions.forEach(Runnable::run);
             request.finishListener = () -> {
                 if (remainingCount.decrementAndGet() == 0) {
                     simulation.runAfter(DELIVERY_NANOS, () -> {

@@ -40,7 +40,7 @@ public final class JobStore {
     private final ReleaseCatalog releases;
     private final TableDirectory tables;
     private final SharedBarrier barrier;
-    private final RecordAllowances allowances;
+    private final RecordQuotas quotas;
     private final WrittenRecords writtenRecords = new WrittenRecords();
     private final List<Consumer<JobRecord>> endListeners = new CopyOnWriteArrayList<>();
 
@@ -49,12 +49,12 @@ public final class JobStore {
         this.metadata = metadata;
         this.releases = releases;
         this.barrier = new SharedBarrier(metadata::awaitWriteBarrier);
-        this.allowances = new RecordAllowances(metadata);
+        this.quotas = new RecordQuotas(metadata);
     }
 
     /** Returns whether the records of {@code user} may grow in the metadata store. */
-    public boolean hasAllowance(String user) {
-        return allowances.hasAllowance(user);
+    public boolean hasQuota(String user) {
+        return quotas.hasQuota(user);
     }
 
     /** Adds a listener for the updates that give a job its end time. */
@@ -90,12 +90,12 @@ public final class JobStore {
         return new SkyshardException(ErrorCode.NOT_FOUND, "there is no job " + id);
     }
 
-    /** Returns once a quorum has the record. Fails with LIMIT_EXCEEDED without an allowance, unless the job drops a table. */
+    /** Returns once a quorum has the record. Fails with LIMIT_EXCEEDED without a quota, unless the job drops a table. */
     public void createRecord(JobRecord record) {
         if (!JobIds.isValid(record.getDroppedJobId())) {
-            allowances.checkAllowance(record.getUser());
+            quotas.checkQuota(record.getUser());
         }
-        allowances.recordGrowth(record.getUser(), record.getSerializedSize() + MetadataStore.ENTRY_OVERHEAD_BYTES);
+        quotas.recordGrowth(record.getUser(), record.getSerializedSize() + MetadataStore.ENTRY_OVERHEAD_BYTES);
         List<MetadataOperation> operations = getDerivedOperations(JobRecord.getDefaultInstance(), record, false);
         operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), record.toByteArray()));
         for (int attempt = 1; ; attempt++) {
@@ -173,8 +173,8 @@ public final class JobStore {
             }
             JobRecord before = record.build();
             change.accept(record);
-            if (before.getPhase() == JobRecord.Phase.PENDING && needsAllowance(before, record.build())) {
-                allowances.checkAllowance(record.getUser());
+            if (before.getPhase() == JobRecord.Phase.PENDING && needsQuota(before, record.build())) {
+                quotas.checkQuota(record.getUser());
             }
         };
         long writeSequence = getWriteSequence();
@@ -194,7 +194,7 @@ public final class JobStore {
     }
 
     /** Returns whether a change of a PENDING job enlarges its request or starts it. */
-    private static boolean needsAllowance(JobRecord before, JobRecord after) {
+    private static boolean needsQuota(JobRecord before, JobRecord after) {
         return after.getRequest().getSerializedSize() > before.getRequest().getSerializedSize()
                 || (isActive(after) && !JobIds.isValid(after.getDroppedJobId()))
                 || after.getPhase() == JobRecord.Phase.ERROR;
@@ -257,7 +257,7 @@ public final class JobStore {
                     new MetadataOperation.Update(JobIds.getRecordPath(id), updated.toByteArray(), current.version()));
             try {
                 commitRecord(new VersionedRecord(updated, current.version() + 1), operations);
-                allowances.recordGrowth(
+                quotas.recordGrowth(
                         updated.getUser(),
                         updated.getSerializedSize() - current.record().getSerializedSize());
                 if (current.record().getEndTime() == 0 && updated.getEndTime() != 0) {

@@ -8,7 +8,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.rpc.Lane;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
@@ -73,7 +73,7 @@ public final class SectionRequests {
                 .toList()) {
             try {
                 return RpcErrors.invokeCall(
-                        () -> ChunkServiceGrpc.newBlockingStub(channels.getChannel(holder, Lane.BULK))
+                        () -> ChunkServiceGrpc.newBlockingStub(channels.getChannel(holder, PriorityClass.BULK))
                                 .withDeadlineAfter(REQUEST_TIMEOUT)
                                 .measureRowGroups(request));
             } catch (SkyshardException e) {

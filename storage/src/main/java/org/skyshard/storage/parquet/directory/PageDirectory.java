@@ -15,7 +15,7 @@ import org.skyshard.storage.parquet.encoding.LittleEndian;
 import org.skyshard.storage.parquet.encoding.PageEntry;
 
 /**
- * One visit's view of the location, checksum, encoding and value range of every page of a file. The directory repeats the
+ * One chunk read's view of the location, checksum, encoding and value range of every page of a file. The directory repeats the
  * Thrift metadata in a form that needs no parsing and is checksummed, which the footer and page headers are not. Methods
  * that take a column, and those for child offsets, may read the file and throw its corruption. Thread-safe.
  */

@@ -5,10 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 
-/** One pass over one chunk for a fixed set of requests, its riders. */
-public final class Visit {
+/** One pass over one chunk for a fixed set of requests, its attached scans. */
+public final class ScheduledChunkRead {
     public final int chunk;
-    public final List<ScanRequest> riders;
+    public final List<ScanRequest> attachedScans;
 
     final Convoy convoy;
     final ConvoyPolicy.Proposal proposal;
@@ -18,7 +18,7 @@ public final class Visit {
     /** The segments that have a slice or read left to finish. */
     final List<Segment> unfinishedSegments = new ArrayList<>();
 
-    List<ScanRequest> expeditedLeaders = List.of();
+    List<ScanRequest> prioritizedLeaders = List.of();
     double priority;
     boolean opened;
     boolean planning;
@@ -37,11 +37,11 @@ public final class Visit {
 
     long executionNanos;
 
-    Visit(Convoy convoy, ConvoyPolicy.Proposal proposal, double priority) {
+    ScheduledChunkRead(Convoy convoy, ConvoyPolicy.Proposal proposal, double priority) {
         this.convoy = convoy;
         smallReads = convoy.smallReads;
         chunk = proposal.chunk();
-        riders = proposal.riders();
+        attachedScans = proposal.attachedScans();
         this.proposal = proposal;
         estimatedReadsPerSegment = Math.max(2, proposal.columnCount());
         this.priority = priority;
@@ -51,9 +51,9 @@ public final class Visit {
         return convoy.key;
     }
 
-    /** Returns the leading riders that run ahead of the pass from this visit on. The other workers must follow. */
-    public List<ScanRequest> getExpeditedLeaders() {
-        return expeditedLeaders;
+    /** Returns the leading attached scans that run ahead of the pass from this chunk read on. The other workers must follow. */
+    public List<ScanRequest> getPrioritizedLeaders() {
+        return prioritizedLeaders;
     }
 
     void recordReads(int readCount, long readBytes) {

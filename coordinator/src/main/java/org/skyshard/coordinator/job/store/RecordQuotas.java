@@ -11,40 +11,40 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
 /** The bytes of job records that each user may add through this coordinator before the metadata members are asked again. Thread-safe. */
-final class RecordAllowances {
-    /** Small against a member's heap, since every coordinator has its own allowance for every user. */
+final class RecordQuotas {
+    /** Small against a member's heap, since every coordinator has its own quota for every user. */
     private static final long MAXIMUM_BYTES = 256 << 10;
 
-    private static final Duration ALLOWANCE_DURATION = Duration.ofSeconds(30);
+    private static final Duration QUOTA_DURATION = Duration.ofSeconds(30);
     private static final Duration REFUSAL_DURATION = Duration.ofSeconds(2);
 
-    private record Allowance(boolean isGranted, AtomicLong remainingBytes) {}
+    private record Quota(boolean isGranted, AtomicLong remainingBytes) {}
 
-    private final AsyncLoadingCache<String, Allowance> allowancesByPath;
+    private final AsyncLoadingCache<String, Quota> quotasByPath;
 
-    RecordAllowances(MetadataStore metadata) {
-        allowancesByPath = Caffeine.newBuilder()
+    RecordQuotas(MetadataStore metadata) {
+        quotasByPath = Caffeine.newBuilder()
                 .executor(Thread::startVirtualThread)
-                .expireAfter(Expiry.<String, Allowance>creating(
-                        (_, allowance) -> allowance.isGranted() ? ALLOWANCE_DURATION : REFUSAL_DURATION))
+                .expireAfter(Expiry.<String, Quota>creating(
+                        (_, quota) -> quota.isGranted() ? QUOTA_DURATION : REFUSAL_DURATION))
                 .buildAsync(path -> {
-                    long bytes = metadata.fetchAllowance(path, MAXIMUM_BYTES);
-                    return new Allowance(bytes > 0, new AtomicLong(bytes));
+                    long bytes = metadata.fetchQuota(path, MAXIMUM_BYTES);
+                    return new Quota(bytes > 0, new AtomicLong(bytes));
                 });
     }
 
-    boolean hasAllowance(String user) {
+    boolean hasQuota(String user) {
         String path = JobIds.getUserPath(user);
-        CompletableFuture<Allowance> cached = allowancesByPath.get(path);
+        CompletableFuture<Quota> cached = quotasByPath.get(path);
         if (cached.join().isGranted() && cached.join().remainingBytes().get() <= 0) {
-            allowancesByPath.asMap().remove(path, cached);
-            cached = allowancesByPath.get(path);
+            quotasByPath.asMap().remove(path, cached);
+            cached = quotasByPath.get(path);
         }
         return cached.join().isGranted();
     }
 
-    void checkAllowance(String user) {
-        if (!hasAllowance(user)) {
+    void checkQuota(String user) {
+        if (!hasQuota(user)) {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "the jobs of user " + user + " have reached their share of the metadata members' memory;"
@@ -53,9 +53,9 @@ final class RecordAllowances {
     }
 
     void recordGrowth(String user, long byteCount) {
-        CompletableFuture<Allowance> cached = allowancesByPath.getIfPresent(JobIds.getUserPath(user));
+        CompletableFuture<Quota> cached = quotasByPath.getIfPresent(JobIds.getUserPath(user));
         if (cached != null) {
-            var _ = cached.thenAccept(allowance -> allowance.remainingBytes().addAndGet(-byteCount));
+            var _ = cached.thenAccept(quota -> quota.remainingBytes().addAndGet(-byteCount));
         }
     }
 }

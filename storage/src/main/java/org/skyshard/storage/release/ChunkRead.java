@@ -19,9 +19,9 @@ import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.ChunkTableEntry;
 import org.skyshard.storage.proto.FileEntry;
 
-/** One visit to a chunk. Files open on first use. Thread-safe; close it once no thread reads it. */
-public final class ChunkVisit implements ChunkData, AutoCloseable {
-    /** Opens a file in the visit's mode. */
+/** One chunk read to a chunk. Files open on first use. Thread-safe; close it once no thread reads it. */
+public final class ChunkRead implements ChunkData, AutoCloseable {
+    /** Opens a file in the chunk read's mode. */
     public interface SourceFactory {
         FileSource openSource(String name, FileEntry entry, LongConsumer byteCounter);
     }
@@ -37,7 +37,7 @@ public final class ChunkVisit implements ChunkData, AutoCloseable {
     private final Map<String, TableData> rowCopies = new ConcurrentHashMap<>();
     private final Map<Object, Supplier<?>> sharedValues = new ConcurrentHashMap<>();
 
-    public ChunkVisit(ReleaseManifest manifest, int chunkId, LongAdder storeBytesRead, SourceFactory factory) {
+    public ChunkRead(ReleaseManifest manifest, int chunkId, LongAdder storeBytesRead, SourceFactory factory) {
         this.manifest = manifest;
         this.storeBytesRead = storeBytesRead;
         this.factory = factory;
@@ -71,7 +71,7 @@ public final class ChunkVisit implements ChunkData, AutoCloseable {
             return openTable(part.getRows()).table.getDirectory().getChildOffsets();
         }
         int parentRowCount = getPart(getSchema(childTable).parent()).getRows().getRowCount();
-        return getShared(List.of(ChunkVisit.class, childTable), int[].class, () -> new int[parentRowCount + 1]);
+        return getShared(List.of(ChunkRead.class, childTable), int[].class, () -> new int[parentRowCount + 1]);
     }
 
     @Override

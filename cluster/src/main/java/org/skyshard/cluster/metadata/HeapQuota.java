@@ -8,7 +8,7 @@ import org.apache.zookeeper.server.DataTree;
  * Divides a member's heap between subtrees. A subtree may grow to twice the capacity that is still free, so one alone gets two thirds,
  * and no number of them exhausts it.
  */
-final class HeapAllowance {
+final class HeapQuota {
     /** The heap of an empty member, and its cache of recent transactions. The shares apply to the remainder. */
     private static final long FIXED_BYTES = 48 << 20;
 
@@ -19,10 +19,10 @@ final class HeapAllowance {
 
     private static final long SMALL_SUBTREE_BYTES = 256 << 10;
 
-    private HeapAllowance() {}
+    private HeapQuota() {}
 
     /** Returns the bytes, up to {@code maximumBytes}, by which the subtree at {@code path} may grow. */
-    static long computeAllowance(DataTree tree, String path, long heapBytes, long maximumBytes) {
+    static long computeQuota(DataTree tree, String path, long heapBytes, long maximumBytes) {
         long totalBytes =
                 tree.cachedApproximateDataSize() + (long) tree.getNodeCount() * MetadataStore.ENTRY_OVERHEAD_BYTES;
         // The whole store bounds the subtree, which saves its traversal.

@@ -15,7 +15,7 @@ import org.skyshard.exchange.protocol.TaskTiming;
  * A node's policy for interactive tasks. Users share the slots fairly. A task whose cost was underestimated gives up its
  * slot and its priority, and is later demoted to a scan, so it does not block even its own user's lookups. Thread-safe.
  */
-final class InteractiveLane implements AutoCloseable {
+final class InteractiveSlots implements AutoCloseable {
     static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
 
     private static final long SLOT_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -33,14 +33,14 @@ final class InteractiveLane implements AutoCloseable {
     private final AtomicInteger costlyTaskCount = new AtomicInteger();
     private final InteractiveThreads threads = new InteractiveThreads();
 
-    InteractiveLane(int coreCount, Duration queueTimeout) {
+    InteractiveSlots(int coreCount, Duration queueTimeout) {
         this.coreCount = coreCount;
         this.queueTimeout = queueTimeout;
         // Most lookups wait for the disk.
         slots = new AdmissionQueue(() -> 4 * coreCount + 8, Integer.MAX_VALUE);
     }
 
-    /** Runs {@code work} on one of the lane's threads, or {@code refusal} if it has waited for the queue timeout. */
+    /** Runs {@code work} on one of the priority class's threads, or {@code refusal} if it has waited for the queue timeout. */
     void submitTask(String user, Runnable work, Consumer<SkyshardException> refusal) {
         long deadlineNanos = System.nanoTime() + queueTimeout.toNanos();
         slots.enqueue(

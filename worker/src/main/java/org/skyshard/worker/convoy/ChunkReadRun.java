@@ -14,16 +14,16 @@ import org.skyshard.storage.scan.ChunkScan;
 import org.skyshard.storage.scan.ChunkScan.ScanSegment;
 import org.skyshard.storage.scan.ScanDemand;
 import org.skyshard.worker.schedule.ScanRequest;
-import org.skyshard.worker.schedule.Visit;
+import org.skyshard.worker.schedule.ScheduledChunkRead;
 
-/** The files, buffers and riders of a {@link Visit}. Its methods perform the visit's steps, in the schedule's order. */
-final class VisitRun {
-    final List<Rider> riders = new ArrayList<>();
-    /** Element i belongs to scan thread i, in all visits of the convoy. */
+/** The files, buffers and attached scans of a {@link ScheduledChunkRead}. Its methods perform the chunk read's steps, in the schedule's order. */
+final class ChunkReadRun {
+    final List<AttachedScan> attachedScans = new ArrayList<>();
+    /** Element i belongs to scan thread i, in all chunk reads of the convoy. */
     final @Nullable SharedScan[] sharedScans;
 
     volatile @Nullable SkyshardException failure;
-    /** Whether a slice has begun, so that the riders' states may include part of the chunk. */
+    /** Whether a slice has begun, so that the attached scans' states may include part of the chunk. */
     volatile boolean executed;
 
     private final int chunk;
@@ -33,14 +33,14 @@ final class VisitRun {
     private @Nullable ChunkScan scan;
 
     /** Requires the scheduler's lock. */
-    VisitRun(Visit visit, @Nullable SharedScan[] sharedScans) {
+    ChunkReadRun(ScheduledChunkRead chunkRead, @Nullable SharedScan[] sharedScans) {
         this.sharedScans = sharedScans;
-        chunk = visit.chunk;
-        for (ScanRequest request : visit.riders) {
+        chunk = chunkRead.chunk;
+        for (ScanRequest request : chunkRead.attachedScans) {
             TaskPart part = (TaskPart) request;
             ScanTask task = part.task;
             demands.add(part.demand);
-            riders.add(
+            attachedScans.add(
                     part.kind == TaskPart.Kind.PREFILTER
                             ? new PrefilterRun(task, Objects.requireNonNull(task.late), sharedScans.length)
                             : task.beginChunk(chunk, sharedScans.length));
@@ -52,11 +52,13 @@ final class VisitRun {
 
     /** Returns the estimated size of each segment. */
     long[] openScan() {
-        ReleaseReader reader = riders.getFirst()
+        ReleaseReader reader = attachedScans
+                .getFirst()
                 .getTask()
                 .reader
-                .addCatalogs(
-                        Lists.transform(riders, rider -> rider.getTask().reader.manifest()));
+                .addCatalogs(Lists.transform(
+                        attachedScans,
+                        attachedScan -> attachedScan.getTask().reader.manifest()));
         scan = selectedRows == null
                 ? reader.openScan(chunk, demands)
                 : reader.openRows(chunk, demands.getFirst(), selectedRows);
@@ -65,10 +67,11 @@ final class VisitRun {
 
     ScanSegment planSegment(int index) {
         ScanSegment segment = Objects.requireNonNull(scan)
-                .planSegment(index, rider -> riders.get(rider).isActive());
+                .planSegment(
+                        index, attachedScan -> attachedScans.get(attachedScan).isActive());
         segments.put(index, segment);
-        long bytesPerRider = segment.reads().getUsedBytes() / riders.size();
-        riders.forEach(rider -> rider.getTask().running.addBytesRead(bytesPerRider));
+        long bytesPerAttachedScan = segment.reads().getUsedBytes() / attachedScans.size();
+        attachedScans.forEach(attachedScan -> attachedScan.getTask().running.addBytesRead(bytesPerAttachedScan));
         return segment;
     }
 
@@ -90,8 +93,8 @@ final class VisitRun {
     }
 
     void closeScan() {
-        for (Rider rider : riders) {
-            if (rider instanceof PrefilterRun prefilter) {
+        for (AttachedScan attachedScan : attachedScans) {
+            if (attachedScan instanceof PrefilterRun prefilter) {
                 prefilter.finishSlices(chunk, failure == null);
             }
         }
@@ -101,8 +104,8 @@ final class VisitRun {
         recordProgress();
     }
 
-    /** Progress counts for all scans of the worker, also for those that wait for this visit's. */
+    /** Progress counts for all scans of the worker, also for those that wait for this chunk read's. */
     private void recordProgress() {
-        riders.getFirst().getTask().running.recordProgress();
+        attachedScans.getFirst().getTask().running.recordProgress();
     }
 }

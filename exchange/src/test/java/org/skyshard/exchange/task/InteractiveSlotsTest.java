@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.skyshard.common.SkyshardException;
 
-class InteractiveLaneTest {
+class InteractiveSlotsTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     /** On one core. */
     private static final int USER_SLOT_COUNT = 9;
@@ -21,16 +21,16 @@ class InteractiveLaneTest {
 
     @Test
     void costlyTasksGiveTheirSlotsToTheSameUsersLookup() {
-        try (InteractiveLane lane = new InteractiveLane(1, TIMEOUT)) {
+        try (InteractiveSlots interactiveSlots = new InteractiveSlots(1, TIMEOUT)) {
             Runnable costlyTask = () -> {
                 while (!lookup.isDone()) {
-                    InteractiveLane.hasOverrun();
+                    InteractiveSlots.hasOverrun();
                 }
             };
             for (int index = 0; index < USER_SLOT_COUNT + 3; index++) {
-                lane.submitTask("user", costlyTask, refusals::add);
+                interactiveSlots.submitTask("user", costlyTask, refusals::add);
             }
-            lane.submitTask("user", () -> lookup.complete("answered"), refusals::add);
+            interactiveSlots.submitTask("user", () -> lookup.complete("answered"), refusals::add);
             assertThat(lookup).succeedsWithin(TIMEOUT);
         } finally {
             lookup.complete("stopped");
@@ -39,14 +39,14 @@ class InteractiveLaneTest {
 
     @Test
     void demotesATaskThatKeepsRunning() {
-        try (InteractiveLane lane = new InteractiveLane(1, TIMEOUT)) {
+        try (InteractiveSlots interactiveSlots = new InteractiveSlots(1, TIMEOUT)) {
             Runnable costlyTask = () -> {
-                while (!InteractiveLane.hasOverrun()) {
+                while (!InteractiveSlots.hasOverrun()) {
                     Thread.onSpinWait();
                 }
                 lookup.complete("demoted");
             };
-            lane.submitTask("user", costlyTask, refusals::add);
+            interactiveSlots.submitTask("user", costlyTask, refusals::add);
             assertThat(lookup).succeedsWithin(TIMEOUT);
         }
     }
@@ -56,15 +56,15 @@ class InteractiveLaneTest {
         Duration queueTimeout = Duration.ofSeconds(2);
         AtomicInteger startedCount = new AtomicInteger();
         CompletableFuture<String> diskRead = new CompletableFuture<>();
-        try (InteractiveLane lane = new InteractiveLane(1, queueTimeout)) {
+        try (InteractiveSlots interactiveSlots = new InteractiveSlots(1, queueTimeout)) {
             Runnable blockedTask = () -> {
                 startedCount.incrementAndGet();
                 diskRead.join();
             };
             for (int index = 0; index < USER_SLOT_COUNT + 5; index++) {
-                lane.submitTask("flooder", blockedTask, refusals::add);
+                interactiveSlots.submitTask("flooder", blockedTask, refusals::add);
             }
-            lane.submitTask("other", () -> lookup.complete("answered"), refusals::add);
+            interactiveSlots.submitTask("other", () -> lookup.complete("answered"), refusals::add);
             assertThat(lookup).succeedsWithin(TIMEOUT);
             Thread.sleep(queueTimeout);
             diskRead.complete("");
