@@ -37,7 +37,8 @@ class UpgradeTest {
     record Expected(Map<String, String> queries, List<StoredJob> jobs) {}
 
     @ParameterizedTest
-    @CsvSource({"290be1d, true", "1eedaa4, true", "202bcee, true", "202bcee, false"})
+    @CsvSource({"290be1d, true", "1eedaa4, true", "202bcee, true", "202bcee, false", "295433e3, true", "295433e3, false"
+    })
     @Timeout(240)
     void opensTheReleaseAndJobsOfAReleasedCommit(String commit, boolean restoresBackup, @TempDir Path directory)
             throws Exception {
