@@ -19,4 +19,4 @@ Four objects of 42.5 million joined rows each took 25 s on such a worker.
 Batches shrink to no fewer than 1,024 rows for this reason, because all queries of the pass share them. A 5 kB literal now works, and the 500 kB one fails once,
 within 2 s, by naming the limit. None of 393 small queries beside these three failed.
 
-One parent's stored children form one batch up to four times the batch size; see [K14](bug-k14-large-parent-exhausts-heap.md).
+One parent's stored children form one batch up to four times the batch size; see [K14](bugs/k14-large-parent-exhausts-heap.md).

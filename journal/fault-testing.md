@@ -266,12 +266,12 @@ three old seeds were rebuilt from the tables above, so their schedules may diffe
 Independent tests that read the code and aimed one fault or load found dozens of bugs in these commits. Random faults found none.
 
 ## The sixth audit
-The seeds and options are those of the fifth audit, on `82860a8e`. An earlier run of seed 9805 found [FAIL28](bug-fail28-abandoned-leader-stops-store.md).
+The seeds and options are those of the fifth audit, on `82860a8e`. An earlier run of seed 9805 found [FAIL28](bugs/fail28-abandoned-leader-stops-store.md).
 
 | seed | faults | worst 10 s, p99 | violations |
 | --- | --- | --- | --- |
-| 9602 | 33 | 0.91 s | [1 failed job](bug-unmapped-file-fails-job.md) |
-| 9702 | 26 | errors | [5 errors, and latency](bug-fail33-fail34-errors-around-outages.md) |
+| 9602 | 33 | 0.91 s | [1 failed job](bugs/unmapped-file-fails-job.md) |
+| 9702 | 26 | errors | [5 errors, and latency](bugs/fail33-fail34-errors-around-outages.md) |
 | 9706 | 44 | 1.15 s | 0 |
 | 9804 | 51 | 0.83 s | 0 |
 | 9805 | 52 | 0.70 s | 0 |

@@ -64,4 +64,4 @@ the set operation, `DISTINCT` and limits still evaluate them first.
 
 ## Still quadratic
 Counts over an inequality (the pairs are enumerated), and the nearest match of rows far outside the catalog's footprint.
-[K21](bug-k21-quadratic-queries.md) has the later changes.
+[K21](bugs/k21-quadratic-queries.md) has the later changes.

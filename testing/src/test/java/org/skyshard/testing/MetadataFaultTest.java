@@ -139,7 +139,7 @@ class MetadataFaultTest {
         }
     }
 
-    /** The crashed member cannot prove that its disk is current; see journal/bug-k11-restart-while-a-member-is-down.md. */
+    /** The crashed member cannot prove that its disk is current; see journal/bugs/k11-restart-while-a-member-is-down.md. */
     @Test
     @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void resumesAfterACrashWhileAnotherMemberIsDown() throws IOException {

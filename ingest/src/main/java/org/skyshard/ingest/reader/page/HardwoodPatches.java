@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 
 /**
  * Corrects the classes of Hardwood 1.0.1 that return wrong values or hang. The library has no hook for them, and no release has all
- * corrections (journal/bug-wrong20-parquet-library-misreads.md). {@code HardwoodPatchesTest} shows whether another version needs them.
+ * corrections (journal/bugs/wrong20-parquet-library-misreads.md). {@code HardwoodPatchesTest} shows whether another version needs them.
  */
 public final class HardwoodPatches {
     /** The branch for a repeated group outside a LIST has this call of maxDefinitionLevel, counted from 1. */
