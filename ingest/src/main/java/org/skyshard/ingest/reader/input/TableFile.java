@@ -29,29 +29,37 @@ import org.skyshard.executor.api.ExecutionContext;
  * @param contents bytes that replace the file at {@code path}, or null
  * @param fileName the name that the user gave the file, whose extension decides between ambiguous text formats
  * @param spillContext the memory limit and temporary files of the reader, or null if it must work in the heap
+ * @param options what the user declares about the file
  */
 public record TableFile(
         Path path,
         String name,
         @Nullable ByteString contents,
         String fileName,
-        @Nullable ExecutionContext spillContext) {
+        @Nullable ExecutionContext spillContext,
+        ReadOptions options) {
     private static final int BUFFER_BYTES = 1 << 16;
 
     public TableFile(Path path, String name) {
-        this(path, name, null, name, null);
+        this(path, name, null, name, null, ReadOptions.NONE);
     }
 
     public static TableFile wrapBytes(byte[] contents, String name) {
-        return new TableFile(Path.of(name), name, UnsafeByteOperations.unsafeWrap(contents), name, null);
+        return new TableFile(
+                Path.of(name), name, UnsafeByteOperations.unsafeWrap(contents), name, null, ReadOptions.NONE);
     }
 
     public TableFile withFileName(@Nullable String originalName) {
-        return new TableFile(path, name, contents, Objects.requireNonNullElse(originalName, fileName), spillContext);
+        return new TableFile(
+                path, name, contents, Objects.requireNonNullElse(originalName, fileName), spillContext, options);
     }
 
     public TableFile withSpillContext(@Nullable ExecutionContext context) {
-        return new TableFile(path, name, contents, fileName, context);
+        return new TableFile(path, name, contents, fileName, context, options);
+    }
+
+    public TableFile withOptions(ReadOptions readOptions) {
+        return new TableFile(path, name, contents, fileName, spillContext, readOptions);
     }
 
     /** {@code pattern} is a regular expression without the dot. The file may also be gzipped. */
@@ -123,7 +131,8 @@ public record TableFile(
     /** This text is part of the fingerprint of a stored load. */
     @Override
     public String toString() {
-        return "TableFile[path=" + path + ", name=" + name + "]";
+        return "TableFile[path=" + path + ", name=" + name
+                + (options.equals(ReadOptions.NONE) ? "" : ", options=" + options) + "]";
     }
 
     public SkyshardException createError(String problem) {
