@@ -55,7 +55,8 @@ export async function storeCredentials(user, secret) {
 
 /** @type {(path: string, options?: RequestInit, authorization?: ?string) => Promise<Response>} */
 export async function sendRequest(path, options = {}, authorization = sessionStorage.getItem(AUTHORIZATION_KEY)) {
-  const headers = new Headers({ "X-Requested-With": "console" });
+  const headers = new Headers(options.headers);
+  headers.set("X-Requested-With", "console");
   if (authorization) headers.set("Authorization", authorization);
   const response = await fetch(path, { ...options, headers });
   if (response.status >= 400) {
@@ -65,6 +66,17 @@ export async function sendRequest(path, options = {}, authorization = sessionSto
   }
   return response;
 }
+
+/** `crypto.randomUUID` is absent on a page that is served without TLS. @type {() => string} */
+export const createIdempotencyKey = () =>
+  Array.from(crypto.getRandomValues(new Uint8Array(16)), byte => byte.toString(16).padStart(2, "0")).join("");
+
+/**
+ * Posts a statement or a job. The browser resends a request whose connection closes, and `key` limits the copies to one effect.
+ * @type {(path: string, body: BodyInit, key?: string, signal?: AbortSignal) => Promise<Response>}
+ */
+export const postQuery = (path, body, key = createIdempotencyKey(), signal = undefined) =>
+  sendRequest(path, { method: "POST", body, signal, headers: { "Idempotency-Key": key } });
 
 /** @type {(path: string) => Promise<any>} */
 export const fetchJson = async path => (await sendRequest(path)).json();

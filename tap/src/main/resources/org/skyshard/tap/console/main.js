@@ -2,7 +2,7 @@
 // Runs queries, and polls the cluster's state for the other modules.
 /** @import {Status} from "./api.js" */
 import { requestSignIn, setSignInListener } from "./account.js";
-import { RequestError, fetchStatus, hasCredentials, parseXml, sendRequest } from "./api.js";
+import { RequestError, createIdempotencyKey, fetchStatus, hasCredentials, parseXml, postQuery } from "./api.js";
 import { getChosenRelease, invalidateCatalog, refreshCatalog, setReleaseListener } from "./catalog.js";
 import { createClickHandler, formatDuration, getElement } from "./dom.js";
 import { getQuery } from "./editor.js";
@@ -53,7 +53,7 @@ async function toggleQuery() {
   const ownsPanel = claimResultPanel("Running…");
   try {
     const body = createForm({ RESPONSEFORMAT: "votable/b2", MAXREC: String(MAX_PREVIEW_ROWS) });
-    const response = await sendRequest("tap/sync", { method: "POST", body, signal });
+    const response = await postQuery("tap/sync", body, createIdempotencyKey(), signal);
     const duration = formatDuration(performance.now() - startMillis);
     const result = await readResult(response);
     if (ownsPanel()) showResult(result, duration, "truncated: submit a job for all rows");
@@ -76,7 +76,7 @@ async function toggleQuery() {
 async function submitJob() {
   const ownsPanel = runningQuery ? () => false : claimResultPanel("Submitting…");
   try {
-    const response = await sendRequest("tap/async", { method: "POST", body: createForm({ PHASE: "RUN" }) });
+    const response = await postQuery("tap/async", createForm({ PHASE: "RUN" }));
     const id = parseXml(await response.text()).getElementsByTagName("uws:jobId")[0].textContent ?? "";
     rememberJob(id);
     if (ownsPanel()) clearResult(`Submitted job ${id}.`);
