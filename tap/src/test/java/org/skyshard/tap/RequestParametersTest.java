@@ -9,6 +9,7 @@ import java.net.Socket;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends raw requests, in which each character stands for one byte. */
@@ -35,6 +36,66 @@ class RequestParametersTest extends ServerFixture {
                 .endsWith("\r\n\r\nid\n2\n");
         assertThat(backend.lastRequest.defaultRelease()).isEqualTo("dr0");
         assertThat(backend.lastRequest.uploads()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Content-Transfer-Encoding, base64",
+        "Content-Transfer-Encoding, Quoted-Printable",
+        "Content-Transfer-Encoding, x-uuencode",
+        "Content-Encoding, deflate",
+        "Transfer-Encoding, chunked",
+        "Content-Type, multipart/mixed; boundary=c"
+    })
+    void refusesAnEncodedTableOrParameter(String name, String value) throws Exception {
+        for (int index = 0; index < 3; index++) {
+            String[] parts = {
+                createPart("QUERY", "upload"), createPart("UPLOAD", "a,param:file"), createPart("file", "aWQK\nMQo=\n")
+            };
+            parts[index] = addHeader(parts[index], name + ": " + value);
+            assertThat(sendParts(parts)).startsWith("HTTP/1.1 400").contains("unsupported " + name, value);
+        }
+        assertThat(backend.lastRequest).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"7bit", "8BIT", "binary"})
+    void readsAPartWithAnIdentityEncoding(String encoding) throws Exception {
+        assertThat(sendUpload(addHeader(createPart("file", "id\n1\n"), "Content-Transfer-Encoding: " + encoding)))
+                .endsWith("\r\n\r\nid\n1\n");
+    }
+
+    @Test
+    void namesTheEncodingOfARequestBody() throws Exception {
+        assertThat(sendRequest(FORM_HEADERS + "Content-Encoding: gzip\r\n" + formatChunkedBody("QUERY=one")))
+                .startsWith("HTTP/1.1 400")
+                .contains("unsupported Content-Encoding");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "header=false | expected NAME,KEY=VALUE",
+                "b,header=false | no upload named b",
+                "A,HEADER=2 | header must be true or false",
+                "a,heading=true | one of format, delimiter",
+                "A,skip_lines=1 | skip_lines is given twice"
+            })
+    void refusesAnInvalidUploadOption(String option, String expectedMessage) throws Exception {
+        assertThat(sendUpload(
+                        createPart("file", "id\n1\n"),
+                        createPart("UPLOAD_OPTION", "a,skip_lines=0"),
+                        createPart("UPLOAD_OPTION", option)))
+                .startsWith("HTTP/1.1 400")
+                .contains(expectedMessage);
+    }
+
+    @Test
+    void refusesAnUploadOptionWithoutAnUpload() throws Exception {
+        assertThat(sendPost("/tap/async", "QUERY=one&UPLOAD_OPTION=a,header=false")
+                        .body())
+                .contains("same request as its UPLOAD");
     }
 
     @Test
@@ -81,6 +142,18 @@ class RequestParametersTest extends ServerFixture {
     private static String createPart(String name, String content) {
         return "--b\r\nContent-Disposition: form-data; name=\"" + name + "\"; filename=\"" + name + "\"\r\n\r\n"
                 + content + "\r\n";
+    }
+
+    private static String addHeader(String part, String header) {
+        return part.replaceFirst("\r\n", "\r\n" + header + "\r\n");
+    }
+
+    private String sendUpload(String... parts) throws IOException {
+        return sendParts(
+                createPart("QUERY", "upload"),
+                createPart("FORMAT", "csv"),
+                createPart("UPLOAD", "a,param:file"),
+                String.join("", parts));
     }
 
     private String sendParts(String... parts) throws IOException {

@@ -67,6 +67,13 @@ public final class QueryCommand implements Callable<Integer> {
     @Option(names = "--upload", paramLabel = "NAME=FILE", description = "Attach a file as the table TAP_UPLOAD.NAME.")
     private List<String> uploads = new ArrayList<>();
 
+    @Option(
+            names = "--upload-option",
+            paramLabel = "[NAME,]KEY=VALUE",
+            description =
+                    "Set a read option of the upload NAME, or of all uploads: format, delimiter, header, skip_lines or column_names.")
+    private List<String> uploadOptions = new ArrayList<>();
+
     @Parameters(paramLabel = "SQL", description = "The query, or - to read it from standard input.")
     private String sql = "";
 
@@ -107,6 +114,17 @@ public final class QueryCommand implements Callable<Integer> {
                         specification.commandLine(), "--upload names the table " + parts[0] + " twice");
             }
             query = query.withUpload(parts[0], Path.of(parts[1]));
+        }
+        for (String option : uploadOptions) {
+            if (uploads.isEmpty()) {
+                throw new ParameterException(specification.commandLine(), "--upload-option needs --upload");
+            } else if (option.matches("(?s)\\w+=.*")) {
+                for (String name : query.uploads().keySet()) {
+                    query = query.withUploadOption(name + "," + option);
+                }
+            } else {
+                query = query.withUploadOption(option);
+            }
         }
         return rowLimit == null ? query : query.withParameter("MAXREC", rowLimit.toString());
     }

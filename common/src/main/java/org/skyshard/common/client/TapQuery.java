@@ -2,6 +2,7 @@ package org.skyshard.common.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import java.net.URLEncoder;
 import java.nio.file.Files;
@@ -16,20 +17,37 @@ import org.apache.hc.core5.http.message.BasicNameValuePair;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
-/** The parameters of a TAP query, and the files to upload by table name. */
-public record TapQuery(ImmutableMap<String, String> parameters, ImmutableMap<String, Path> uploads) {
+/** The parameters of a TAP query, the files to upload by table name, and their read options. */
+public record TapQuery(
+        ImmutableMap<String, String> parameters,
+        ImmutableMap<String, Path> uploads,
+        ImmutableList<String> uploadOptions) {
     /** Creates a query whose format is csv, tsv, votable, votable/td, fits, parquet or a media type. */
     public TapQuery(String sql, String format) {
-        this(ImmutableMap.of("LANG", "ADQL", "RESPONSEFORMAT", format, "QUERY", sql), ImmutableMap.of());
+        this(
+                ImmutableMap.of("LANG", "ADQL", "RESPONSEFORMAT", format, "QUERY", sql),
+                ImmutableMap.of(),
+                ImmutableList.of());
     }
 
     public TapQuery withParameter(String name, String value) {
-        return new TapQuery(addEntry(parameters, name, value), uploads);
+        return new TapQuery(addEntry(parameters, name, value), uploads, uploadOptions);
     }
 
     /** Attaches a file as the table {@code TAP_UPLOAD.tableName}. */
     public TapQuery withUpload(String tableName, Path file) {
-        return new TapQuery(parameters, addEntry(uploads, tableName, file));
+        return new TapQuery(parameters, addEntry(uploads, tableName, file), uploadOptions);
+    }
+
+    /** Adds a read option of an upload, as {@code NAME,KEY=VALUE}. */
+    public TapQuery withUploadOption(String option) {
+        return new TapQuery(
+                parameters,
+                uploads,
+                ImmutableList.<String>builder()
+                        .addAll(uploadOptions)
+                        .add(option)
+                        .build());
     }
 
     private static <V> ImmutableMap<String, V> addEntry(Map<String, V> map, String key, V value) {
@@ -45,13 +63,14 @@ public record TapQuery(ImmutableMap<String, String> parameters, ImmutableMap<Str
     }
 
     HttpEntity createBody() {
-        if (uploads.isEmpty()) {
+        if (uploads.isEmpty() && uploadOptions.isEmpty()) {
             return createForm(parameters);
         }
         ContentType text = ContentType.TEXT_PLAIN.withCharset(UTF_8);
         MultipartEntityBuilder parts =
                 MultipartEntityBuilder.create().setBoundary(UUID.randomUUID().toString());
         parameters.forEach((name, value) -> parts.addTextBody(name, value, text));
+        uploadOptions.forEach(option -> parts.addTextBody("UPLOAD_OPTION", option, text));
         int fileCount = 0;
         for (Map.Entry<String, Path> upload : uploads.entrySet()) {
             Path file = upload.getValue();

@@ -15,9 +15,12 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.TableKind;
+import org.skyshard.ingest.reader.input.ReadOptions;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
@@ -34,6 +37,11 @@ public final class ManifestParser {
             "kind",
             "description",
             "files",
+            "format",
+            "delimiter",
+            "header",
+            "skip_lines",
+            "column_names",
             "id_column",
             "generated_id_column",
             "parent",
@@ -186,7 +194,34 @@ public final class ManifestParser {
         if (filePatterns.isEmpty()) {
             throw table.createError("the table lists no files");
         }
-        return patterns.findFiles(filePatterns);
+        ReadOptions options = parseReadOptions(table);
+        return patterns.findFiles(filePatterns).stream()
+                .map(file -> file.withOptions(options))
+                .toList();
+    }
+
+    private static ReadOptions parseReadOptions(YamlMapping table) {
+        ReadOptions options = ReadOptions.NONE;
+        for (String key : ReadOptions.KEYS) {
+            boolean isNameList = key.equals("column_names") && table.isList(key);
+            List<ManifestValue> values = isNameList
+                    ? table.getItems(key).stream()
+                            .map(item -> table.toScalar(item, "a column name"))
+                            .toList()
+                    : Stream.ofNullable(table.findUnstrippedScalar(key)).toList();
+            if (values.isEmpty()) {
+                continue;
+            }
+            try {
+                options = isNameList
+                        ? options.withColumnNames(
+                                values.stream().map(ManifestValue::text).toList())
+                        : options.withOption(key, values.getFirst().text());
+            } catch (SkyshardException e) {
+                throw values.getFirst().createError(String.valueOf(e.getMessage()));
+            }
+        }
+        return options;
     }
 
     private static ManifestValue findParent(

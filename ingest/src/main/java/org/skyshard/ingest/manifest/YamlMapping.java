@@ -50,6 +50,18 @@ final class YamlMapping {
         return value == null ? null : toScalar(value, key);
     }
 
+    /** Keeps the whitespace of a quoted value, such as a tab. */
+    @Nullable
+    ManifestValue findUnstrippedScalar(String key) {
+        return values.get(key) instanceof ScalarNode scalar
+                ? new ManifestValue(scalar.getValue(), formatLocation(fileName, scalar.getStartMark()))
+                : findScalar(key);
+    }
+
+    boolean isList(String key) {
+        return values.get(key) instanceof SequenceNode;
+    }
+
     @Nullable
     String findText(String key) {
         ManifestValue value = findScalar(key);

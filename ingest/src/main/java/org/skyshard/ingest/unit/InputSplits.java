@@ -7,6 +7,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.input.DateOrder;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.ReadOptions;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.storage.proto.TableEntry;
 import org.skyshard.storage.release.TableEntries;
@@ -47,6 +49,8 @@ public final class InputSplits {
                     .setTable(table)
                     .setPath(file.path().toString())
                     .setName(file.name())
+                    .putAllReadOptions(file.options().formatScalarOptions())
+                    .addAllColumnNames(file.options().columnNames())
                     .setFileSize(attributes.size())
                     .setModifiedMillis(attributes.lastModifiedTime().toMillis())
                     .setChangedNanos(
@@ -82,7 +86,11 @@ public final class InputSplits {
     }
 
     public static TableFile getFile(InputSplit split) {
-        return new TableFile(Path.of(split.getPath()), split.getName());
+        ReadOptions options = ReadOptions.NONE.withColumnNames(split.getColumnNamesList());
+        for (Map.Entry<String, String> option : split.getReadOptionsMap().entrySet()) {
+            options = options.withOption(option.getKey(), option.getValue());
+        }
+        return new TableFile(Path.of(split.getPath()), split.getName()).withOptions(options);
     }
 
     public static FileSplit toFileSplit(InputSplit split) {

@@ -24,6 +24,7 @@ import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.reader.column.ColumnTypes;
+import org.skyshard.ingest.reader.input.ReadOptions;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.ingest.unit.InputSplits;
 
@@ -63,6 +64,50 @@ class ManifestTest {
                         new ColumnSchema("flux", DataType.REAL, "nJy", "", ""),
                         new ColumnSchema("note", DataType.VARCHAR),
                         new ColumnSchema("x", DataType.DOUBLE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "delimiter: \"\\t\", column_names: [id, ra, dec]",
+                "delimiter: TAB, column_names: 'id, ra,dec'",
+                "delimiter: '\\t', column_names: [id, ra, dec]"
+            })
+    void passesReadOptionsToTheSplitsOfOneTable(String keys) throws IOException {
+        LoadManifest manifest = parseWithTableKeys("format: csv, header: no, skip_lines: 2, " + keys);
+        TableFile file = manifest.tables().getFirst().files().getFirst();
+        assertThat(InputSplits.getFile(InputSplits.describeFile(0, file)).options())
+                .isEqualTo(new ReadOptions(ReadOptions.Format.CSV, '\t', false, 2, List.of("id", "ra", "dec")));
+        assertThat(manifest.tables().getLast().files())
+                .extracting(TableFile::options)
+                .containsOnly(ReadOptions.NONE);
+    }
+
+    @Test
+    void identifiesAStoredLoadByItsReadOptions() throws IOException {
+        assertThat(parseWithTableKeys("skip_lines: 1").toString())
+                .isNotEqualTo(parseWithTableKeys("skip_lines: 2").toString());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "format: xlsx",
+                "delimiter: ab",
+                "delimiter: ''",
+                "header: 0",
+                "header: [true]",
+                "skip_lines: -1",
+                "column_names: [a, a]"
+            })
+    void locatesAnInvalidReadOption(String entry) {
+        assertThatThrownBy(() -> parseWithTableKeys(entry))
+                .hasMessageContainingAll("line 3, column", entry.replaceFirst(":.*", " must be"));
+    }
+
+    private LoadManifest parseWithTableKeys(String keys) throws IOException {
+        return ManifestParser.parseManifest(
+                Files.writeString(directory.resolve("options.yaml"), VALID.replace("dec}", "dec, " + keys + "}")));
     }
 
     @Test

@@ -89,6 +89,7 @@ public final class RequestParameters {
                     "the request has " + request.getLength() + " bytes; the limit for "
                             + (isMultipart ? "uploads (max_upload_bytes)" : "forms") + " is " + maxBytes);
         }
+        BodyEncodings.checkRequest(request.getHeaders());
         try {
             // Jetty refuses an invalid percent-encoded byte, but replaces an invalid raw one.
             if (Strings.nullToEmpty(request.getHttpURI().getQuery()).contains("\ufffd")) {
@@ -148,6 +149,7 @@ public final class RequestParameters {
     }
 
     private String decodePart(MultiPart.Part part) {
+        BodyEncodings.checkPart(part);
         decodedPartBytes += part.getLength();
         if (decodedPartBytes > MAX_TEXT_BYTES) {
             throw new SkyshardException(
@@ -172,7 +174,11 @@ public final class RequestParameters {
 
     /** Returns the multipart part with exactly this name. It is valid until the route handler returns. */
     public MultiPart.@Nullable Part getPart(String name) {
-        return parts == null ? null : parts.getFirst(name);
+        MultiPart.Part part = parts == null ? null : parts.getFirst(name);
+        if (part != null) {
+            BodyEncodings.checkPart(part);
+        }
+        return part;
     }
 
     /** Returns the bytes of all multipart parts. */

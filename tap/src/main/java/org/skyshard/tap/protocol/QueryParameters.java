@@ -28,6 +28,11 @@ record QueryParameters(String sql, ResultFormat format, OptionalLong rowLimit) {
             addOption(selected, name, request.getValue(name));
         }
         addOption(selected, "UPLOAD", String.join(";", request.getValues("UPLOAD")));
+        if (!selected.containsKey("UPLOAD")
+                && !request.getValues(UploadOptions.PARAMETER_NAME).isEmpty()) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "UPLOAD_OPTION must be in the same request as its UPLOAD");
+        }
         String sql = request.getValue("QUERY");
         if (sql != null) {
             selected.put("QUERY", sql);

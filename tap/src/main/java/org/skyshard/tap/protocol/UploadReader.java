@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -19,13 +22,17 @@ import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.coordinator.tapschema.AttachedTables;
 import org.skyshard.ingest.reader.TableFiles;
+import org.skyshard.ingest.reader.input.ReadOptions;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.tap.http.BufferBudget;
 import org.skyshard.tap.http.DisconnectMonitor;
 import org.skyshard.tap.http.HttpCall;
+import org.skyshard.tap.http.RequestParameters;
 
 /** Reads the inline tables that a request's UPLOAD parameters name. It refuses every URL. */
 public final class UploadReader implements AutoCloseable {
+    private record Upload(String name, String location, ReadOptions options) {}
+
     private static final String INLINE_SCHEME = "param:";
     private static final long MAX_SMALL_FILE_BYTES = 256 << 10;
 
@@ -53,14 +60,14 @@ public final class UploadReader implements AutoCloseable {
     }
 
     List<AttachedTable> readUploads(HttpCall call) throws IOException {
-        List<String> values = call.getParameters().getValues("UPLOAD");
-        if (values.isEmpty()) {
+        List<Upload> uploads = parseUploads(call.getParameters());
+        if (uploads.isEmpty()) {
             return List.of();
         }
         // The decoded size is unknown in advance. Reserving the limit for each upload would run them one at a time.
         for (long estimatedBytes = 3 * call.getParameters().getPartBytes() + (256 << 10); ; estimatedBytes *= 2) {
             try {
-                return readTables(call, values, Math.min(maxBytes, estimatedBytes));
+                return readTables(call, uploads, Math.min(maxBytes, estimatedBytes));
             } catch (SkyshardException e) {
                 if (e.getCode() != ErrorCode.LIMIT_EXCEEDED || estimatedBytes >= maxBytes) {
                     throw e;
@@ -70,13 +77,13 @@ public final class UploadReader implements AutoCloseable {
     }
 
     /** Reserves {@code byteLimit} while it decodes, and the decoded size until the request ends. */
-    private List<AttachedTable> readTables(HttpCall call, List<String> values, long byteLimit) throws IOException {
+    private List<AttachedTable> readTables(HttpCall call, List<Upload> uploads, long byteLimit) throws IOException {
         BufferBudget.Reservation reservation = disconnectMonitor.runWhileConnected(
                 call, () -> memory.reserveBytes(call.getUser().name(), byteLimit));
         call.retainReservation(reservation);
         List<AttachedTable> tables = List.of();
         try {
-            tables = decodeTables(call, values, byteLimit);
+            tables = decodeTables(call, uploads, byteLimit);
             return tables;
         } finally {
             reservation.shrinkTo(tables.stream()
@@ -86,12 +93,10 @@ public final class UploadReader implements AutoCloseable {
         }
     }
 
-    private List<AttachedTable> decodeTables(HttpCall call, List<String> values, long byteLimit) throws IOException {
-        List<AttachedTable> tables = new ArrayList<>();
+    private static List<Upload> parseUploads(RequestParameters parameters) {
+        Map<String, String> locationsByName = new LinkedHashMap<>();
         Set<String> names = new HashSet<>();
-        long byteCount = 0;
-        long rowCount = 0;
-        for (String upload : String.join(";", values).split(";")) {
+        for (String upload : String.join(";", parameters.getValues("UPLOAD")).split(";")) {
             if (upload.isBlank()) {
                 continue;
             }
@@ -102,10 +107,25 @@ public final class UploadReader implements AutoCloseable {
             } else if (!names.add(fields[0].toUpperCase(Locale.ROOT))) {
                 throw createError("two uploads are named " + fields[0]);
             }
-            TableFiles.Table file = readTable(call, fields[0], fields[1], byteLimit - byteCount);
+            locationsByName.put(fields[0], fields[1]);
+        }
+        Map<String, ReadOptions> options = UploadOptions.parseOptions(
+                parameters.getValues(UploadOptions.PARAMETER_NAME), locationsByName.keySet());
+        return locationsByName.entrySet().stream()
+                .map(entry -> new Upload(
+                        entry.getKey(), entry.getValue(), Objects.requireNonNull(options.get(entry.getKey()))))
+                .toList();
+    }
+
+    private List<AttachedTable> decodeTables(HttpCall call, List<Upload> uploads, long byteLimit) throws IOException {
+        List<AttachedTable> tables = new ArrayList<>();
+        long byteCount = 0;
+        long rowCount = 0;
+        for (Upload upload : uploads) {
+            TableFiles.Table file = readTable(call, upload, byteLimit - byteCount);
             byteCount += file.batches().stream().mapToLong(Batches::getByteSize).sum();
             tables.add(AttachedTables.createTable(
-                    "TAP_UPLOAD." + fields[0],
+                    "TAP_UPLOAD." + upload.name(),
                     file.columns().stream().map(ColumnSchema::markUploaded).toList(),
                     file.batches()));
             rowCount += tables.getLast().schema().rowCount();
@@ -118,12 +138,12 @@ public final class UploadReader implements AutoCloseable {
         return tables;
     }
 
-    private TableFiles.Table readTable(HttpCall call, String name, String location, long remainingBytes)
-            throws IOException {
-        if (!location.startsWith(INLINE_SCHEME)) {
+    private TableFiles.Table readTable(HttpCall call, Upload upload, long remainingBytes) throws IOException {
+        String name = upload.name();
+        if (!upload.location().startsWith(INLINE_SCHEME)) {
             throw createError("upload " + name + " must be inline (param:PART): this service does not fetch URLs");
         }
-        String partName = location.substring(INLINE_SCHEME.length());
+        String partName = upload.location().substring(INLINE_SCHEME.length());
         MultiPart.Part part = call.getParameters().getPart(partName);
         if (part == null) {
             throw createError("upload " + name + " needs a multipart/form-data part named '" + partName + "'");
@@ -133,7 +153,8 @@ public final class UploadReader implements AutoCloseable {
             TableFile file = part instanceof MultiPart.PathPart stored
                     ? new TableFile(stored.getPath(), "upload " + name)
                     : TableFile.wrapBytes(content.readAllBytes(), "upload " + name);
-            return pool.submit(() -> TableFiles.readTable(file.withFileName(part.getFileName()), remainingBytes))
+            return pool.submit(() -> TableFiles.readTable(
+                            file.withFileName(part.getFileName()).withOptions(upload.options()), remainingBytes))
                     .get();
         } catch (InterruptedException | ExecutionException e) {
             throw SkyshardException.classify(e);
