@@ -68,7 +68,8 @@ class PlanShapeTest implements PlanningContext {
                 table.parent(),
                 rowCount,
                 statistics,
-                name.equals("detection") ? 3 : TableSchema.NO_COLUMN);
+                name.equals("detection") ? 3 : TableSchema.NO_COLUMN,
+                List.of());
     }
 
     /** Each stage is its kind's initial (CHUNKS, PARTITIONS, SINGLE), followed by h, r or c for HASH, RANGE or CHUNK output. */

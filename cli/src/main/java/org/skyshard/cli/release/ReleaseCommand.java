@@ -57,7 +57,7 @@ public final class ReleaseCommand {
             @Option(
                             names = "--detections",
                             paramLabel = "MEAN",
-                            description = "Mean detections for each object (default: 50).")
+                            description = "Mean detections for each object (default: 50, or 1,250 with --deep).")
                     @Nullable
                     Double detections,
             @Option(
@@ -86,9 +86,14 @@ public final class ReleaseCommand {
                     List<Double> denseRegion,
             @Option(names = "--wide", description = "Widen object to 1,000 columns and detection to 220 bytes.")
                     boolean wide,
+            @Option(
+                            names = "--deep",
+                            description =
+                                    "Generate ten seasons of shared visits, with deep fields and periodic variable stars.")
+                    boolean deep,
             @Mixin StorageArguments storage) {
         GenerateRequest request = new GenerateRequest(
-                name, objects, seed, detections, visits, orphanFraction, denseRegion, wide, storage.toOptions());
+                name, objects, seed, detections, visits, orphanFraction, denseRegion, wide, deep, storage.toOptions());
         runLoad(connection, storage, (client, listener) -> client.generateRelease(request, listener));
     }
 

@@ -1,6 +1,7 @@
 package org.skyshard.common.chunk;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** One chunk read to one chunk, shared by the threads that execute its slices. */
@@ -22,6 +23,14 @@ public interface ChunkData {
     /** Returns elements {@code firstParent} to {@code endParent}, inclusive, of {@link #getChildOffsets(String)}. */
     default int[] getChildOffsets(String childTable, int firstParent, int endParent) {
         return Arrays.copyOfRange(getChildOffsets(childTable), firstParent, endParent + 1);
+    }
+
+    /**
+     * Returns the columns that sort the rows of each parent ID, ascending with NULLs last; empty if no order is known.
+     * The order also holds for the orphans of one parent ID, and among those whose parent ID is NULL.
+     */
+    default List<Integer> getOrderColumns(String childTable) {
+        return List.of();
     }
 
     /** Returns the value for the key, computed once in this chunk read: for example, a neighbor index. */

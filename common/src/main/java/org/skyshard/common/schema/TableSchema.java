@@ -2,6 +2,7 @@ package org.skyshard.common.schema;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A table, as the planner sees it. Column indexes are {@link #NO_COLUMN} where the table has no such column.
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
  * @param rowCount exact
  * @param statistics one for each column
  * @param ownIdColumn the ID of a child table's own rows, if it has an index
+ * @param orderColumns the columns that sort the rows of one parent ID in a child table, ascending with NULLs last
  */
 public record TableSchema(
         String name,
@@ -24,15 +26,17 @@ public record TableSchema(
         String parent,
         long rowCount,
         List<ColumnStatistics> statistics,
-        int ownIdColumn) {
+        int ownIdColumn,
+        List<Integer> orderColumns) {
     public static final int NO_COLUMN = -1;
 
     public TableSchema {
         columns = List.copyOf(columns);
         statistics = List.copyOf(statistics);
+        orderColumns = List.copyOf(orderColumns);
     }
 
-    /** Creates a table without {@code ownIdColumn}. */
+    /** Creates a table without {@code ownIdColumn} and {@code orderColumns}. */
     public TableSchema(
             String name,
             TableKind kind,
@@ -44,7 +48,52 @@ public record TableSchema(
             String parent,
             long rowCount,
             List<ColumnStatistics> statistics) {
-        this(name, kind, description, columns, idColumn, raColumn, decColumn, parent, rowCount, statistics, NO_COLUMN);
+        this(
+                name,
+                kind,
+                description,
+                columns,
+                idColumn,
+                raColumn,
+                decColumn,
+                parent,
+                rowCount,
+                statistics,
+                NO_COLUMN,
+                List.of());
+    }
+
+    /** Returns the table with {@code addedColumns} after its own. It must have no statistics. */
+    public TableSchema withAddedColumns(List<ColumnSchema> addedColumns) {
+        return new TableSchema(
+                name,
+                kind,
+                description,
+                Stream.concat(columns.stream(), addedColumns.stream()).toList(),
+                idColumn,
+                raColumn,
+                decColumn,
+                parent,
+                rowCount,
+                statistics,
+                ownIdColumn,
+                orderColumns);
+    }
+
+    public TableSchema withOrderColumns(List<Integer> newOrderColumns) {
+        return new TableSchema(
+                name,
+                kind,
+                description,
+                columns,
+                idColumn,
+                raColumn,
+                decColumn,
+                parent,
+                rowCount,
+                statistics,
+                ownIdColumn,
+                newOrderColumns);
     }
 
     public boolean hasIdIndex() {

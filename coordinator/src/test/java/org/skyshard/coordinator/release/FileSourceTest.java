@@ -36,7 +36,8 @@ class FileSourceTest {
                         null,
                         List.of(new LoadManifest.Column(name, DataType.REAL, null, null, null)),
                         null,
-                        false)),
+                        false,
+                        List.of())),
                 false);
         Hasher hasher = Hashing.sha256().newHasher();
         new FileSource(

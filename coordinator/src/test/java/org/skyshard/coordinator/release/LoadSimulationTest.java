@@ -155,7 +155,8 @@ class LoadSimulationTest {
                 table == 0 ? null : new ManifestValue("object", ""),
                 List.of(),
                 null,
-                false);
+                false,
+                List.of());
     }
 
     private UnitResult simulateUnit(UnitRequest unit) {

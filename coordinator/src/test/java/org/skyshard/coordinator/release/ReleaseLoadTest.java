@@ -530,7 +530,40 @@ class ReleaseLoadTest {
                 .containsEntry(
                         "SELECT COUNT(*) FROM detection",
                         String.valueOf(generated.readRows("detection").size()));
-        try (ReleaseContents contents = cluster.getReleases().openRelease("generated")) {
+        StoredRelease copy = loadExport("generated", output);
+        for (TableSchema table : HollisSchema.TABLES) {
+            assertThat(copy.manifest().getSchema().getTable(table.name()).columns())
+                    .isEqualTo(table.columns());
+            assertThat(HashMultiset.create(copy.readRows(table.name())))
+                    .isEqualTo(HashMultiset.create(generated.readRows(table.name())));
+        }
+    }
+
+    @Test
+    void deepReleaseKeepsItsOrderThroughExport(@TempDir Path output) throws IOException {
+        cluster.getReleases()
+                .startGeneration(new GenerateRequest(
+                        "deep", 500, 3L, 20.0, null, 0.2, null, null, true, new LoadOptions(1, 100_000L, null)));
+        StoredRelease generated = cluster.readRelease("deep");
+        StoredRelease copy = loadExport("deep", output);
+        assertThat(HashMultiset.create(copy.readRows("detection")))
+                .isEqualTo(HashMultiset.create(generated.readRows("detection")));
+        for (StoredRelease release : List.of(generated, copy)) {
+            assertThat(release.manifest().getSchema().getTable("detection").orderColumns())
+                    .containsExactly(3, 4);
+            for (int chunk = 0; chunk < release.manifest().getChunkCount(); chunk++) {
+                assertThat(release.readRows("detection", chunk).stream()
+                                .collect(Collectors.groupingBy(row -> String.valueOf(row.get(1))))
+                                .values())
+                        .allSatisfy(rows -> assertThat(rows)
+                                .isSortedAccordingTo(Comparator.comparing((List<Object> row) -> (String) row.get(3))
+                                        .thenComparingDouble(row -> (double) row.get(4))));
+            }
+        }
+    }
+
+    private static StoredRelease loadExport(String name, Path output) throws IOException {
+        try (ReleaseContents contents = cluster.getReleases().openRelease(name)) {
             ReleaseContents.Export export = contents.planExport();
             for (ReleaseContents.ExportFile file : export.files()) {
                 try (InputStream bytes = contents.openFile(file.table(), file.chunk())) {
@@ -541,17 +574,12 @@ class ReleaseLoadTest {
                 }
             }
             Files.writeString(
-                    output.resolve("release.yaml"), export.manifest().replace("release: generated", "release: copy"));
+                    output.resolve("release.yaml"),
+                    export.manifest().replace("release: " + name, "release: " + name + "_copy"));
         }
         cluster.getReleases()
                 .startLoad(new LoadRequest(output.resolve("release.yaml").toString(), new LoadOptions(3, null, 0)));
-        StoredRelease copy = cluster.readRelease("copy");
-        for (TableSchema table : HollisSchema.TABLES) {
-            assertThat(copy.manifest().getSchema().getTable(table.name()).columns())
-                    .isEqualTo(table.columns());
-            assertThat(HashMultiset.create(copy.readRows(table.name())))
-                    .isEqualTo(HashMultiset.create(generated.readRows(table.name())));
-        }
+        return cluster.readRelease(name + "_copy");
     }
 
     private static void assertEqualsReference(String name) throws IOException {

@@ -1,18 +1,10 @@
 package org.skyshard.executor.sort;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.common.vector.BooleanColumn;
-import org.skyshard.common.vector.BytesColumn;
-import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.DecimalColumn;
-import org.skyshard.common.vector.DoubleColumn;
-import org.skyshard.common.vector.FloatColumn;
-import org.skyshard.common.vector.IntColumn;
-import org.skyshard.common.vector.LongColumn;
+import org.skyshard.common.vector.ValueOrder;
 import org.skyshard.plan.SortKey;
 
 /** Compares rows of batches with the same layout by sort keys. Thread-safe. */
@@ -70,42 +62,7 @@ public final class RowComparator {
             return key.getNullsFirst() ? -order : order;
         }
         return key.getDescending()
-                ? compareValues(right, rightRow, left, leftRow)
-                : compareValues(left, leftRow, right, rightRow);
-    }
-
-    private static int compareValues(ColumnVector first, int firstRow, ColumnVector second, int secondRow) {
-        return switch (first) {
-            case DoubleColumn column ->
-                Double.compare(column.values()[firstRow] + 0.0, ((DoubleColumn) second).values()[secondRow] + 0.0);
-            case FloatColumn column ->
-                Float.compare(column.values()[firstRow] + 0f, ((FloatColumn) second).values()[secondRow] + 0f);
-            case LongColumn column ->
-                Long.compare(column.values()[firstRow], ((LongColumn) second).values()[secondRow]);
-            case IntColumn column ->
-                Integer.compare(column.values()[firstRow], ((IntColumn) second).values()[secondRow]);
-            case BooleanColumn column ->
-                Boolean.compare(column.isTrue(firstRow), ((BooleanColumn) second).isTrue(secondRow));
-            case DecimalColumn column -> {
-                DecimalColumn other = (DecimalColumn) second;
-                int order = Long.compare(column.high()[firstRow], other.high()[secondRow]);
-                yield order != 0 ? order : Long.compareUnsigned(column.low()[firstRow], other.low()[secondRow]);
-            }
-            case BytesColumn column -> {
-                BytesColumn other = (BytesColumn) second;
-                yield compareEntries(
-                        column.dictionary(), column.codes()[firstRow], other.dictionary(), other.codes()[secondRow]);
-            }
-        };
-    }
-
-    private static int compareEntries(BytesDictionary first, int firstCode, BytesDictionary second, int secondCode) {
-        return Arrays.compareUnsigned(
-                first.data(),
-                first.offsets()[firstCode],
-                first.offsets()[firstCode + 1],
-                second.data(),
-                second.offsets()[secondCode],
-                second.offsets()[secondCode + 1]);
+                ? ValueOrder.compareValues(right, rightRow, left, leftRow)
+                : ValueOrder.compareValues(left, leftRow, right, rightRow);
     }
 }

@@ -35,31 +35,40 @@ public final class CatalogGenerator {
     private final ObjectPositions positions;
     private final ObjectIds ids;
     private final Visits visits;
+    private final TableSchema objectTable;
+    private final TableSchema detectionTable;
+    private final MeasurementVariants objectVariants;
+    private final MeasurementVariants detectionVariants;
 
     public CatalogGenerator(GeneratorOptions options) {
         checkOptions(options);
         this.options = options;
         positions = new ObjectPositions(options);
         ids = new ObjectIds(options.getObjectCount(), options.getSeed());
-        visits = new Visits(options);
+        visits = new Visits(options, positions);
+        objectTable = options.getDeep() ? HollisSchema.DEEP_OBJECT : HollisSchema.OBJECT;
+        detectionTable = options.getDeep() ? HollisSchema.DEEP_DETECTION : HollisSchema.DETECTION;
+        objectVariants = MeasurementVariants.createForObjects(objectTable);
+        detectionVariants = MeasurementVariants.createForDetections(detectionTable);
     }
 
     public List<TableSchema> getTables() {
         return options.getWide()
-                ? List.of(
-                        MeasurementVariants.OBJECT.widenSchema(),
-                        MeasurementVariants.DETECTION.widenSchema(),
-                        HollisSchema.VISIT)
-                : HollisSchema.TABLES;
+                ? List.of(objectVariants.widenSchema(), detectionVariants.widenSchema(), HollisSchema.VISIT)
+                : List.of(objectTable, detectionTable, HollisSchema.VISIT);
     }
 
     /** See {@link ByteDistribution#estimateBytes}. */
     public double estimateBytes(long startIndex, long endIndex) {
-        double objectBytes = OBJECT_ROW_BYTES + (options.getWide() ? MeasurementVariants.OBJECT.getAddedRowBytes() : 0);
-        double detectionBytes =
-                DETECTION_ROW_BYTES + (options.getWide() ? MeasurementVariants.DETECTION.getAddedRowBytes() : 0);
-        return (objectBytes + options.getMeanDetectionCount() * detectionBytes)
-                * (positions.countBefore(endIndex) - positions.countBefore(startIndex));
+        double objectBytes = OBJECT_ROW_BYTES + (options.getWide() ? objectVariants.getAddedRowBytes() : 0);
+        double detectionBytes = DETECTION_ROW_BYTES + (options.getWide() ? detectionVariants.getAddedRowBytes() : 0);
+        long firstOrdinal = positions.countBefore(startIndex);
+        long endOrdinal = positions.countBefore(endIndex);
+        if (options.getDeep()) {
+            return objectBytes * (endOrdinal - firstOrdinal)
+                    + detectionBytes * new SurveyFields(options).estimateDetectionCount(firstOrdinal, endOrdinal);
+        }
+        return (objectBytes + options.getMeanDetectionCount() * detectionBytes) * (endOrdinal - firstOrdinal);
     }
 
     public ChunkRows generateChunk(ChunkMap chunks, int chunk, double overlapDegrees) {
@@ -90,10 +99,10 @@ public final class CatalogGenerator {
                 });
         DetectionSource detections = new DetectionSource(options, ids, visits, objects);
         return new ChunkRows(
-                widenRows(new ObjectSource(options, ids, objects), MeasurementVariants.OBJECT),
-                widenRows(new ObjectSource(options, ids, overlap), MeasurementVariants.OBJECT),
+                widenRows(new ObjectSource(options, ids, objects), objectVariants),
+                widenRows(new ObjectSource(options, ids, overlap), objectVariants),
                 detections.getOffsets(),
-                widenRows(detections, MeasurementVariants.DETECTION));
+                widenRows(detections, detectionVariants));
     }
 
     public BatchSource generateVisits() {
@@ -147,8 +156,21 @@ public final class CatalogGenerator {
 
     private static void checkOptions(GeneratorOptions options) {
         checkRange("the object count", (double) options.getObjectCount(), 1, MAXIMUM_OBJECT_COUNT);
-        checkRange("the visit count", options.getVisitCount(), 1, MAXIMUM_VISIT_COUNT);
-        checkRange("the mean detection count", options.getMeanDetectionCount(), 0, MAXIMUM_MEAN_DETECTION_COUNT);
+        if (options.getDeep()) {
+            checkRange(
+                    "the mean detection count of a deep catalog",
+                    options.getMeanDetectionCount(),
+                    1,
+                    ObjectModel.MAXIMUM_DEEP_DETECTION_COUNT / SurveyFields.DEEP_EPOCH_FACTOR);
+            checkRange(
+                    "the visit count of a deep catalog",
+                    options.getVisitCount(),
+                    new SurveyFields(options).getMinimumVisitCount(),
+                    MAXIMUM_VISIT_COUNT);
+        } else {
+            checkRange("the visit count", options.getVisitCount(), 1, MAXIMUM_VISIT_COUNT);
+            checkRange("the mean detection count", options.getMeanDetectionCount(), 0, MAXIMUM_MEAN_DETECTION_COUNT);
+        }
         checkRange("the orphan fraction", options.getOrphanFraction(), 0, 1);
         DenseRegion region = options.getDenseRegion();
         checkRange("the dense region's ra", region.getRa(), 0, 360);

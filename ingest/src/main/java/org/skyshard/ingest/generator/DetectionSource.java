@@ -1,5 +1,7 @@
 package org.skyshard.ingest.generator;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -20,16 +22,20 @@ import org.skyshard.ingest.proto.GeneratorOptions;
 
 /** The rows of the detection table for a chunk's objects: children in parent order, then orphans by parent ID. */
 final class DetectionSource implements BatchSource {
-    /** Detections near one object that have one parent ID, with serial numbers from {@code firstSerial}. */
-    private record Series(int object, long parentId, int firstSerial, int count) {}
+    /**
+     * Detections near one object that have one parent ID, with serial numbers from {@code firstSerial}.
+     *
+     * @param scheduledVisits the visit of each detection, or null unless the catalog is deep
+     */
+    private record Series(int object, long parentId, int firstSerial, int count, int @Nullable [] scheduledVisits) {}
 
     /** Sorts after every ID. */
     private static final long NULL_ID = Long.MAX_VALUE;
 
     private static final long FIRST_DETECTION_ID = 100_000_000_000_000_000L;
     private static final int SERIAL_BITS = 13;
-    private static final int FIRST_UNKNOWN_PARENT_SERIAL = ObjectModel.MAXIMUM_DETECTION_COUNT;
-    private static final int FIRST_NULL_PARENT_SERIAL = FIRST_UNKNOWN_PARENT_SERIAL + 64;
+    private static final int DEEP_SERIAL_BITS = 15;
+    private static final int UNKNOWN_PARENT_SERIAL_COUNT = 64;
     private static final double SCATTER_DEGREES = 0.3 / 3600;
     /** Closer to a pole than this declination, offsets are applied in the polar plane. */
     private static final double POLAR_DECLINATION = 89.9;
@@ -39,6 +45,8 @@ final class DetectionSource implements BatchSource {
     private final Visits visits;
     private final ObjectModel model;
     private final KeyedRandom random;
+    private final KeyedRandom epochRandom;
+    private final int serialBits;
     private final int[] offsets;
     private final List<Series> orphans = new ArrayList<>();
     private int nextSeries;
@@ -49,20 +57,54 @@ final class DetectionSource implements BatchSource {
         this.visits = visits;
         model = new ObjectModel(options);
         random = new KeyedRandom(options.getSeed(), KeyedRandom.Purpose.DETECTIONS);
+        epochRandom = new KeyedRandom(options.getSeed(), KeyedRandom.Purpose.EPOCHS);
+        serialBits = options.getDeep() ? DEEP_SERIAL_BITS : SERIAL_BITS;
+        int firstOrphanSerial =
+                options.getDeep() ? ObjectModel.MAXIMUM_DEEP_DETECTION_COUNT : ObjectModel.MAXIMUM_DETECTION_COUNT;
         offsets = new int[objects.getCount() + 1];
         for (int object = 0; object < objects.getCount(); object++) {
             long ordinal = objects.getOrdinal(object);
             offsets[object + 1] = Math.addExact(offsets[object], model.getDetectionCount(ordinal));
             if (model.getUnknownParentCount(ordinal) > 0) {
                 long parentId = ObjectIds.toId(ids.getUnusedKey(ids.getRank(ordinal)));
-                orphans.add(new Series(
-                        object, parentId, FIRST_UNKNOWN_PARENT_SERIAL, model.getUnknownParentCount(ordinal)));
+                addOrphans(object, parentId, firstOrphanSerial, model.getUnknownParentCount(ordinal));
             }
             if (model.getNullParentCount(ordinal) > 0) {
-                orphans.add(new Series(object, NULL_ID, FIRST_NULL_PARENT_SERIAL, model.getNullParentCount(ordinal)));
+                addOrphans(
+                        object,
+                        NULL_ID,
+                        firstOrphanSerial + UNKNOWN_PARENT_SERIAL_COUNT,
+                        model.getNullParentCount(ordinal));
             }
         }
-        orphans.sort(Comparator.comparingLong(Series::parentId));
+        Comparator<Series> order = Comparator.comparingLong(Series::parentId);
+        orphans.sort(
+                options.getDeep()
+                        ? order.thenComparing(
+                                series -> requireNonNull(series.scheduledVisits())[0],
+                                Comparator.comparing(visits::getBand).thenComparingDouble(visits::getDate))
+                        : order);
+    }
+
+    /** In a deep catalog each orphan is a series, so that those of different objects can be sorted by band and date. */
+    private void addOrphans(int object, long parentId, int firstSerial, int count) {
+        int seriesLength = visits.getSchedule() == null ? count : 1;
+        for (int serial = firstSerial; serial < firstSerial + count; serial += seriesLength) {
+            orphans.add(createSeries(object, parentId, serial, seriesLength));
+        }
+    }
+
+    private Series createSeries(int object, long parentId, int firstSerial, int count) {
+        VisitSchedule schedule = visits.getSchedule();
+        long ordinal = objects.getOrdinal(object);
+        int[] scheduledVisits = schedule == null
+                ? null
+                : schedule.drawVisits(
+                        ordinal,
+                        objects.getIndex(object),
+                        count,
+                        epochRandom.seek(ordinal << serialBits | firstSerial));
+        return new Series(object, parentId, firstSerial, count, scheduledVisits);
     }
 
     /** See {@link org.skyshard.common.chunk.ChunkData#getChildOffsets}. */
@@ -91,7 +133,7 @@ final class DetectionSource implements BatchSource {
             return orphans.get(index - objects.getCount());
         }
         long parentId = ObjectIds.toId(ids.getKey(ids.getRank(objects.getOrdinal(index))));
-        return new Series(index, parentId, 0, offsets[index + 1] - offsets[index]);
+        return createSeries(index, parentId, 0, offsets[index + 1] - offsets[index]);
     }
 
     /** One batch, filled through plain arrays because this table has 98% of the rows. */
@@ -128,11 +170,13 @@ final class DetectionSource implements BatchSource {
 
         void addSeries(Series series) {
             long ordinal = objects.getOrdinal(series.object());
-            long firstKey = ordinal << SERIAL_BITS | series.firstSerial();
+            long firstKey = ordinal << serialBits | series.firstSerial();
             SkyPosition position = objects.getPosition(series.object());
             double raScatter = SCATTER_DEGREES / DegreeMath.cos(position.dec());
             double meanFlux = model.getFlux(ordinal);
             double amplitude = random.seek(firstKey).nextBoolean(0.02) ? 0.1 + 0.7 * random.nextUniform() : 0;
+            int[] scheduledVisits = series.scheduledVisits();
+            ObjectModel.Variability variability = model.findVariability(ordinal);
             for (int serial = 0; serial < series.count(); serial++, row++) {
                 detectionIds[row] = FIRST_DETECTION_ID + firstKey + serial;
                 parentIds[row] = series.parentId();
@@ -140,15 +184,18 @@ final class DetectionSource implements BatchSource {
                     Bitmaps.set(parentNulls, row);
                     hasNullParent = true;
                 }
-                int visit = visits.drawVisit(random);
+                int visit = scheduledVisits == null ? visits.drawVisit(random) : scheduledVisits[serial];
                 visitIds[row] = visit + 1;
                 bands[row] = visits.getBandCode(visit);
                 dates[row] = visits.getDate(visit);
                 scatterPosition(position, raScatter);
-                drawMeasurements(
-                        amplitude == 0
-                                ? meanFlux
-                                : meanFlux * (1 + amplitude * DegreeMath.sin(360 * random.nextUniform())));
+                double relativeFlux = 1;
+                if (variability != null) {
+                    relativeFlux = variability.getRelativeFlux(dates[row]);
+                } else if (scheduledVisits == null && amplitude != 0) {
+                    relativeFlux += amplitude * DegreeMath.sin(360 * random.nextUniform());
+                }
+                drawMeasurements(meanFlux * relativeFlux);
             }
         }
 

@@ -98,6 +98,12 @@ public final class HollisSchema {
 
     public static final List<TableSchema> TABLES = List.of(OBJECT, DETECTION, VISIT);
 
+    static final TableSchema DEEP_OBJECT = OBJECT.withAddedColumns(List.of(new ColumnSchema(
+            "true_period", DOUBLE, "d", "time.period", "Period of a variable star; NULL for other objects")));
+
+    /** Ordered by band and mjd. */
+    static final TableSchema DEEP_DETECTION = DETECTION.withOrderColumns(List.of(3, 4));
+
     private HollisSchema() {}
 
     private static List<ColumnSchema> createObjectColumns() {

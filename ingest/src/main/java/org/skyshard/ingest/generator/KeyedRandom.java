@@ -18,7 +18,9 @@ final class KeyedRandom {
         DETECTIONS,
         ORPHANS,
         VISITS,
-        VARIANTS
+        VARIANTS,
+        EPOCHS,
+        VARIABILITY
     }
 
     private static final long INCREMENT = 0x9E3779B97F4A7C15L;

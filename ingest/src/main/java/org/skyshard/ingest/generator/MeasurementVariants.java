@@ -16,11 +16,6 @@ import org.skyshard.common.vector.LongColumn;
  * {@code NAME} with independent noise, which depends only on the seed and on the row's ID in column 0.
  */
 final class MeasurementVariants {
-    static final MeasurementVariants OBJECT =
-            new MeasurementVariants(HollisSchema.OBJECT, ".*_flux.*|shape_.*|photo_z.*", 1000);
-    static final MeasurementVariants DETECTION =
-            new MeasurementVariants(HollisSchema.DETECTION, ".*_flux.*|sky_background|psf_fwhm", 58);
-
     private static final double RELATIVE_NOISE = 0.03;
 
     private final TableSchema table;
@@ -35,12 +30,20 @@ final class MeasurementVariants {
         variantCount = wideColumnCount - table.columns().size();
     }
 
+    static MeasurementVariants createForObjects(TableSchema table) {
+        return new MeasurementVariants(table, ".*_flux.*|shape_.*|photo_z.*", 1000);
+    }
+
+    static MeasurementVariants createForDetections(TableSchema table) {
+        return new MeasurementVariants(table, ".*_flux.*|sky_background|psf_fwhm", 58);
+    }
+
     int getAddedRowBytes() {
         return variantCount * Float.BYTES;
     }
 
     TableSchema widenSchema() {
-        List<ColumnSchema> columns = new ArrayList<>(table.columns());
+        List<ColumnSchema> columns = new ArrayList<>();
         for (int variant = 0; variant < variantCount; variant++) {
             ColumnSchema base = table.columns().get(getBaseColumn(variant));
             int number = 1 + variant / measurementColumns.length;
@@ -51,17 +54,7 @@ final class MeasurementVariants {
                     base.ucd(),
                     base.description() + " (variant " + number + ")"));
         }
-        return new TableSchema(
-                table.name(),
-                table.kind(),
-                table.description(),
-                columns,
-                table.idColumn(),
-                table.raColumn(),
-                table.decColumn(),
-                table.parent(),
-                table.rowCount(),
-                table.statistics());
+        return table.withAddedColumns(columns);
     }
 
     BatchSource widenRows(BatchSource rows, long seed) {

@@ -22,6 +22,11 @@ final class ObjectList {
         return ordinals.getLong(object);
     }
 
+    /** Returns the order-29 HEALPix index. */
+    long getIndex(int object) {
+        return indexes.getLong(object);
+    }
+
     SkyPosition getPosition(int object) {
         return Healpix.getCenter(Healpix.MAX_ORDER, indexes.getLong(object));
     }

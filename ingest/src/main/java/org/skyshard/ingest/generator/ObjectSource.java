@@ -25,11 +25,13 @@ final class ObjectSource implements BatchSource {
     private final ObjectIds ids;
     private final ObjectModel model;
     private final KeyedRandom random;
+    private final boolean isDeep;
     private int nextObject;
 
     ObjectSource(GeneratorOptions options, ObjectIds ids, ObjectList objects) {
         this.objects = objects;
         this.ids = ids;
+        isDeep = options.getDeep();
         model = new ObjectModel(options);
         random = new KeyedRandom(options.getSeed(), KeyedRandom.Purpose.OBJECTS);
     }
@@ -40,7 +42,7 @@ final class ObjectSource implements BatchSource {
         if (rowCount == 0) {
             return null;
         }
-        RowWriter row = new RowWriter(HollisSchema.OBJECT, rowCount);
+        RowWriter row = new RowWriter(isDeep ? HollisSchema.DEEP_OBJECT : HollisSchema.OBJECT, rowCount);
         for (int end = nextObject + rowCount; nextObject < end; nextObject++) {
             writeObject(row, objects.getOrdinal(nextObject), objects.getPosition(nextObject));
         }
@@ -50,7 +52,8 @@ final class ObjectSource implements BatchSource {
     private void writeObject(RowWriter row, long ordinal, SkyPosition position) {
         double planeDistance = Math.abs(SkyFrame.GALACTIC.getLatitude(SkyFrame.ICRS, position.ra(), position.dec()));
         random.seek(ordinal);
-        int objectClass = drawClass(planeDistance);
+        ObjectModel.Variability variability = model.findVariability(ordinal);
+        int objectClass = variability == null ? drawClass(planeDistance) : STAR;
         boolean isGalaxy = objectClass == GALAXY;
         row.addLong(ObjectIds.toId(ids.getKey(ids.getRank(ordinal))));
         row.addDouble(position.ra());
@@ -79,6 +82,9 @@ final class ObjectSource implements BatchSource {
         row.addBoolean(random.nextBoolean(0.9));
         row.addLong(model.getDetectionCount(ordinal));
         row.addLong(Math.min(89, (long) ((position.dec() + 90) / 2)) * 180 + (long) (position.ra() / 2));
+        if (isDeep) {
+            row.addDouble(variability == null ? 0 : variability.periodDays(), variability == null);
+        }
         row.finishRow();
     }
 

@@ -2,6 +2,8 @@ package org.skyshard.ingest.generator;
 
 import java.util.Iterator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.sky.SkyPosition;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.BytesColumn;
@@ -19,8 +21,9 @@ final class Visits {
     private final long seed;
     private final byte[] bands;
     private final double[] dates;
+    private final @Nullable VisitSchedule schedule;
 
-    Visits(GeneratorOptions options) {
+    Visits(GeneratorOptions options, ObjectPositions positions) {
         seed = options.getSeed();
         bands = new byte[options.getVisitCount()];
         dates = new double[bands.length];
@@ -31,6 +34,24 @@ final class Visits {
                 bands[visit]++;
             }
         }
+        schedule = options.getDeep() ? createSchedule(options, positions, random, bands) : null;
+        if (schedule != null) {
+            for (int visit = 0; visit < dates.length; visit++) {
+                dates[visit] = FIRST_MJD + schedule.getDay(visit);
+            }
+        }
+    }
+
+    private static VisitSchedule createSchedule(
+            GeneratorOptions options, ObjectPositions positions, KeyedRandom random, byte[] bands) {
+        return new VisitSchedule(
+                new SurveyFields(options), positions, random, visit -> HollisSchema.BANDS.get(bands[visit]));
+    }
+
+    /** Returns null unless the catalog is deep. */
+    @Nullable
+    VisitSchedule getSchedule() {
+        return schedule;
     }
 
     /** Returns a visit for a detection. The last 1% of the visits have none. */
@@ -45,6 +66,10 @@ final class Visits {
     /** Returns a code in {@link #getBandDictionary}. */
     int getBandCode(int visit) {
         return ((BytesColumn) BANDS).codes()[bands[visit]];
+    }
+
+    String getBand(int visit) {
+        return HollisSchema.BANDS.get(bands[visit]);
     }
 
     double getDate(int visit) {
@@ -68,8 +93,12 @@ final class Visits {
             row.addLong(visit + 1L);
             row.addString(BANDS, bands[visit]);
             row.addDouble(dates[visit]);
-            row.addDouble(360 * random.nextUniform());
-            row.addDouble(Math.toDegrees(StrictMath.asin(2 * random.nextUniform() - 1)));
+            SkyPosition center = schedule != null
+                    ? schedule.getCenter(visit)
+                    : new SkyPosition(
+                            360 * random.nextUniform(), Math.toDegrees(StrictMath.asin(2 * random.nextUniform() - 1)));
+            row.addDouble(center.ra());
+            row.addDouble(center.dec());
             row.addDouble(random.nextBoolean(0.5) ? 15 : 30);
             row.addDouble(1 + random.nextExponential(0.25));
             row.addDouble(random.nextLogNormal(-0.2, 0.25));

@@ -21,6 +21,7 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
      * @param idColumn the ID of a partitioned table, or the parent ID of a child
      * @param ownIdColumn the ID of a child's own rows, which gets an index
      * @param generatesIds true if the load adds {@code idColumn} to the files' columns
+     * @param orderColumns the columns that sort the child rows of one parent
      */
     public record Table(
             ManifestValue name,
@@ -33,7 +34,8 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
             @Nullable ManifestValue parent,
             List<Column> columns,
             @Nullable ManifestValue ownIdColumn,
-            boolean generatesIds) {
+            boolean generatesIds,
+            List<ManifestValue> orderColumns) {
         public @Nullable ManifestValue findGeneratedIdColumn() {
             return generatesIds ? idColumn : null;
         }
@@ -41,7 +43,7 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
         /** This text identifies a stored load, so it omits the components that version 0.1.0 lacks unless they are set. */
         @Override
         public String toString() {
-            return "Table[name=%s, kind=%s, description=%s, files=%s, idColumn=%s, raColumn=%s, decColumn=%s, parent=%s, columns=%s%s%s]"
+            return "Table[name=%s, kind=%s, description=%s, files=%s, idColumn=%s, raColumn=%s, decColumn=%s, parent=%s, columns=%s%s%s%s]"
                     .formatted(
                             name,
                             kind,
@@ -53,7 +55,8 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
                             parent,
                             columns,
                             ownIdColumn == null ? "" : ", ownIdColumn=" + ownIdColumn,
-                            generatesIds ? ", generatesIds=true" : "");
+                            generatesIds ? ", generatesIds=true" : "",
+                            orderColumns.isEmpty() ? "" : ", orderColumns=" + orderColumns);
         }
     }
 

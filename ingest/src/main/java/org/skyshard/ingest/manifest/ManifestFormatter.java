@@ -52,6 +52,13 @@ public final class ManifestFormatter {
                 getColumnName(table, table.idColumn()));
         entry.put("ra_column", getColumnName(table, table.raColumn()));
         entry.put("dec_column", getColumnName(table, table.decColumn()));
+        if (!table.orderColumns().isEmpty()) {
+            entry.put(
+                    "order_by",
+                    table.orderColumns().stream()
+                            .map(column -> getColumnName(table, column))
+                            .toList());
+        }
         entry.put(
                 "columns",
                 table.columns().stream().map(ManifestFormatter::describeColumn).toList());

@@ -48,6 +48,7 @@ public final class ManifestParser {
             "parent_id_column",
             "ra_column",
             "dec_column",
+            "order_by",
             "columns");
     private static final List<String> COLUMN_KEYS = List.of("name", "type", "unit", "ucd", "description");
     private static final List<TableKind> KINDS = List.of(TableKind.PARTITIONED, TableKind.CHILD, TableKind.REPLICATED);
@@ -175,7 +176,18 @@ public final class ManifestParser {
                 kind == TableKind.CHILD ? findParent(table.getScalar("parent"), tablesByName, tablePrefix) : null,
                 table.findItems("columns").stream().map(this::parseColumn).toList(),
                 kind == TableKind.CHILD ? table.findScalar("id_column") : null,
-                table.findScalar("generated_id_column") != null);
+                table.findScalar("generated_id_column") != null,
+                parseOrderColumns(table, kind));
+    }
+
+    private static List<ManifestValue> parseOrderColumns(YamlMapping table, TableKind kind) {
+        List<ManifestValue> names = table.findItems("order_by").stream()
+                .map(item -> table.toScalar(item, "a column of order_by"))
+                .toList();
+        if (!names.isEmpty() && kind != TableKind.CHILD) {
+            throw names.getFirst().createError("order_by applies only to a table of kind child");
+        }
+        return names;
     }
 
     private static ManifestValue parseIdColumn(YamlMapping table) {

@@ -321,7 +321,20 @@ public final class SchemaResolver {
                 parentName,
                 0,
                 List.of(),
-                ownIdColumn);
+                ownIdColumn,
+                resolveOrderColumns());
+    }
+
+    private List<Integer> resolveOrderColumns() {
+        List<Integer> orderColumns = new ArrayList<>();
+        for (ManifestValue name : table.orderColumns()) {
+            int column = findColumn(name);
+            if (orderColumns.contains(column)) {
+                throw name.createError("order_by lists the column '" + name.text() + "' twice");
+            }
+            orderColumns.add(column);
+        }
+        return orderColumns;
     }
 
     /** Clients find a table's ID and position by their UCDs. */

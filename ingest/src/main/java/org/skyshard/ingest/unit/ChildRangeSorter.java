@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
@@ -19,10 +20,12 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.executor.sort.RowSorter;
 import org.skyshard.executor.spill.MemoryReservation;
+import org.skyshard.plan.SortKey;
 
 /**
- * Orders the child rows of a range of parents by their parent's row, keeping the input order of each parent's children. Rows that fit in
+ * Orders the child rows of a range of parents by their parent's row, then by {@code orderColumns}, and then by input order. Rows that fit in
  * memory take a counting sort, and are moved one column at a time, which stays in the cache. Others go to a {@link
  * StableSorter}. For one thread.
  */
@@ -54,6 +57,9 @@ final class ChildRangeSorter implements AutoCloseable {
         byteCount += Batches.getByteSize(rows)
                 + 3L * Integer.BYTES * rows.rowCount()
                 + (long) VECTOR_OVERHEAD_BYTES * rows.columns().size();
+        if (!table.orderColumns().isEmpty()) {
+            byteCount += estimateSortBytes(rows);
+        }
         isExternal = isExternal || !memory.tryResize(byteCount);
         if (isExternal) {
             memory.close();
@@ -73,6 +79,9 @@ final class ChildRangeSorter implements AutoCloseable {
             return externalSorter.finish(_ -> {});
         }
         int[] order = computeOrder(Arrays.copyOfRange(offsets, firstParent, endParent + 1), firstParent);
+        if (!table.orderColumns().isEmpty()) {
+            sortWithinParents(order, Arrays.copyOfRange(offsets, firstParent, endParent + 1));
+        }
         Deque<Batch> batches = new ArrayDeque<>();
         for (int first = 0; first < order.length; first += Batch.TARGET_ROW_COUNT) {
             batches.add(new Batch(Math.min(Batch.TARGET_ROW_COUNT, order.length - first), new ArrayList<>()));
@@ -107,6 +116,43 @@ final class ChildRangeSorter implements AutoCloseable {
             }
         }
         return order;
+    }
+
+    /** Returns the memory of {@link #sortWithinParents} if all rows have one parent. */
+    private long estimateSortBytes(Batch rows) {
+        Batch keys = new Batch(
+                rows.rowCount(),
+                table.orderColumns().stream().map(rows::getColumn).toList());
+        return 2 * Batches.getByteSize(keys) + (long) RowSorter.BYTES_PER_ROW * rows.rowCount();
+    }
+
+    /** Sorts each parent's range of {@code order} by {@code orderColumns}, stably. {@code offsets[0]} corresponds to {@code order[0]}. */
+    private void sortWithinParents(int[] order, int[] offsets) {
+        List<ColumnVector> keyColumns = table.orderColumns().stream()
+                .map(column -> concatenateColumn(column, order.length))
+                .toList();
+        List<SortKey> keys = IntStream.range(0, keyColumns.size())
+                .mapToObj(StableSorter::createKey)
+                .toList();
+        for (int parent = 0; parent + 1 < offsets.length; parent++) {
+            int start = offsets[parent] - offsets[0];
+            int rowCount = offsets[parent + 1] - offsets[parent];
+            if (rowCount > 1) {
+                List<ColumnVector> parentKeys = keyColumns.stream()
+                        .map(column -> Vectors.gather(column, order, start, rowCount, null))
+                        .toList();
+                int[] sortedRows = RowSorter.sortRows(new Batch(rowCount, parentKeys), keys);
+                Arrays.setAll(sortedRows, index -> order[start + sortedRows[index]]);
+                System.arraycopy(sortedRows, 0, order, start, rowCount);
+            }
+        }
+    }
+
+    private ColumnVector concatenateColumn(int column, int rowCount) {
+        ColumnBuilder builder = ColumnBuilder.create(table.columns().get(column).type());
+        builder.reserve(rowCount);
+        blocks.forEach(block -> builder.appendRange(List.copyOf(block.columns()).get(column), 0, block.rowCount()));
+        return builder.getVector();
     }
 
     private List<UnitRun> listRunsInInputOrder() {

@@ -26,7 +26,7 @@ import org.skyshard.ingest.shuffle.UnitFile;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
 
 /**
- * Orders a chunk's child rows by their parent's row, keeping the input order of each parent's children. A large chunk is
+ * Orders a chunk's child rows by their parent's row, then by {@code orderColumns}, and then by input order. A large chunk is
  * spilled by range of parents, and each range is sorted by itself. For one thread.
  */
 final class ChildSorter implements AutoCloseable {

@@ -17,18 +17,21 @@ import org.skyshard.executor.sort.ExternalSorter;
 import org.skyshard.ingest.reader.column.ColumnTypes;
 import org.skyshard.plan.SortKey;
 
-/** Sorts shuffled rows by a key in bounded memory, keeping the input order of equal keys. For one thread. */
+/** Sorts shuffled rows by a key in bounded memory, keeping the input order of ties. For one thread. */
 final class StableSorter implements AutoCloseable {
     private final int columnCount;
     private final ExternalSorter sorter;
     private long rowCount;
 
-    /** NULL keys sort last. */
+    /** NULL keys sort last. Rows with equal keys are sorted by the table's {@code orderColumns}. */
     StableSorter(TableSchema table, DataType keyType, ExecutionContext context) {
         columnCount = table.columns().size();
         List<DataType> types = new ArrayList<>(ColumnTypes.getTypes(table.columns()));
         types.addAll(List.of(keyType, DataType.BIGINT));
-        sorter = new ExternalSorter(types, List.of(createKey(columnCount), createKey(columnCount + 1)), context);
+        List<SortKey> keys = new ArrayList<>(List.of(createKey(columnCount)));
+        table.orderColumns().forEach(column -> keys.add(createKey(column)));
+        keys.add(createKey(columnCount + 1));
+        sorter = new ExternalSorter(types, keys, context);
     }
 
     /**  Each input unit's rows must be added in order. */
@@ -64,7 +67,7 @@ final class StableSorter implements AutoCloseable {
         sorter.close();
     }
 
-    private static SortKey createKey(int column) {
+    static SortKey createKey(int column) {
         return SortKey.newBuilder().setColumn(column).build();
     }
 }

@@ -41,6 +41,14 @@ class CatalogGeneratorTest {
             .build();
     private static final CatalogGenerator GENERATOR = new CatalogGenerator(OPTIONS);
 
+    /** Has one field for each HEALPix base cell, and 7 visits without detections. */
+    private static final GeneratorOptions DEEP_OPTIONS = OPTIONS.toBuilder()
+            .setDeep(true)
+            .setObjectCount(1000)
+            .setMeanDetectionCount(50)
+            .setVisitCount((80 + 12) * 50 + 7)
+            .build();
+
     private record Chunk(
             List<List<Object>> objects, List<List<Object>> overlap, int[] offsets, List<List<Object>> detections) {}
 
@@ -106,6 +114,76 @@ class CatalogGeneratorTest {
                         .map(List::getFirst)
                         .toList())
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void deepRowsShareVisitsAndAreEqualForEveryChunkMap() {
+        CatalogGenerator generator = new CatalogGenerator(DEEP_OPTIONS);
+        List<Chunk> chunks = generateChunks(generator, ChunkPlanner.createGrid(0));
+        List<Chunk> fine = generateChunks(
+                new CatalogGenerator(DEEP_OPTIONS),
+                ChunkPlanner.createAdaptiveMap(generator::estimateBytes, 20_000, 0));
+        List<List<Object>> objects = collectRows(chunks, Chunk::objects);
+        List<List<Object>> detections = collectRows(chunks, Chunk::detections);
+        assertThat(collectRows(fine, Chunk::objects)).isEqualTo(objects);
+        assertThat(new HashSet<>(collectRows(fine, Chunk::detections))).isEqualTo(new HashSet<>(detections));
+        assertThat(detections.stream().map(List::getFirst).distinct().count()).isEqualTo(detections.size());
+        assertThat(objects.stream().filter(row -> (int) row.get(43) == 16 * 50)).hasSize(10);
+        assertThat(objects.stream().mapToInt(row -> (int) row.get(43)).average().orElseThrow())
+                .isCloseTo(50, within(1.0));
+        List<List<Object>> visits = readRows(generator.generateVisits());
+        assertThat(visits.stream().map(row -> (double) row.get(2))).isSorted();
+        assertThat(detections)
+                .allMatch(row -> row.subList(2, 5)
+                        .equals(visits.get((int) row.get(2) - 1).subList(0, 3)));
+        for (Chunk chunk : chunks) {
+            Set<Object> visitIds = new HashSet<>();
+            for (int parent = 0; parent < chunk.objects.size(); parent++) {
+                List<List<Object>> curve = chunk.detections.subList(chunk.offsets[parent], chunk.offsets[parent + 1]);
+                assertThat(curve)
+                        .isSortedAccordingTo(Comparator.comparing((List<Object> row) -> (String) row.get(3))
+                                .thenComparingDouble(row -> (double) row.get(4)));
+                if (curve.size() <= 50) {
+                    curve.forEach(row -> visitIds.add(row.get(2)));
+                } else {
+                    double[] dates = curve.stream()
+                            .mapToDouble(row -> (double) row.get(4))
+                            .sorted()
+                            .toArray();
+                    assertThat(IntStream.range(1, dates.length).filter(index -> dates[index] - dates[index - 1] > 100))
+                            .as("gaps between seasons")
+                            .hasSize(9);
+                }
+            }
+            assertThat(visitIds).hasSize(50);
+        }
+    }
+
+    @Test
+    void variableStarsRepeatWithTheirTruePeriods() {
+        List<Chunk> chunks = generateChunks(new CatalogGenerator(DEEP_OPTIONS), ChunkPlanner.createGrid(0));
+        ObjectModel model = new ObjectModel(DEEP_OPTIONS);
+        long ordinal = 0;
+        int variableCount = 0;
+        for (Chunk chunk : chunks) {
+            for (int parent = 0; parent < chunk.objects.size(); parent++, ordinal++) {
+                if (chunk.objects.get(parent).getLast() instanceof Double period) {
+                    variableCount++;
+                    ObjectModel.Variability variability = model.findVariability(ordinal);
+                    for (List<Object> row :
+                            chunk.detections.subList(chunk.offsets[parent], chunk.offsets[parent + 1])) {
+                        double angle = 2 * Math.PI * ((double) row.get(4) / period + variability.phase());
+                        if (row.get(7) instanceof Float flux) {
+                            assertThat((double) flux)
+                                    .isCloseTo(
+                                            model.getFlux(ordinal) * (1 + variability.amplitude() * Math.sin(angle)),
+                                            within(5.0 * (float) row.get(8)));
+                        }
+                    }
+                }
+            }
+        }
+        assertThat(variableCount).isBetween(10, 35);
     }
 
     @Test

@@ -111,6 +111,15 @@ class ManifestTest {
     }
 
     @Test
+    void resolvesOrderColumnsFromAListOrOneName() throws IOException {
+        assertThat(resolveSchemas(VALID).getLast().orderColumns()).isEmpty();
+        assertThat(resolveSchemas(VALID + "    order_by: [X, flux]").getLast().orderColumns())
+                .containsExactly(3, 1);
+        assertThat(resolveSchemas(VALID + "    order_by: note").getLast().orderColumns())
+                .containsExactly(2);
+    }
+
+    @Test
     void rejectsAColumnOfFractionsInOneFileAndTextInAnother() throws IOException {
         writeFile("epoch/c.csv", "x,note,flux,star_id\nunknown,,2,1\n");
         assertThatThrownBy(() -> resolveSchemas(VALID))
@@ -144,6 +153,10 @@ class ManifestTest {
                 "parent: Star | parent: epoch | line 7, column 13: the parent 'epoch' is not a partitioned table",
                 ", dec_column: dec | `` | line 3, column 5: a table lacks the required key 'dec_column'",
                 "ra_column: ra | ra_column: alpha | line 3, column 82: star.csv has no column 'alpha'; its columns are ID, RA, Dec",
+                "parent: Star | parent: Star~    order_by: [x, time] | line 8, column 19: epoch/a.csv has no column 'time'",
+                "parent: Star | parent: Star~    order_by: [x, X] | line 8, column 19: order_by lists the column 'X' twice",
+                "parent: Star | parent: Star~    order_by: [[x]] | a column of order_by must be a single value",
+                "id_column: id, | id_column: id, order_by: ra, | order_by applies only to a table of kind child",
                 "type: real | type: money | line 9, column 34: unknown type 'money'",
                 "*.csv | *.fits | line 6, column 13: no file matches 'epoch/*.fits'",
                 "[star.csv] | [star.csv, epoch/../s*.csv] | line 3, column 55: the file star.csv is listed twice",

@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
@@ -29,8 +29,9 @@ class ChildSorterTest {
 
     /** The limits give ranges that exceed the memory, a spill that starts midway, and a sort in memory. */
     @ParameterizedTest
-    @ValueSource(longs = {0, 500_000, 1 << 30})
-    void ordersByParentAndThenByInput(long memoryBytes, @TempDir Path directory) throws IOException {
+    @CsvSource({"0,false", "500000,false", "1073741824,false", "0,true", "500000,true", "1073741824,true"})
+    void ordersByParentOrderColumnsAndInput(long memoryBytes, boolean hasOrder, @TempDir Path directory)
+            throws IOException {
         List<ColumnSchema> columns = List.of(
                 new ColumnSchema("parent", DataType.INTEGER),
                 new ColumnSchema("serial", DataType.INTEGER),
@@ -38,7 +39,8 @@ class ChildSorterTest {
                 new ColumnSchema("b", DataType.VARCHAR),
                 new ColumnSchema("n", DataType.BIGINT),
                 new ColumnSchema("m", DataType.BIGINT));
-        TableSchema table = TableEntries.toSchema(InputSplits.toEntry(columns));
+        TableSchema table = TableEntries.toSchema(InputSplits.toEntry(columns))
+                .withOrderColumns(hasOrder ? List.of(3, 4) : List.of());
         SplittableRandom random = new SplittableRandom(1);
         List<List<Object>> expected = new ArrayList<>();
         int[] offsets = new int[PARENT_COUNT + 1];
@@ -52,7 +54,7 @@ class ChildSorterTest {
                                 serial,
                                 "a" + serial,
                                 "b" + serial % 7,
-                                serial % 3 == 0 ? null : (long) serial,
+                                serial % 3 == 0 ? null : (long) -serial,
                                 (long) serial))
                         .toList();
                 values.forEach(row -> offsets[(int) row.getFirst() + 1]++);
@@ -61,8 +63,12 @@ class ChildSorterTest {
                 sorter.add(block / 2, rows, (IntColumn) rows.getColumn(0));
             }
             Arrays.parallelPrefix(offsets, Integer::sum);
-            expected.sort(Comparator.comparingInt((List<Object> row) -> (int) row.getFirst())
-                    .thenComparingInt(row -> (int) row.get(1)));
+            Comparator<List<Object>> order = Comparator.comparingInt(row -> (int) row.getFirst());
+            if (hasOrder) {
+                order = order.thenComparing(row -> (String) row.get(3))
+                        .thenComparing(row -> (Long) row.get(4), Comparator.nullsLast(Comparator.naturalOrder()));
+            }
+            expected.sort(order.thenComparingInt(row -> (int) row.get(1)));
             assertThat(Batches.readAll(sorter.finish(offsets)).stream()
                             .flatMap(batch -> Batches.toRows(batch).stream())
                             .toList())

@@ -82,6 +82,11 @@ public final class ChunkRead implements ChunkData, AutoCloseable {
     }
 
     @Override
+    public List<Integer> getOrderColumns(String childTable) {
+        return getSchema(childTable).orderColumns();
+    }
+
+    @Override
     public <T> T getShared(Object key, Class<T> type, Supplier<T> supplier) {
         // The supplier runs outside the map's lock, so it may itself call this method.
         return type.cast(sharedValues

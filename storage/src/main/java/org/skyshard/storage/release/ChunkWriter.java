@@ -21,7 +21,7 @@ import org.skyshard.storage.proto.FileEntry;
 
 /**
  * Writes the files of one chunk, as {@link ReleaseFiles} describes. A table without rows gets no file. Rows that are in
- * the wrong chunk or under the wrong parent cause IllegalArgumentException. For one thread.
+ * the wrong chunk, under the wrong parent or out of order cause IllegalArgumentException. For one thread.
  */
 public final class ChunkWriter {
     private final Path directory;
@@ -90,7 +90,8 @@ public final class ChunkWriter {
     }
 
     /**
-     * Writes a child table's rows: in parent order, then the orphans by parent ID with NULLs last.
+     * Writes a child table's rows: in parent order, then the orphans by parent ID with NULLs last. The rows of
+     * one parent ID follow {@link TableSchema#orderColumns}.
      *
      * @param offsets parent row count + 1 offsets; the children of parent i are rows {@code [offsets[i], offsets[i + 1])}
      */
@@ -104,7 +105,11 @@ public final class ChunkWriter {
                 offsets.length,
                 parentRows.getRowCount());
         ChildChecker checker = new ChildChecker(schema, parentRows, offsets);
-        FileEntry file = writeFile(table, "rows", ReleaseFiles.CHILD_LAYOUT, rows, offsets, checker::addRows);
+        ChildOrderChecker orderChecker = new ChildOrderChecker(schema);
+        FileEntry file = writeFile(table, "rows", ReleaseFiles.CHILD_LAYOUT, rows, offsets, batch -> {
+            checker.addRows(batch);
+            orderChecker.checkRows(batch);
+        });
         int orphanCount = checker.rowCount - offsets[offsets.length - 1];
         checkArgument(orphanCount >= 0, "table %s has %s rows, fewer than its offsets", table, checker.rowCount);
         if (file != null) {
@@ -112,6 +117,7 @@ public final class ChunkWriter {
                     .setRows(file)
                     .setDisplacement(checker.displacement)
                     .setOrphanCount(orphanCount)
+                    .setIsOrderVerified(!schema.orderColumns().isEmpty())
                     .setOrphanRadius(checker.orphanRadius);
         }
     }

@@ -57,6 +57,12 @@ public final class ManifestBuilder {
         ChunkEntry.Builder compact = chunk.toBuilder();
         for (ChunkTableEntry.Builder part : compact.getTablesBuilderList()) {
             if (part.hasRows()) {
+                TableSchema table = tables.get(part.getTable());
+                checkArgument(
+                        table.orderColumns().isEmpty() || part.getIsOrderVerified(),
+                        "chunk %s of table %s was written by a worker that does not support order_by; upgrade all workers, drop the release and load it again",
+                        chunk.getId(),
+                        table.name());
                 accumulators.get(part.getTable()).addChunkFile(chunk.getId(), part.getRows());
                 part.getRowsBuilder().clearColumns();
             }

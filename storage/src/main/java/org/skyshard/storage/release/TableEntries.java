@@ -25,6 +25,7 @@ public final class TableEntries {
                 .setRaColumn(table.raColumn())
                 .setDecColumn(table.decColumn())
                 .setParent(table.parent())
+                .addAllOrderColumns(table.orderColumns())
                 .setRowCount(table.rowCount());
         for (ColumnSchema column : table.columns()) {
             entry.addColumns(ColumnEntry.newBuilder()
@@ -70,6 +71,7 @@ public final class TableEntries {
                 table.getParent(),
                 table.getRowCount(),
                 statistics,
-                table.hasOwnIdColumn() ? table.getOwnIdColumn() : TableSchema.NO_COLUMN);
+                table.hasOwnIdColumn() ? table.getOwnIdColumn() : TableSchema.NO_COLUMN,
+                table.getOrderColumnsList());
     }
 }

@@ -1,5 +1,6 @@
 package org.skyshard.storage.scan;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.skyshard.common.chunk.ChunkData;
@@ -34,6 +35,11 @@ record SegmentData(ChunkRead chunkRead, Map<String, TableData> tables, Map<Strin
     @Override
     public int[] getChildOffsets(String childTable, int firstParent, int endParent) {
         return chunkRead.getChildOffsets(childTable, firstParent, endParent);
+    }
+
+    @Override
+    public List<Integer> getOrderColumns(String childTable) {
+        return chunkRead.getOrderColumns(childTable);
     }
 
     @Override
