@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -11,6 +12,7 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Hints to the kernel's page cache. No result depends on them, so their errors are ignored. */
@@ -28,8 +30,24 @@ public final class PageCache {
     private static final MethodHandle SYNC_RANGE =
             linkFunction("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
     private static final MethodHandle GET_PAGE_SIZE = linkFunction("getpagesize");
+    private static final MethodHandle GET_USER_ID = linkFunction("geteuid");
 
     private PageCache() {}
+
+    /**
+     * Returns whether {@link MemorySegment#isLoaded} is accurate for {@code file}. Linux reports every page as resident if the
+     * process neither owns the file nor may write it.
+     */
+    static boolean isResidencyVisible(Path file) {
+        try {
+            return Files.isWritable(file)
+                    || (int) Files.getAttribute(file, "unix:uid") == (int) GET_USER_ID.invokeExact();
+        } catch (IOException _) {
+            return false;
+        } catch (Throwable e) {
+            throw convertFailure(e);
+        }
+    }
 
     /** Starts reading exactly a mapped range. A later read of it then triggers none of the kernel's read-ahead. */
     public static void adviseRead(MemorySegment range) {

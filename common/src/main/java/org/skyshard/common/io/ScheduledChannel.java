@@ -2,6 +2,7 @@ package org.skyshard.common.io;
 
 import static org.skyshard.common.io.IoScheduler.MAXIMUM_REQUEST_BYTES;
 
+import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -13,6 +14,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.skyshard.common.io.IoScheduler.Operation;
 
 /**
@@ -30,6 +32,7 @@ public final class ScheduledChannel extends FileChannel {
     private final IoScheduler scheduler;
     private final IoClass defaultClass;
     private final boolean direct;
+    private final Supplier<Boolean> isResidencyVisible;
 
     /** The range that this channel has written and not written back. Guarded by this. */
     private long dirtyStart = -1;
@@ -42,6 +45,7 @@ public final class ScheduledChannel extends FileChannel {
         this.scheduler = scheduler;
         this.defaultClass = defaultClass;
         this.direct = direct;
+        isResidencyVisible = Suppliers.memoize(() -> PageCache.isResidencyVisible(path));
     }
 
     /** Fills {@code target} unless the file ends. Returns the byte count, or -1 if {@code position} is past the end. */
@@ -212,8 +216,8 @@ public final class ScheduledChannel extends FileChannel {
             return read.execute();
         }
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment range = file.map(MapMode.READ_ONLY, offset, byteCount, arena);
-            if (range.isLoaded()) {
+            MemorySegment range = MappedFiles.mapRange(file, MapMode.READ_ONLY, offset, byteCount, arena);
+            if (isResidencyVisible.get() && range.isLoaded()) {
                 return read.execute();
             }
             return scheduler.executeRead(ioClass, byteCount, () -> {

@@ -17,6 +17,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
+import org.skyshard.common.io.MappedFiles;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
@@ -60,7 +61,7 @@ final class ParentChunks {
         }
         try (FileChannel channel = FileChannel.open(path)) {
 
-            chunks = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            chunks = MappedFiles.mapRange(channel, FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
         }
     }
 

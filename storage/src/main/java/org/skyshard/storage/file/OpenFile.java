@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.common.io.IoScheduler;
+import org.skyshard.common.io.MappedFiles;
 import org.skyshard.common.io.PageCache;
 import org.skyshard.storage.parquet.directory.DirectoryRoot;
 import org.skyshard.storage.parquet.directory.PageDirectory;
@@ -48,7 +49,7 @@ public final class OpenFile {
             if (channel.size() != entry.getSize()) {
                 throw new IOException("size=" + channel.size() + ", expected=" + entry.getSize());
             }
-            mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, entry.getSize(), arena);
+            mapping = MappedFiles.mapRange(channel, FileChannel.MapMode.READ_ONLY, 0, entry.getSize(), arena);
             byte[] bytes = new byte[entry.getDirectoryLength()];
             readScheduled(ioClass, entry.getDirectoryOffset(), bytes.length, bytes);
             root = new DirectoryRoot(bytes, entry);

@@ -26,6 +26,7 @@ import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.PageHeader;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
+import org.skyshard.common.io.MappedFiles;
 import org.xerial.snappy.Snappy;
 
 /** Decompresses a page outside the heap, in a mapped temporary file. Snappy and LZ4 blocks cannot be streamed. */
@@ -60,9 +61,9 @@ final class MappedPages {
         ByteBuffer compressed;
         ByteBuffer page;
         try (FileChannel channel = FileChannel.open(temporaryFile, READ, WRITE)) {
-            compressed = channel.map(FileChannel.MapMode.READ_ONLY, 0, compressedBytes, arena)
+            compressed = MappedFiles.mapRange(channel, FileChannel.MapMode.READ_ONLY, 0, compressedBytes, arena)
                     .asByteBuffer();
-            page = channel.map(FileChannel.MapMode.READ_WRITE, compressedBytes, pageBytes, arena)
+            page = MappedFiles.mapRange(channel, FileChannel.MapMode.READ_WRITE, compressedBytes, pageBytes, arena)
                     .asByteBuffer();
         }
         CRC32 checksum = new CRC32();
