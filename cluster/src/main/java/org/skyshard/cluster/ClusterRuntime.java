@@ -124,7 +124,7 @@ public class ClusterRuntime implements AutoCloseable {
                     settings.getValue(NodeSettings.REPAIR_DELETION_DELAY),
                     this::hasFailedDisk);
             server.addDiskBoundService(fileService);
-            server.addService(new CounterService(counters));
+            server.addService(new CounterService(counters, getLocalNode().incarnation()));
             registerGauges(files);
             // A worker starts to store replicas under its ID before it registers.
             retryUntilAvailable(this::awaitFreeId);
@@ -296,11 +296,11 @@ public class ClusterRuntime implements AutoCloseable {
         return location;
     }
 
-    /** This process itself would answer for a predecessor with the same address. */
+    /** This process itself answers for a predecessor whose address reaches it, under any host name. */
     private boolean isRunning(NodeInfo node) {
         try {
-            var _ = CounterService.fetchCounters(services.channels(), node);
-            return !node.getAddress().equals(getLocalNode().getAddress());
+            return CounterService.fetchIncarnation(services.channels(), node)
+                    != getLocalNode().incarnation();
         } catch (SkyshardException _) {
             return false;
         }

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +29,7 @@ import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.release.TestReleases;
 
 class DirectoryIdentityTest {
@@ -183,6 +186,40 @@ class DirectoryIdentityTest {
             assertThat(NodeInfo.parseBytes(
                             store.getValue("/nodes/worker-0").orElseThrow().data()))
                     .isEqualTo(restarted);
+        }
+    }
+
+    /** The predecessor's entry outlives it, and its address reaches the new process. */
+    @Test
+    void restartsUnderAnotherAdvertisedHost() {
+        ClusterRuntime worker = cluster.startNode("worker-0");
+        NodeConfiguration original = worker.getConfiguration();
+        NodeConfiguration changed = new NodeConfiguration(
+                original.id(),
+                original.role(),
+                original.dataDirectory(),
+                original.bindHost(),
+                "localhost",
+                worker.getServer().getPort(),
+                0,
+                original.metadataAddresses(),
+                original.failureDomain(),
+                original.coreCount(),
+                original.memoryBytes(),
+                null,
+                original.settings());
+        byte[] entry = worker.getMetadataStore()
+                .getValue("/nodes/worker-0")
+                .orElseThrow()
+                .data();
+        cluster.stopNode("worker-0");
+        try (ZooKeeperStore store = new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(60), null)) {
+            CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS)
+                    .execute(store.createEphemeral("/nodes/worker-0", entry)::close);
+            try (ClusterRuntime restarted = new ClusterRuntime(changed)) {
+                restarted.registerNode();
+                assertThat(NodeRegistration.readNode(store, "worker-0")).contains(restarted.getLocalNode());
+            }
         }
     }
 
