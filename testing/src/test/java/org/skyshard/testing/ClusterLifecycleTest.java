@@ -120,6 +120,14 @@ class ClusterLifecycleTest {
             runOnCluster("metadata", "force-start");
             runOnCluster("cluster", "start");
             assertThat(listDownNodes()).isEmpty();
+
+            // metadata-2 is gone for good.
+            cluster.killAllNodes();
+            assertThat(ProcessCluster.runCommand(
+                                    "cluster", "start", "--dir=" + directory, "--node=metadata-0", "--node=metadata-1")
+                            .errorOutput())
+                    .contains("no answer from metadata-2", "force-start", "left running");
+            runOnCluster("metadata", "force-start");
         }
     }
 

@@ -152,7 +152,7 @@ public final class LocalCluster {
                 120 + 10L * nodes.size() / Runtime.getRuntime().availableProcessors());
         long startNanos = System.nanoTime();
         int lastPendingCount = -1;
-        BlockedMemberDetector detector = new BlockedMemberDetector(layout.metadataAddresses());
+        BlockedMemberDetector detector = new BlockedMemberDetector(layout.metadataAddresses(), listNodes());
         while (true) {
             List<LocalNode> pending =
                     nodes.stream().filter(node -> !node.isReady()).toList();
