@@ -41,7 +41,7 @@ final class StoreImage {
     private static final long NO_LIMIT = Long.MAX_VALUE;
 
     private final Path directory;
-    private DataTree tree = new DataTree();
+    private DataTree tree = new ReplayableTree();
     private final ConcurrentHashMap<Long, Integer> sessions = new ConcurrentHashMap<>();
     private @Nullable File snapshot;
     private long lastZxid = -1;
@@ -67,7 +67,7 @@ final class StoreImage {
                 damaged = true;
             }
         }
-        tree = new DataTree();
+        tree = new ReplayableTree();
         lastZxid = -1;
         if (hasChanges) {
             highestZxid = TransactionLogCursor.UNKNOWN_ZXID;
@@ -135,7 +135,7 @@ final class StoreImage {
     }
 
     private boolean loadSnapshot(File snapshotFile) {
-        tree = new DataTree();
+        tree = new ReplayableTree();
         sessions.clear();
         FileSnap reader = new FileSnap(snapshotFile.getParentFile()) {
             @Override

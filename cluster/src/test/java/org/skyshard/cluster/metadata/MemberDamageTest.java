@@ -105,6 +105,70 @@ class MemberDamageTest extends MemberFixture {
                 .isDirectoryRecursivelyContaining("glob:**/log.*");
     }
 
+    /** A power failure may leave any subset of the sectors that were written after the last sync. */
+    @Test
+    void keepsSyncedPrefixOfLogWhoseLastSectorsWereWrittenOutOfOrder() throws IOException {
+        startSingleMember();
+        List<String> names = LongStream.range(100, 140).mapToObj(Long::toString).toList();
+        try (ZooKeeperStore store = connectToMember(0)) {
+            names.forEach(name -> store.commit(new MetadataOperation.Create("/jobs/" + name, new byte[100])));
+        }
+        stopAllMembers();
+        Path log = listFiles(0, "log").getLast();
+        int endOffset = findText(log, "/jobs/" + names.getLast()) + 2 * SECTOR_BYTES;
+        try (FileChannel channel = FileChannel.open(log, StandardOpenOption.WRITE)) {
+            channel.truncate(endOffset);
+        }
+        Path original = configureMember(0).dataDirectory();
+        for (int seed = 0; seed < 50; seed++) {
+            Random random = new Random(seed);
+            Path copy = directory.resolve("copy-" + seed);
+            copyTree(original, copy);
+            int syncedCount = 1 + random.nextInt(names.size() - 1);
+            for (int offset = findText(log, "/jobs/" + names.get(syncedCount)); offset < endOffset; ) {
+                int length = SECTOR_BYTES - offset % SECTOR_BYTES;
+                if (random.nextBoolean()) {
+                    zeroBytes(copy.resolve(original.relativize(log)), offset, length);
+                }
+                offset += length;
+            }
+
+            MemberState state = new MemberStorage(copy).recoverState();
+
+            StoreImage image = new StoreImage(copy.resolve("current"));
+            Set<String> recoveredNames = image.getTree().getNode("/jobs").getChildren();
+            assertThat(recoveredNames)
+                    .as("seed %d", seed)
+                    .hasSizeGreaterThanOrEqualTo(syncedCount)
+                    .containsExactlyInAnyOrderElementsOf(names.subList(0, recoveredNames.size()));
+            assertThat(image.getLastZxid()).isEqualTo(state.getLastZxid());
+            assertThat(image.isDamaged())
+                    .as("records remain after the gap with seed %d", seed)
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void keepsChildOfDirectoryThatWasRecreatedDuringASnapshot() throws IOException {
+        startSingleMember();
+        createEntry(0, "/jobs");
+        long snapshotStartZxid = members.get(0).getState().getLastZxid();
+        try (ZooKeeperStore store = connectToMember(0)) {
+            store.commit(new MetadataOperation.Delete("/jobs", MetadataOperation.ANY_VERSION));
+        }
+        createEntry(0, "/jobs/first");
+        stopAllMembers();
+        Path dataDirectory = configureMember(0).dataDirectory().resolve("current");
+        StoreImage image = new StoreImage(dataDirectory);
+        image.getTree().lastProcessedZxid = snapshotStartZxid;
+        image.saveSnapshot(dataDirectory);
+
+        startMembers(0);
+        awaitQuorum();
+
+        assertThat(listJobs(0)).containsExactly("first");
+    }
+
     @Test
     void reopensDataThatAnEarlierVersionQuarantined() throws IOException {
         startSingleMember();
