@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.cluster.metadata.MemberClient;
+import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberState;
 
@@ -67,16 +68,22 @@ class HungMemberDiskTest {
     }
 
     @Test
-    void replacesLeaderWhoseDiskHangs() throws Exception {
+    void replacesLeaderWhoseDiskHangsAndReadmitsItWhileAnotherMemberIsDown() throws Exception {
         try (ProcessCluster cluster = ProcessCluster.startCluster(directory, 3, 1, 1, Map.of("disk.timeout", "30s"))) {
             int index = fetchPhases(cluster).indexOf(MemberPhase.MEMBER_PHASE_LEADING);
 
-            var _ = blockProbe(cluster, index);
+            Path pipe = blockProbe(cluster, index);
 
             await().atMost(TIMEOUT)
-                    .until(() ->
-                            cluster.getNode("metadata-" + index).findProcess().isEmpty());
-            await().atMost(TIMEOUT).until(() -> fetchPhases(cluster).contains(MemberPhase.MEMBER_PHASE_LEADING));
+                    .untilAsserted(() -> assertThat(fetchPhases(cluster).indexOf(MemberPhase.MEMBER_PHASE_LEADING))
+                            .isNotIn(-1, index));
+
+            cluster.killNodes("metadata-" + (index + 1) % 3);
+            try (RandomAccessFile _ = new RandomAccessFile(pipe.toFile(), "rw");
+                    ZooKeeperStore store =
+                            new ZooKeeperStore(cluster.getMetadataAddresses().split(",", -1)[index], TIMEOUT, null)) {
+                await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(store::awaitWriteBarrier);
+            }
         }
     }
 }

@@ -124,19 +124,41 @@ class MetadataFaultTest {
                         new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(10), null)) {
             await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(store::awaitWriteBarrier);
             store.commit(new MetadataOperation.Create("/entry", new byte[0]));
-            long pid = cluster.getNode("metadata-0").findProcess().orElseThrow().pid();
-            assertThat(new ProcessBuilder("prlimit", "--pid=" + pid, "--fsize=100000")
-                            .start()
-                            .waitFor())
-                    .isZero();
-            await().atMost(Duration.ofSeconds(30))
-                    .ignoreExceptionsInstanceOf(SkyshardException.class)
-                    .until(() -> {
+            failLogWritesUntilExit(cluster, store, 0);
+            await().atMost(Duration.ofSeconds(30)).ignoreExceptions().untilAsserted(store::awaitWriteBarrier);
+
+            // Unlike a crash, this exit lets the member vote again while metadata-0 stays down.
+            for (MemberPhase phase : List.of(MemberPhase.MEMBER_PHASE_LEADING, MemberPhase.MEMBER_PHASE_FOLLOWING)) {
+                try (MemberClient client =
+                        new MemberClient(MemberAddress.parseAddresses(cluster.getMetadataAddresses()), null)) {
+                    int index = client.fetchStates(TIMEOUT).get(1).getPhase() == phase ? 1 : 2;
+                    failLogWritesUntilExit(cluster, store, index);
+                    cluster.launchNodes("metadata-" + index);
+                }
+                await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(store::awaitWriteBarrier);
+            }
+        }
+    }
+
+    private static void failLogWritesUntilExit(ProcessCluster cluster, ZooKeeperStore store, int index)
+            throws IOException, InterruptedException {
+        long pid =
+                cluster.getNode("metadata-" + index).findProcess().orElseThrow().pid();
+        assertThat(new ProcessBuilder("prlimit", "--pid=" + pid, "--fsize=100000")
+                        .start()
+                        .waitFor())
+                .isZero();
+        await().atMost(Duration.ofSeconds(30))
+                .ignoreExceptionsInstanceOf(SkyshardException.class)
+                .until(() -> {
+                    boolean hasExited =
+                            cluster.getNode("metadata-" + index).findProcess().isEmpty();
+                    if (!hasExited) {
                         store.commit(new MetadataOperation.Update(
                                 "/entry", new byte[10_000], MetadataOperation.ANY_VERSION));
-                        return cluster.getNode("metadata-0").findProcess().isEmpty();
-                    });
-        }
+                    }
+                    return hasExited;
+                });
     }
 
     /** The crashed member cannot prove that its disk is current; see journal/bugs/k11-restart-while-a-member-is-down.md. */

@@ -11,13 +11,16 @@ import java.time.Duration;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
@@ -46,6 +49,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     private static final long MAX_ELECTION_EPOCH_INCREMENT = 3;
 
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(4);
 
     /** A snapshot taken under writes, which is consistent together with the log up to {@code endZxid}. */
     record LeaderSnapshot(File file, long endZxid) {}
@@ -58,8 +62,6 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         if (handler != null) {
             Thread.setDefaultUncaughtExceptionHandler(handler);
         }
-        // System.exit would run the shutdown hook, which waits for the very thread that has failed.
-        ServiceUtils.setSystemExitProcedure(Runtime.getRuntime()::halt);
     }
 
     private final CompletableFuture<Peer> startedPeer = new CompletableFuture<>();
@@ -67,13 +69,27 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     private final Thread thread;
     private final Peer peer;
     private final FailStopTransactionLog log;
+    private final BooleanSupplier isSuspended;
     private volatile boolean hasServed;
     private volatile boolean expectsForcedEpoch;
     private volatile boolean hasRefusedEpoch;
     private volatile @Nullable ShutdownRecord shutdown;
 
-    /** Returns once the data is loaded and the election has begun. */
     EmbeddedZooKeeper(MemberConfiguration member, Path dataDirectory) throws IOException {
+        this(member, dataDirectory, () -> false, () -> {});
+    }
+
+    /**
+     * Returns once the data is loaded and the election has begun.
+     *
+     * @param isSuspended whether the peer must leave its quorum and stay out of elections
+     * @param exitListener runs before the process exits on an unrecoverable error, such as a failed write
+     */
+    EmbeddedZooKeeper(
+            MemberConfiguration member, Path dataDirectory, BooleanSupplier isSuspended, Runnable exitListener)
+            throws IOException {
+        this.isSuspended = isSuspended;
+        ServiceUtils.setSystemExitProcedure(exitCode -> haltProcess(exitCode, exitListener));
         Files.writeString(dataDirectory.resolve("myid"), Integer.toString(member.index() + 1));
         QuorumPeerConfig configuration = new QuorumPeerConfig();
         try {
@@ -162,7 +178,12 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         }
     }
 
-    /** Returns the final position of this run, which must be closed. */
+    /** From now on, this run acknowledges no transaction and no epoch. The process must exit afterwards. */
+    void blockAcknowledgments() {
+        log.blockSyncs();
+    }
+
+    /** Returns the final position of this run, after {@link #close} or {@link #blockAcknowledgments}. */
     ShutdownRecord describeShutdown(int memberIndex) {
         return ShutdownRecord.newBuilder()
                 .setMemberIndex(memberIndex)
@@ -211,6 +232,16 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(10));
     }
 
+    /** {@code System.exit} would run the shutdown hook, which waits for the very thread that has failed. */
+    private static void haltProcess(int exitCode, Runnable exitListener) {
+        try {
+            Uninterruptibles.joinUninterruptibly(
+                    Thread.ofPlatform().daemon().name("metadata-exit").start(exitListener), EXIT_TIMEOUT);
+        } finally {
+            Runtime.getRuntime().halt(exitCode);
+        }
+    }
+
     private void runPeer(QuorumPeerConfig configuration) {
         try {
             new QuorumPeerMain() {
@@ -236,6 +267,16 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         public void setTxnFactory(FileTxnSnapLog defaultLog) {}
 
         @Override
+        public void setZKDatabase(ZKDatabase defaultDatabase) {
+            super.setZKDatabase(new ZKDatabase(log) {
+                @Override
+                public DataTree createDataTree() {
+                    return new ReplayableTree();
+                }
+            });
+        }
+
+        @Override
         public synchronized void start() {
             try {
                 super.start();
@@ -245,6 +286,39 @@ final class EmbeddedZooKeeper implements AutoCloseable {
                 throw failure;
             }
             startedPeer.complete(this);
+        }
+
+        /** A leader and a follower poll this, and end their role once it is false. A follower that still synchronizes would acknowledge an incomplete log. */
+        @Override
+        public boolean isRunning() {
+            return super.isRunning() && !(isSuspended.getAsBoolean() && getZabState() == ZabState.BROADCAST);
+        }
+
+        /** A leader that ends its role calls this first, and would disconnect its followers only after it has flushed its log. */
+        @Override
+        public void closeAllConnections() {
+            Leader endingLeader = leader;
+            if (endingLeader != null && isSuspended.getAsBoolean()) {
+                endingLeader.getLearners().forEach(LearnerHandler::shutdown);
+            }
+            super.closeAllConnections();
+        }
+
+        /** The end of a role waits for the disk. If the peer still answered as the leader meanwhile, the others would keep rejoining it. */
+        @Override
+        public synchronized ServerState getPeerState() {
+            return isSuspended.getAsBoolean() ? ServerState.LOOKING : super.getPeerState();
+        }
+
+        /** Precedes each election, which it delays until the suspension has ended. */
+        @Override
+        protected Election makeLEStrategy() {
+            // A suspension may have begun between an election and the role that it assigned.
+            setPeerState(ServerState.LOOKING);
+            while (isSuspended.getAsBoolean() && super.isRunning()) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(TICK_MILLIS));
+            }
+            return super.makeLEStrategy();
         }
 
         /** The configured limit is long enough to transfer a snapshot, which follows the discovery. */
@@ -280,7 +354,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
                 // If this log follows a forced start too, a wrong clock may have reversed their order. The startup
                 // checks decide.
                 if (!expectsForcedEpoch
-                        && getPeerState() == ServerState.FOLLOWING
+                        && super.getPeerState() == ServerState.FOLLOWING
                         && isForcedEpoch
                         && followsForcedStart) {
                     hasRefusedEpoch = true;

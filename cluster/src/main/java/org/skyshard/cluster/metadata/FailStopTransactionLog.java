@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ExitCode;
 import org.apache.zookeeper.server.Request;
@@ -40,6 +41,7 @@ final class FailStopTransactionLog extends FileTxnSnapLog {
     private volatile boolean logClosed = true;
 
     private volatile boolean directorySyncNeeded;
+    private volatile boolean syncsBlocked;
     private volatile long appendedZxid = -1;
     private volatile long syncedZxid = -1;
 
@@ -77,6 +79,7 @@ final class FailStopTransactionLog extends FileTxnSnapLog {
                 syncDirectory();
             }
             syncedZxid = zxid;
+            awaitExitIfBlocked();
         } catch (IOException failure) {
             throw haltProcess(failure);
         }
@@ -116,6 +119,18 @@ final class FailStopTransactionLog extends FileTxnSnapLog {
             LocalFileStore.syncPath(getDataLogDir().toPath());
             return true;
         });
+        awaitExitIfBlocked();
+    }
+
+    /** Keeps every later sync from returning, so that nothing beyond a later {@link #getSyncedZxid} is ever acknowledged. */
+    void blockSyncs() {
+        syncsBlocked = true;
+    }
+
+    private void awaitExitIfBlocked() {
+        if (syncsBlocked) {
+            new Semaphore(0).acquireUninterruptibly();
+        }
     }
 
     /**

@@ -56,7 +56,7 @@ public final class NodeSettings {
             ofDurations("1ms"),
             ALL,
             "60s",
-            "How long a small synchronous write may take before the node stops using that disk. Without another, it leaves the membership. A metadata member exits instead. A load's access to a file may hang for five times as long.");
+            "How long a small synchronous write may take before the node stops using that disk. Without another, it leaves the membership. A metadata member leaves its quorum until the write returns. A load's access to a file may hang for five times as long.");
     public static final Setting<String> HTTP_CONFIGURATION = defineSetting(
             "http.configuration", TEXT, COORDINATOR, "`http.yaml` in `--credentials`", "Users, TLS and quotas.");
     public static final Setting<String> HTTP_URL = defineSetting(
