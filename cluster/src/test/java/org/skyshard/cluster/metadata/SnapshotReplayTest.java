@@ -28,6 +28,11 @@ import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.Test;
 
 class SnapshotReplayTest {
+    static {
+        // Later tests in this JVM share the classes of ZooKeeper that this one loads.
+        ZooKeeperProperties.setSystemProperties();
+    }
+
     private record Transaction(TxnHeader header, Record body) {}
 
     @Test
