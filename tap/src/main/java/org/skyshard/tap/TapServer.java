@@ -24,6 +24,7 @@ import org.skyshard.tap.admin.ReleaseRoutes;
 import org.skyshard.tap.backend.ClusterBackend;
 import org.skyshard.tap.backend.TapBackend;
 import org.skyshard.tap.console.ConsoleRoutes;
+import org.skyshard.tap.console.ProgressRoutes;
 import org.skyshard.tap.format.DocumentStreamer;
 import org.skyshard.tap.format.DownloadPacer;
 import org.skyshard.tap.format.ResultStreamer;
@@ -102,6 +103,7 @@ public final class TapServer implements AutoCloseable {
                         coordinator.getJobService()),
                 List.of(
                         new QueryRoutes(coordinator.getRunningQueryService(), coordinator.getJobService()),
+                        new ProgressRoutes(coordinator.getRunningQueryService()),
                         new ReleaseRoutes(coordinator.getReleaseService(), coordinator.getLoadStatusRouter())));
         if (node.settings().findValue(NodeSettings.QUERY_WARM_UP).orElse(!node.isLocal())) {
             server.warmUp.start();

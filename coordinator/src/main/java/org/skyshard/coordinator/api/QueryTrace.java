@@ -37,6 +37,16 @@ public final class QueryTrace {
     private final Map<Phase, Long> phaseNanos = new EnumMap<>(Phase.class);
     private long phaseStartNanos = System.nanoTime();
     private @Nullable WorkerTask lastTask;
+    private volatile String runId = "";
+
+    /** Sets the client's label of the query. Any thread may read it. */
+    public void setRunId(String newRunId) {
+        runId = newRunId;
+    }
+
+    public String getRunId() {
+        return runId;
+    }
 
     /** Adds the time since the previous call, or since this trace was created, to {@code phase}. */
     public void endPhase(Phase phase) {

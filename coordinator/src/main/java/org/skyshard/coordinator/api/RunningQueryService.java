@@ -2,7 +2,7 @@ package org.skyshard.coordinator.api;
 
 import java.util.List;
 
-/** The operator's view of the queued and executing queries of all coordinators. Calls block. */
+/** The queued and executing queries of all coordinators. Calls block. */
 public interface RunningQueryService {
     /**
      * @param kind {@code job} or {@code sync}
@@ -23,6 +23,9 @@ public interface RunningQueryService {
     record Listing(List<RunningQuery> queries, List<String> unreachableCoordinators) {}
 
     Listing listQueries();
+
+    /** Returns the progress, without chunks and counters, of the user's synchronous scans whose RUNID is {@code runId}, which is not empty. */
+    List<JobProgress> listProgress(String user, String runId);
 
     /** Returns false if no reachable coordinator runs a synchronous query with the ID. */
     boolean cancelSynchronousQuery(String queryId);

@@ -1,7 +1,6 @@
 package org.skyshard.coordinator.job;
 
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.coordinator.protocol.ProgressReport;
@@ -47,24 +46,12 @@ final class ProgressTracker {
         return peakUnitCount >= 0 && stallNanos + Math.min(stallNanos, nanos - attemptStartNanos) > limit.toNanos();
     }
 
-    /** Extrapolates the mean rate under all owners, so lost work and waiting both delay the estimate. Returns 0 if it is unknown. */
-    private long estimateRemainingMillis() {
-        if (progress.acceptedUnitCount() == 0 || ticket != null && !ticket.isAdmitted()) {
-            return ticket == null ? 0 : Math.ceilDiv(ticket.estimateRemainingNanos(), 1_000_000);
-        }
-        return Math.max(
-                1,
-                TimeUnit.NANOSECONDS.toMillis(progress.elapsedNanos())
-                        * (progress.plannedUnitCount() - progress.acceptedUnitCount())
-                        / progress.acceptedUnitCount());
-    }
-
     synchronized ProgressReport createReport() {
         return ProgressReport.newBuilder()
                 .setQueuePosition(ticket == null ? 0 : ticket.getPosition())
                 .setCompletedUnitCount(progress.acceptedUnitCount())
                 .setPlannedUnitCount(progress.plannedUnitCount())
-                .setRemainingMillis(estimateRemainingMillis())
+                .setRemainingMillis(progress.estimateRemainingMillis(ticket))
                 .setCompletedChunks(UnitSets.encode(progress.acceptedChunks()))
                 .putAllCounters(progress.counters())
                 .build();

@@ -2,6 +2,7 @@ package org.skyshard.coordinator.query;
 
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobPhase;
+import org.skyshard.coordinator.api.JobProgress;
 import org.skyshard.coordinator.api.QueryCost;
 import org.skyshard.coordinator.api.RunningQueryService;
 import org.skyshard.coordinator.protocol.CancelQueryRequest;
@@ -23,6 +25,8 @@ import org.skyshard.coordinator.protocol.ListQueriesRequest;
 import org.skyshard.coordinator.protocol.QueryRegistryServiceGrpc;
 import org.skyshard.coordinator.protocol.QuerySummaries;
 import org.skyshard.coordinator.protocol.QuerySummary;
+import org.skyshard.coordinator.protocol.ScanProgressList;
+import org.skyshard.coordinator.protocol.ScanProgressRequest;
 
 /** Serves this coordinator's {@link QueryRegistry}, and combines those of all coordinators. Thread-safe. */
 public final class ClusterQueries extends QueryRegistryServiceGrpc.QueryRegistryServiceImplBase
@@ -61,6 +65,31 @@ public final class ClusterQueries extends QueryRegistryServiceGrpc.QueryRegistry
                 observer,
                 () -> QuerySummaries.newBuilder()
                         .addAllQueries(registry.listQueries())
+                        .build());
+    }
+
+    @Override
+    public List<JobProgress> listProgress(String user, String runId) {
+        ScanProgressRequest request =
+                ScanProgressRequest.newBuilder().setUser(user).setRunId(runId).build();
+        return callCoordinators(stub -> stub.listScanProgress(request).getScansList()).stream()
+                .flatMap(response -> response.getValue().orElse(List.of()).stream())
+                .map(scan -> new JobProgress(
+                        scan.getQueuePosition(),
+                        scan.getCompletedUnitCount(),
+                        scan.getPlannedUnitCount(),
+                        scan.getRemainingMillis() == 0 ? null : Instant.now().plusMillis(scan.getRemainingMillis()),
+                        List.of(),
+                        Map.of()))
+                .toList();
+    }
+
+    @Override
+    public void listScanProgress(ScanProgressRequest request, StreamObserver<ScanProgressList> observer) {
+        RpcErrors.sendResponse(
+                observer,
+                () -> ScanProgressList.newBuilder()
+                        .addAllScans(registry.listProgress(request.getUser(), request.getRunId()))
                         .build());
     }
 

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.ErrorCode;
@@ -15,7 +17,10 @@ import org.skyshard.coordinator.api.QueryCost;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryTrace;
 import org.skyshard.coordinator.protocol.QuerySummary;
+import org.skyshard.coordinator.protocol.ScanProgress;
+import org.skyshard.coordinator.schedule.ExecutionProgress;
 import org.skyshard.coordinator.schedule.QueryExecution;
+import org.skyshard.exchange.AdmissionQueue;
 
 /** The queued and executing queries of this coordinator, with their costs and time limits. Thread-safe. */
 public final class QueryRegistry {
@@ -55,6 +60,16 @@ public final class QueryRegistry {
                 .toList();
     }
 
+    /** Anonymous callers share a user name, so an empty {@code runId} selects nothing. */
+    List<ScanProgress> listProgress(String user, String runId) {
+        return registrations.stream()
+                .filter(query -> !runId.isEmpty()
+                        && query.getTrace().getRunId().equals(runId)
+                        && query.request.user().equals(user))
+                .flatMap(query -> Stream.ofNullable(query.describeProgress()))
+                .toList();
+    }
+
     boolean cancelSynchronousQuery(String queryId) {
         return registrations.stream()
                 .anyMatch(query -> !query.isJob && query.id.equals(queryId) && query.cancelQuery());
@@ -69,6 +84,11 @@ public final class QueryRegistry {
         private final long creationNanos;
         private volatile boolean queued;
         private volatile QueryCost cost = QueryCost.ZERO;
+        private volatile ExecutionProgress progress = ExecutionProgress.NONE;
+
+        /** Null unless this is a synchronous scan: a job has its own tracker, and a lookup needs none. */
+        private volatile AdmissionQueue.@Nullable Ticket scanTicket;
+
         private boolean cancelled;
         private boolean closed;
 
@@ -89,6 +109,26 @@ public final class QueryRegistry {
 
         void recordCost(QueryExecution execution) {
             cost = execution.getCost();
+            if (scanTicket != null) {
+                progress = execution.getProgress();
+            }
+        }
+
+        void setScanTicket(AdmissionQueue.Ticket ticket) {
+            scanTicket = isJob ? null : ticket;
+        }
+
+        private @Nullable ScanProgress describeProgress() {
+            AdmissionQueue.Ticket ticket = scanTicket;
+            ExecutionProgress current = progress;
+            return ticket == null
+                    ? null
+                    : ScanProgress.newBuilder()
+                            .setQueuePosition(ticket.getPosition())
+                            .setCompletedUnitCount(current.acceptedUnitCount())
+                            .setPlannedUnitCount(current.plannedUnitCount())
+                            .setRemainingMillis(current.estimateRemainingMillis(ticket))
+                            .build();
         }
 
         boolean isJob() {

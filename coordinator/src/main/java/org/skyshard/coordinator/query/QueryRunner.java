@@ -253,6 +253,7 @@ public final class QueryRunner {
                 try (AdmissionQueue.Ticket ticket =
                         observer.takeReservedSlot().orElseGet(() -> admission.enqueue(query.user()))) {
                     observer.handleQueued(ticket);
+                    registration.setScanTicket(ticket);
                     registration.setQueued(true);
                     ticket.awaitAdmission();
                     return driveExecution(false);

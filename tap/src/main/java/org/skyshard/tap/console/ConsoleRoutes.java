@@ -2,6 +2,7 @@ package org.skyshard.tap.console;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ReleaseSchema;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.api.JobProgress;
 import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.tapschema.PublishedSchema;
@@ -39,7 +41,8 @@ public final class ConsoleRoutes implements Routes {
             @Nullable String currentRelease,
             List<String> releases,
             List<PublishedSchema> schemas,
-            List<QueryExample> examples) {}
+            List<QueryExample> examples,
+            String personalTablesHash) {}
 
     private record Status(
             User user,
@@ -67,6 +70,11 @@ public final class ConsoleRoutes implements Routes {
         router.addRoute("GET", "/console/{file}", Access.PUBLIC, call -> sendFile(call, call.getPathParameter("file")));
         router.addRoute("GET", "/api/status", Access.USER, this::sendStatus);
         router.addRoute("GET", "/api/catalog", Access.USER, this::sendCatalog);
+        router.addRoute(
+                "GET",
+                "/api/personal-tables/hash",
+                Access.USER,
+                call -> call.sendJson(hashTables(jobs.listPersonalTables(call))));
         router.addRoute("GET", "/api/releases/{name}/sky-map", Access.USER, call -> {
             ReleaseSchema release = getRelease(call);
             call.sendJson(rastersByManifestHash.get(
@@ -116,12 +124,18 @@ public final class ConsoleRoutes implements Routes {
         PublishedReleases selection = releases.findRelease(requestedName).isPresent()
                 ? new PublishedReleases(releases.releases(), requestedName)
                 : releases;
+        List<TableSchema> personalTables = jobs.listPersonalTables(call);
         call.sendJson(new Catalog(
                 call.getUser(),
                 releases.currentName(),
                 releases.listNames(),
-                selection.describeSchemas(jobs.listPersonalTables(call)),
-                ExampleGenerator.createExamples(backend, selection)));
+                selection.describeSchemas(personalTables),
+                ExampleGenerator.createExamples(backend, selection),
+                hashTables(personalTables)));
+    }
+
+    private static String hashTables(List<TableSchema> tables) {
+        return Hashing.sha256().hashUnencodedChars(tables.toString()).toString();
     }
 
     private ReleaseSchema getRelease(HttpCall call) {

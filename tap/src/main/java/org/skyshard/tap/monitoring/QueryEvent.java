@@ -66,6 +66,7 @@ public final class QueryEvent {
     public void setParameters(Map<String, String> parameters) {
         sql = truncateText(parameters.getOrDefault("QUERY", ""));
         runId = parameters.getOrDefault("RUNID", "");
+        trace.setRunId(runId);
     }
 
     public void setCost(QueryCost cost) {

@@ -8,7 +8,7 @@
  * @typedef {{name: string, query: string}} Example
  * @typedef {{name: string, operator: boolean, anonymous: boolean}} User
  * @typedef {{user: User, current_release: ?string, releases: string[], manifest_hashes: string[], problems: string[]}} Status
- * @typedef {{schemas: Schema[], examples: Example[]}} Catalog
+ * @typedef {{schemas: Schema[], examples: Example[], personal_tables_hash: string}} Catalog
  * @typedef {{queue_position: number, completed_unit_count: number, planned_unit_count: number,
  *   estimated_completion: ?string, completed_chunks: number[]}} Progress
  * @typedef {{id: string, phase: string, query: string, abbreviated: boolean, release: string, creation_time: string, end_time: ?string,
@@ -16,6 +16,7 @@
  * @typedef {{name: string, unit: string, numeric: boolean}} Field
  * @typedef {{release: string, overflow: boolean, fields: Field[], rowCount: number,
  *   readCells: (rowIndex: number, firstColumn: number, endColumn: number) => (string | null)[]}} Result
+ * @typedef {(columns: number[], signal: AbortSignal) => Promise<Result>} SampleLoader
  */
 
 const AUTHORIZATION_KEY = "skyshard.authorization";
@@ -68,15 +69,15 @@ export async function sendRequest(path, options = {}, authorization = sessionSto
 }
 
 /** `crypto.randomUUID` is absent on a page that is served without TLS. @type {() => string} */
-export const createIdempotencyKey = () =>
+export const createRandomId = () =>
   Array.from(crypto.getRandomValues(new Uint8Array(16)), byte => byte.toString(16).padStart(2, "0")).join("");
 
 /**
- * Posts a statement or a job. The browser resends a request whose connection closes, and `key` limits the copies to one effect.
- * @type {(path: string, body: BodyInit, key?: string, signal?: AbortSignal) => Promise<Response>}
+ * Posts a statement or a job. The browser resends a request whose connection closes, and the key limits the copies to one effect.
+ * @type {(path: string, body: BodyInit, signal?: AbortSignal) => Promise<Response>}
  */
-export const postQuery = (path, body, key = createIdempotencyKey(), signal = undefined) =>
-  sendRequest(path, { method: "POST", body, signal, headers: { "Idempotency-Key": key } });
+export const postQuery = (path, body, signal) =>
+  sendRequest(path, { method: "POST", body, signal, headers: { "Idempotency-Key": createRandomId() } });
 
 /** @type {(path: string) => Promise<any>} */
 export const fetchJson = async path => (await sendRequest(path)).json();

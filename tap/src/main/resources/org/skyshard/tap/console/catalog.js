@@ -1,14 +1,15 @@
 // @ts-check
 // The selected release, with its schema, examples and map. The selection follows the current release until the user chooses another.
-/** @import {Catalog, Status} from "./api.js" */
+/** @import {Catalog, Status, User} from "./api.js" */
 import { showAccount } from "./account.js";
-import { fetchJson } from "./api.js";
+import { fetchJson, fetchStatus } from "./api.js";
 import { getElement } from "./dom.js";
 import { getQuery, loadQuery } from "./editor.js";
 import { showSchemas } from "./schema.js";
 import { showRelease } from "./sky-map.js";
 
 const STORAGE_KEY = "skyshard.release";
+const TABLE_CHECK_INTERVAL_MILLIS = 3000;
 
 const releaseMenu = getElement("release", HTMLSelectElement);
 const exampleMenu = getElement("examples", HTMLSelectElement);
@@ -17,12 +18,17 @@ const exampleMenu = getElement("examples", HTMLSelectElement);
 let chosenRelease = sessionStorage.getItem(STORAGE_KEY) ?? "";
 let loadedState = "";
 let tableChangeCount = 0;
+let personalTablesHash = "";
+let nextTableCheckMillis = 0;
+/** @type {() => void} */
+let notifyChange = () => {};
 
 /** Returns the value of the TAP parameter RELEASE. @type {() => string} */
 export const getChosenRelease = () => chosenRelease;
 
-/** @param {() => unknown} listener @returns {void} */
-export function setReleaseListener(listener) {
+/** @param {() => unknown} listener called when the catalog needs a refresh @returns {void} */
+export function setCatalogListener(listener) {
+  notifyChange = listener;
   releaseMenu.onchange = () => {
     chosenRelease = releaseMenu.selectedOptions[0].defaultSelected ? "" : releaseMenu.value;
     sessionStorage.setItem(STORAGE_KEY, chosenRelease);
@@ -35,12 +41,21 @@ export function invalidateCatalog(query) {
   if (/\b(CREATE|DROP)\b/i.test(query)) tableChangeCount++;
 }
 
+/** Detects the changes of other tabs and clients. It may wait for a table's holders, so no poll awaits it. @type {(user: User) => Promise<void>} */
+async function checkPersonalTables(user) {
+  if ((user.anonymous && !user.operator) || performance.now() < nextTableCheckMillis) return;
+  nextTableCheckMillis = performance.now() + TABLE_CHECK_INTERVAL_MILLIS;
+  if ((await fetchStatus("api/personal-tables/hash").catch(() => personalTablesHash)) === personalTablesHash) return;
+  tableChangeCount++;
+  notifyChange();
+}
+
 /** Loads the catalog if the user, the published or personal tables or the choice changed. @type {(status: Status) => Promise<void>} */
 export async function refreshCatalog({ user, releases, current_release, manifest_hashes }) {
   showAccount(user);
   const requestedRelease = chosenRelease;
   const state = JSON.stringify([user, manifest_hashes, current_release, requestedRelease, tableChangeCount]);
-  if (state === loadedState) return;
+  if (state === loadedState) return void checkPersonalTables(user);
   const selected = requestedRelease || current_release;
   releaseMenu.replaceChildren(...releases.map(name =>
     new Option(name === current_release ? `${name} (current)` : name, name, name === current_release, name === selected)));
@@ -48,6 +63,7 @@ export async function refreshCatalog({ user, releases, current_release, manifest
   if (selected && !releases.includes(selected)) releaseMenu.append(new Option(`${selected} (not published)`, selected));
   releaseMenu.value = selected ?? "";
   const catalog = /** @type {Catalog} */ (await fetchJson(`api/catalog?RELEASE=${requestedRelease}`));
+  personalTablesHash = catalog.personal_tables_hash;
   showSchemas(catalog.schemas);
   showExamples(catalog);
   await showRelease(selected && releases.includes(selected) ? selected : current_release);

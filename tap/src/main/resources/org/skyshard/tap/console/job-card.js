@@ -1,11 +1,12 @@
 // @ts-check
 // One job's card. A refresh changes only text and progress, so that its controls keep the focus.
-/** @import {Job} from "./api.js" */
+/** @import {Job, Progress} from "./api.js" */
 import { downloadFile, sendRequest } from "./api.js";
 import { invalidateCatalog } from "./catalog.js";
 import { createClickHandler, createElement, createSpan, formatCount, formatDuration } from "./dom.js";
 import { loadQuery } from "./editor.js";
 import { MAX_PREVIEW_ROWS, claimResultPanel, clearResult, showError, showResult } from "./result.js";
+import { createSampleLoader } from "./sample.js";
 import { readResult } from "./votable.js";
 
 const FORMATS = { VOTable: "votable", CSV: "csv", TSV: "tsv", FITS: "fits", Parquet: "parquet" };
@@ -19,11 +20,15 @@ function describeJob({ phase, progress, row_count, creation_time, end_time }) {
   if (phase === "COMPLETED" && end_time) {
     return `${formatCount(row_count, "row")} in ${formatDuration(Date.parse(end_time) - Date.parse(creation_time))}`;
   }
-  if (progress?.queue_position) return `position ${progress.queue_position}`;
-  if (!progress?.planned_unit_count) return "";
-  const percent = Math.floor((100 * progress.completed_unit_count) / progress.planned_unit_count);
-  const estimate = progress.estimated_completion;
-  return `${percent}%` + (estimate ? `, about ${formatDuration(Date.parse(estimate) - Date.now())} left` : "");
+  return describeProgress(progress);
+}
+
+/** @type {(progress: Progress | null | undefined) => string} */
+export function describeProgress(progress) {
+  if (!progress?.queue_position && !progress?.planned_unit_count) return "";
+  const { queue_position, completed_unit_count, planned_unit_count, estimated_completion } = progress;
+  const state = queue_position ? `position ${queue_position}` : `${Math.floor((100 * completed_unit_count) / planned_unit_count)}%`;
+  return state + (estimated_completion ? `, about ${formatDuration(Date.parse(estimated_completion) - Date.now())} left` : "");
 }
 
 /** Shows the first of as many parts as make each fit the preview. @type {(job: Job) => Promise<void>} */
@@ -34,7 +39,9 @@ async function previewResult(job) {
   const ownsPanel = claimResultPanel("Loading…");
   try {
     const result = await readResult(await sendRequest(`tap/async/${job.id}/results/${name}?RESPONSEFORMAT=votable/b2`));
-    if (ownsPanel()) showResult(result, origin, "truncated by the job's MAXREC");
+    const body = new URLSearchParams({ QUERY: `SELECT * FROM myjobs."${job.id}"` });
+    const loadSample = partCount > 1 ? createSampleLoader(body, result.fields.length) : null;
+    if (ownsPanel()) showResult(result, origin, "truncated by the job's MAXREC", loadSample);
   } catch (error) {
     if (!ownsPanel()) return;
     clearResult(`The result of job ${job.id} could not be read.`);

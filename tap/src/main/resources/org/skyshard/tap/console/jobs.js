@@ -7,6 +7,7 @@ import { createJobCard, isActive } from "./job-card.js";
 import { showScan } from "./sky-map.js";
 
 const PAGE_SIZE = 20;
+const MAX_PINNED_ENDED_COUNT = 3;
 const MAX_STORED_ID_COUNT = 500;
 /** Includes the path, because one proxy may serve several clusters. */
 const STORAGE_KEY = `skyshard.jobs:${location.pathname}`;
@@ -17,10 +18,12 @@ const placeholder = createElement("p", { className: "muted" }, "No jobs yet.");
 
 /** @type {Map<string, ReturnType<typeof createJobCard>>} */
 let cardsById = new Map();
-/** The anonymous user's jobs that no longer change. @type {Map<string, Job>} */
+/** The individually fetched jobs that no longer change. @type {Map<string, Job>} */
 const finishedJobs = new Map();
 let shownCount = PAGE_SIZE;
 let activeCount = 0;
+/** The jobs that this page has seen active, and that still are or that ended beyond the page of newest jobs. @type {Set<string>} */
+let watchedIds = new Set();
 /** @type {() => void} */
 let notifyChange = () => {};
 
@@ -36,7 +39,8 @@ export const hasActiveJob = () => activeCount > 0;
 const readStoredIds = () => JSON.parse(localStorage.getItem(STORAGE_KEY) ?? "[]");
 
 /** @type {(ids: string[]) => void} */
-const storeIds = ids => localStorage.setItem(STORAGE_KEY, JSON.stringify(ids.slice(0, MAX_STORED_ID_COUNT)));
+const storeIds = ids =>
+  localStorage.setItem(STORAGE_KEY, JSON.stringify(ids.filter((id, index) => index < MAX_STORED_ID_COUNT || watchedIds.has(id))));
 
 /** A shared server lists no jobs for anonymous users, so the browser keeps their IDs. @param {string} id @returns {void} */
 export function rememberJob(id) {
@@ -56,21 +60,28 @@ async function fetchStoredJob(id) {
   }
 }
 
-/** Returns all active jobs and, if there are so many, more than `shownCount` jobs, newest first. @type {(user: User) => Promise<Job[]>} */
+/** Returns all active and watched jobs and, if there are so many, more than `shownCount` jobs, newest first. @type {(user: User) => Promise<Job[]>} */
 async function fetchJobs(user) {
   if (user.anonymous && !user.operator) return (await Promise.all(readStoredIds().map(fetchStoredJob))).flat();
   const newest = /** @type {Job[]} */ (await fetchStatus(`api/jobs?LAST=${shownCount + 1}`));
-  const active = /** @type {Job[]} */ (newest.length > shownCount ? await fetchStatus("api/jobs?PHASE=QUEUED&PHASE=EXECUTING") : []);
-  return [...new Map([...newest, ...active].map(job => [job.id, job])).values()];
+  if (newest.length <= shownCount) return newest;
+  const active = /** @type {Job[]} */ (await fetchStatus("api/jobs?PHASE=QUEUED&PHASE=EXECUTING"));
+  const jobsById = new Map([...newest, ...active].map(job => [job.id, job]));
+  const ended = await Promise.all([...watchedIds].filter(id => !jobsById.has(id)).map(fetchStoredJob));
+  return [...jobsById.values(), ...ended.flat()].sort((first, second) => Date.parse(second.creation_time) - Date.parse(first.creation_time));
 }
 
 /** @param {User} user @returns {Promise<void>} */
 export async function refreshJobs(user) {
   const allJobs = await fetchJobs(user);
-  // A job that was shown while it ran stays in the list when it ends.
-  shownCount = Math.max(shownCount, allJobs.findLastIndex(isActive) + 1);
-  const jobs = allJobs.slice(0, shownCount);
-  olderButton.hidden = jobs.length === allJobs.length && !(jobs.length > PAGE_SIZE && isActive(jobs[jobs.length - 1]));
+  // Older jobs that are active come first, where they are in view, followed by those of them that ended last.
+  const olderJobs = allJobs.slice(shownCount);
+  const endedJobs = olderJobs.filter(job => job.end_time && watchedIds.has(job.id))
+    .sort((first, second) => Date.parse(second.end_time ?? "") - Date.parse(first.end_time ?? ""));
+  const pinnedJobs = [...olderJobs.filter(isActive), ...endedJobs.slice(0, MAX_PINNED_ENDED_COUNT)];
+  const jobs = [...pinnedJobs, ...allJobs.slice(0, shownCount)];
+  watchedIds = new Set([...pinnedJobs, ...jobs.filter(isActive)].map(job => job.id));
+  olderButton.hidden = allJobs.length <= shownCount;
   activeCount = jobs.filter(isActive).length;
   cardsById = new Map(jobs.map(job => {
     const card = cardsById.get(job.id) ?? createJobCard(job, () => {
@@ -81,7 +92,7 @@ export async function refreshJobs(user) {
     return [job.id, card];
   }));
   updateChildren(container, jobs.length ? [...cardsById.values()].map(card => card.element) : [placeholder]);
-  const executing = jobs.find(job => job.phase === "EXECUTING");
+  const executing = allJobs.find(job => job.phase === "EXECUTING");
   showScan(executing ? await fetchStatus(`api/jobs/${executing.id}`) : null);
 }
 

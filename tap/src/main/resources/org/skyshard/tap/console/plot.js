@@ -1,6 +1,6 @@
 // @ts-check
 // A scatter plot of two numeric columns, or a histogram of one.
-/** @import {Field, Result} from "./api.js" */
+/** @import {Field, Result, SampleLoader} from "./api.js" */
 /** @typedef {{minimum: number, maximum: number, logarithmic: boolean, toPixel: (value: number) => number}} Axis */
 import { formatCount, getElement } from "./dom.js";
 
@@ -10,6 +10,7 @@ const MARGIN = { label: 34, right: 24, top: 12, bottom: 48 };
 const FONT = "12px system-ui, sans-serif";
 const COLORS = { data: "#5ec8f8", grid: "#273350", text: "#93a1bf" };
 
+const plotBox = getElement("plot", HTMLDivElement);
 const canvas = getElement("plot-canvas", HTMLCanvasElement);
 const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
 const xColumn = getElement("plot-x", HTMLSelectElement);
@@ -19,9 +20,15 @@ const note = getElement("plot-note", HTMLElement);
 let fields = [];
 /** @type {?Result} */
 let result = null;
+/** @type {?SampleLoader} */
+let loadSample = null;
+/** The sample of the plotted columns. Without `rows`, `message` gives the reason. @type {?{columns: number[], request: AbortController, rows: ?Result, message: string}} */
+let sample = null;
 
-/** Keeps the chosen axes if the new result has the same columns. @type {(newResult: ?Result) => void} */
-export function setPlotData(newResult) {
+/** Keeps the chosen axes if the new result has the same columns. @type {(newResult: ?Result, newLoader: ?SampleLoader) => void} */
+export function setPlotData(newResult, newLoader) {
+  discardSample();
+  loadSample = newLoader;
   result = newResult;
   if (result && JSON.stringify(result.fields) !== JSON.stringify(fields)) {
     fields = result.fields;
@@ -34,6 +41,25 @@ export function setPlotData(newResult) {
     yColumn.value = String(measurements[1] ?? "");
   }
   drawPlot();
+}
+
+/** @returns {void} */
+function discardSample() {
+  sample?.request.abort();
+  sample = null;
+}
+
+/** Returns the sample of `columns`, and requests it if there is none. @type {(loader: SampleLoader, columns: number[]) => NonNullable<typeof sample>} */
+function getSample(loader, columns) {
+  const previous = sample;
+  if (previous && columns.every(column => previous.columns.includes(column))) return previous;
+  discardSample();
+  const next = (sample = { columns, request: new AbortController(), rows: null, message: "Sampling the whole result…" });
+  void loader(columns, next.request.signal)
+    .then(rows => ({ rows, message: `A uniform sample of ${formatCount(rows.rowCount, "row")} of the whole result` }),
+      error => ({ message: `The sample failed: ${error.message}` }))
+    .then(outcome => Object.assign(next, outcome) === sample && drawPlot());
+  return next;
 }
 
 /** @type {(id: string) => boolean} */
@@ -147,22 +173,30 @@ function drawPlot() {
   canvas.width = canvas.clientWidth * devicePixelRatio;
   canvas.height = canvas.clientHeight * devicePixelRatio;
   note.textContent = "";
-  if (!result?.rowCount || xColumn.value === "") return;
+  // A sample costs a scan, so it runs only while the plot is shown.
+  if (plotBox.hidden && !sample?.rows) discardSample();
+  if (plotBox.hidden || !result?.rowCount || xColumn.value === "") return;
+  const columns = [xColumn.value, yColumn.value].filter(Boolean).map(Number);
+  const source = loadSample && getSample(loadSample, [...new Set(columns)]);
+  const rows = source ? source.rows : result;
+  note.textContent = note.title = source?.message ?? "";
+  if (!rows) return;
+  const [xData, yData] = columns.map(column => readValues(rows, source ? source.columns.indexOf(column) : column));
   context.scale(devicePixelRatio, devicePixelRatio);
   context.font = FONT;
   const [right, bottom] = [canvas.clientWidth - MARGIN.right, canvas.clientHeight - MARGIN.bottom];
-  const xValues = applyScale(readValues(result, Number(xColumn.value)), "x");
+  const xValues = applyScale(xData, "x");
   const bins = yColumn.value === "" ? countBins(xValues) : null;
-  const yValues = applyScale(bins?.counts ?? readValues(result, Number(yColumn.value)), "y");
+  const yValues = applyScale(bins?.counts ?? yData, "y");
   const omittedCount = xValues.filter((value, index) => !Number.isFinite(value) || !(bins || Number.isFinite(yValues[index]))).length;
-  if (omittedCount) note.textContent = `${formatCount(omittedCount, "row")} not plotted: NULL, not finite, or not above 0 on a log axis`;
+  if (omittedCount) note.append(source ? " · " : "", `${formatCount(omittedCount, "row")} not plotted: NULL, not finite, or not above 0 on a log axis`);
   const baseline = isChecked("log-y") ? -0.3 : 0;
   const yAxis = createAxis(bins ? [baseline, ...yValues] : yValues, "y", bottom, MARGIN.top);
   const left = MARGIN.label + Math.max(0, ...createTicks(yAxis).map(tick => measureLabel(tick.label)));
   const xAxis = createAxis(bins ? [bins.start, bins.start + bins.width * bins.counts.length] : xValues, "x", left, right);
   drawAxes(xAxis, yAxis, left, right, bottom);
-  Object.assign(context, { fillStyle: COLORS.data, globalAlpha: bins || result.rowCount < 3000 ? 0.8 : 0.45 });
-  const size = result.rowCount < 300 ? 5 : 2;
+  Object.assign(context, { fillStyle: COLORS.data, globalAlpha: bins || rows.rowCount < 3000 ? 0.8 : 0.45 });
+  const size = rows.rowCount < 300 ? 5 : 2;
   // The canvas ignores rectangles with NaN or infinite coordinates, which omits NULLs.
   yValues.forEach((value, index) => {
     const y = yAxis.toPixel(value);
@@ -175,5 +209,5 @@ function drawPlot() {
   });
 }
 
-getElement("plot", HTMLDivElement).onchange = drawPlot;
+plotBox.onchange = drawPlot;
 new ResizeObserver(drawPlot).observe(getElement("plot-area", HTMLDivElement));

@@ -1,6 +1,6 @@
 // @ts-check
 // The result panel: status, errors, the table and the plot.
-/** @import {Result} from "./api.js" */
+/** @import {Progress, Result, SampleLoader} from "./api.js" */
 import { createElement, createSpan, createTabs, formatCount, getElement } from "./dom.js";
 import { setPlotData } from "./plot.js";
 
@@ -12,6 +12,7 @@ const MAX_BLOCK_CELL_COUNT = 25_000;
 
 const status = getElement("result-status", HTMLElement);
 const errorBox = getElement("error", HTMLPreElement);
+const progressBox = getElement("run-progress", HTMLElement);
 const tableBox = getElement("table", HTMLDivElement);
 
 let claimCount = 0;
@@ -26,10 +27,10 @@ createTabs("result-tabs", value => {
 /** Removes the previous result, so that it cannot be mistaken for the next one's. @param {string} message @returns {void} */
 export function clearResult(message) {
   status.replaceChildren(message);
-  errorBox.hidden = true;
+  errorBox.hidden = progressBox.hidden = true;
   tableBox.replaceChildren();
   lastRowObserver?.disconnect();
-  setPlotData(null);
+  setPlotData(null, null);
 }
 
 /** Clears the panel for a request. The returned function is true until a later request does so. @type {(message: string) => () => boolean} */
@@ -37,6 +38,14 @@ export function claimResultPanel(message) {
   const claimNumber = ++claimCount;
   clearResult(message);
   return () => claimNumber === claimCount;
+}
+
+/** @type {(text: string, progress: Progress | undefined) => void} */
+export function showProgress(text, progress) {
+  progressBox.hidden = false;
+  getElement("run-estimate", HTMLElement).textContent = text;
+  const plannedCount = progress?.planned_unit_count;
+  Object.assign(getElement("run-bar", HTMLProgressElement), { hidden: !plannedCount, max: plannedCount || 1, value: progress?.completed_unit_count ?? 0 });
 }
 
 /** @param {unknown} error @returns {void} */
@@ -49,9 +58,10 @@ export function showError(error) {
  * @param {Result} result
  * @param {string} origin how the result was obtained
  * @param {string} overflowWarning shown if MAXREC removed rows
+ * @param {?SampleLoader} loadSample null unless `result` is only the start of the rows to plot
  * @returns {void}
  */
-export function showResult(result, origin, overflowWarning) {
+export function showResult(result, origin, overflowWarning, loadSample) {
   const { fields, rowCount, readCells, release, overflow } = result;
   const shown = rowCount > MAX_TABLE_ROWS ? ` · the table shows ${MAX_TABLE_ROWS}` : "";
   clearResult(`${formatCount(rowCount, "row")}${release ? ` · release ${release}` : ""} · ${origin}${shown}`);
@@ -72,5 +82,5 @@ export function showResult(result, origin, overflowWarning) {
   lastRowObserver = new IntersectionObserver(entries => entries.some(entry => entry.isIntersecting) && appendRows());
   appendRows();
   tableBox.append(createElement("table", {}, createElement("thead", {}, createElement("tr", {}, ...header)), body));
-  setPlotData(result);
+  setPlotData(result, loadSample);
 }

@@ -19,8 +19,17 @@ export function showSchemas(schemas) {
     )));
   };
   filter.oninput = renderSchemas;
+  // A refresh keeps the sections that the user has opened or closed.
+  const openStates = new Map([...container.querySelectorAll("details")].map(section => [getSectionPath(section), section.open]));
+  const hasSameRelease = container.querySelector("summary")?.textContent === schemas[0]?.name;
   renderSchemas();
+  if (!hasSameRelease) return;
+  container.querySelectorAll("details").forEach(section => (section.open = openStates.get(getSectionPath(section)) ?? section.open));
 }
+
+/** @type {(section: Element) => string} */
+const getSectionPath = section =>
+  `${section.parentElement instanceof HTMLDetailsElement ? getSectionPath(section.parentElement) : ""}/${section.firstChild?.firstChild?.textContent}`;
 
 /** @type {(table: Table, searchText: string, expanded: boolean) => HTMLElement[]} */
 function renderTable(table, searchText, expanded) {

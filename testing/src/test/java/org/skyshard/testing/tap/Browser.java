@@ -4,6 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.logging.Level;
@@ -93,8 +94,8 @@ final class Browser implements AutoCloseable {
         return driver.executeScript(script, arguments);
     }
 
-    /** Sends one key-down event of Enter, as a keyboard does repeatedly while the key is held. */
-    void holdEnter(boolean withControl, boolean isRepeat) {
+    /** Sends one key-down event of Enter with a timestamp. {@code isRepeat} marks those of a held key. */
+    void pressEnter(boolean withControl, boolean isRepeat, Instant time) {
         driver.executeCdpCommand(
                 "Input.dispatchKeyEvent",
                 Map.of(
@@ -108,6 +109,8 @@ final class Browser implements AutoCloseable {
                         withControl ? "" : "\r",
                         "modifiers",
                         withControl ? 2 : 0,
+                        "timestamp",
+                        (double) time.toEpochMilli() / 1000,
                         "autoRepeat",
                         isRepeat));
     }

@@ -5,7 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -262,17 +264,13 @@ class ConsoleTest {
     @CsvSource({"#sql, 1 row", "#run, 1 row", "#submit, Submitted job"})
     void sendsOneRequestWhileEnterIsHeld(String selector, String expectedStatus) {
         browser.typeText("#sql", "SELECT 1");
-        browser.runScript("""
-                const send = fetch;
-                window.postCount = 0;
-                window.fetch = (path, options) => ((postCount += options.method === 'POST'), send(path, options));
-                document.querySelector(arguments[0]).focus();
-                """, selector);
+        recordIdempotencyKeys();
+        browser.runScript("document.querySelector(arguments[0]).focus()", selector);
         for (int index = 0; index < 3; index++) {
-            browser.holdEnter(selector.equals("#sql"), index > 0);
+            browser.pressEnter(selector.equals("#sql"), index > 0, Instant.now().plusSeconds(index));
             browser.waitForText("#result-status", expectedStatus);
         }
-        assertThat(browser.runScript("return postCount")).isEqualTo(1L);
+        assertThat(browser.runScript("return keys.length")).isEqualTo(1L);
     }
 
     @Test
@@ -369,6 +367,125 @@ class ConsoleTest {
         } finally {
             operator.deleteJob(jobId);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"#sql, 1 row", "#run, 1 row", "#submit, Submitted job"})
+    void sendsOneRequestWhenEnterIsPressedTwice(String selector, String expectedStatus) {
+        browser.typeText("#sql", "SELECT 1");
+        recordIdempotencyKeys();
+        browser.runScript("document.querySelector(arguments[0]).focus()", selector);
+        Instant startTime = Instant.now();
+        for (int offsetMillis : new int[] {0, 200, 2000}) {
+            browser.pressEnter(selector.equals("#sql"), false, startTime.plusMillis(offsetMillis));
+            browser.waitForText("#result-status", expectedStatus);
+        }
+        assertThat((List<?>) browser.runScript("return keys"))
+                .hasSize(2)
+                .doesNotHaveDuplicates()
+                .allSatisfy(key -> assertThat((String) key).matches("[0-9a-f]{32}"));
+    }
+
+    /** Only the last third of the sorted result has a NULL, so no prefix of 20,000 rows has one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"#run", "#submit"})
+    void plotsAUniformSampleOfALargeResult(String button) {
+        browser.typeText(
+                "#sql",
+                "WITH t (n, y) AS (VALUES (1, 1), (2, 2), (3, NULL))"
+                        + " SELECT ';', ra, y + 0, ra FROM dr1.object, t ORDER BY n; -- it's; sorted");
+        browser.clickElement(button);
+        if (button.equals("#submit")) {
+            browser.clickElement(".job .view");
+        }
+        browser.waitForText("#result-status", "20,000 rows");
+        browser.clickElement("#result-tabs [value=plot]");
+        browser.waitForText("#plot-note", "A uniform sample of 20,000 rows");
+        String omittedCount = browser.findElement("#plot-note").getText().replaceAll(".* · | rows not plotted.*|,", "");
+        // The mean is 6,667, and the standard deviation 54.
+        assertThat(Integer.parseInt(omittedCount)).isBetween(6200, 7100);
+    }
+
+    @Test
+    void showsTheProgressOfASynchronousScan() {
+        runQuery(SampleReleases.SLOW_QUERY);
+        browser.waitForText("#run-progress", "%, about");
+        assertThat(browser.findElement("#run-bar").isDisplayed()).isTrue();
+        browser.clickElement("#run");
+        browser.waitForText("#result-status", "Cancelled");
+        assertThat(browser.findElement("#run-progress").isDisplayed()).isFalse();
+    }
+
+    @Test
+    void reportsAStatementThatAReloadCancelled() {
+        signIn(userToken);
+        browser.waitForText("#account", "Sign out alice");
+        runQuery("CREATE TABLE mydb.slow AS SELECT * FROM (" + SampleReleases.SLOW_QUERY + ") AS t (total)");
+        browser.waitForText("#jobs", "EXECUTING");
+        browser.reloadPage();
+        browser.waitForText("#result-status", "Leaving the page cancelled the statement");
+        browser.reloadPage();
+        browser.waitForText("#result-status", "Run a query");
+    }
+
+    @Test
+    void followsThePersonalTablesOfAnotherClient() {
+        signIn(userToken);
+        browser.waitForText("#account", "Sign out alice");
+        browser.typeText("#schema-filter", "mydb");
+        try (TapClient user = new TapClient(url, Credentials.createBearer(userToken))) {
+            user.executeQuery(new TapQuery("CREATE TABLE mydb.external_table AS SELECT 1 AS mydb_column", "csv"))
+                    .readCsvRows();
+            browser.waitForText("#schema", "external_table");
+            user.executeQuery(new TapQuery("DROP TABLE mydb.external_table", "csv"))
+                    .readCsvRows();
+        }
+        await().atMost(Browser.TIMEOUT)
+                .until(() -> !browser.findElement("#schema").getText().contains("external_table"));
+    }
+
+    @Test
+    void keepsARunningJobAboveAPageOfNewerOnes() {
+        signIn(userToken);
+        try (TapClient user = new TapClient(url, Credentials.createBearer(userToken))) {
+            String jobId = user.submitJob(new TapQuery(SampleReleases.SLOW_QUERY, "csv"));
+            for (int index = 0; index < 25; index++) {
+                user.waitForJob(user.submitJob(new TapQuery("SELECT " + index, "csv")))
+                        .checkCompleted();
+            }
+            browser.waitForText("#jobs", "SELECT 24");
+            browser.waitForText(".job:first-child", jobId);
+            browser.clickElement(".job:first-child .abort");
+            browser.waitForText(".job:first-child", "ABORTED");
+            assertThat(browser.countElements(".job")).isEqualTo(21);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"#run", "#submit"})
+    void asksForAFileThatChangedAfterItWasAttached(String button) throws Exception {
+        Path file = Files.writeString(directory.resolve("edited.csv"), "id\n41\n");
+        Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(60)));
+        browser.findElement("#upload-file").sendKeys(file.toString());
+        runQuery("SELECT * FROM TAP_UPLOAD.upload");
+        browser.waitForText("#table tbody", "41");
+        Files.writeString(file, "id\n42\n");
+        browser.clickElement(button);
+        browser.waitForText("#error", "edited.csv has changed");
+        browser.findElement("#upload-file").sendKeys(file.toString());
+        runQuery("SELECT id FROM TAP_UPLOAD.upload");
+        browser.waitForText("#table tbody", "42");
+    }
+
+    private void recordIdempotencyKeys() {
+        browser.runScript("""
+                const send = fetch;
+                window.keys = [];
+                window.fetch = (path, options) => {
+                  if (options.method === 'POST') keys.push(options.headers.get('Idempotency-Key'));
+                  return send(path, options);
+                };
+                """);
     }
 
     /** Plots a query, and returns an expression's value for each call of a canvas method, whose arguments are {@code value, x}. */
