@@ -206,3 +206,15 @@ SELECT MAX(n) OVER () / 7 FROM (SELECT COUNT(*)::numeric AS n FROM visit)
 -- A comment may contain /* if no */ can belong to it.
 SELECT COUNT(*) FROM object /* data/*.csv */ WHERE dec > 0 /* /* */ AND ra > 10 /* c */
 = SELECT COUNT(*) FROM object WHERE dec > 0 AND ra > 10
+-- The domains of sciSQL's functions, on constants, on columns and in filters
+SELECT scisql_nanojanskyToAbMagSigma(-100, 10), scisql_nanojanskyToAbMagSigma(100, -10), scisql_nanojanskyToAbMagSigma(-100, -10), scisql_nanojanskyToAbMagSigma(100, 0), scisql_nanojanskyToAbMagSigma(1e-300, 1e300), scisql_abMagToNanojansky(-999), scisql_abMagToNanojansky(999), scisql_nanojanskyToAbMag(NULL)
+=SELECT NULL, NULL, NULL, 0::DOUBLE, NULL, NULL, 0::DOUBLE, NULL
+SELECT s, scisql_nanojanskyToAbMag(x), scisql_abMagToNanojansky(x) > 0, scisql_nanojanskyToAbMagSigma(x, 0), scisql_nanojanskyToAbMagSigma(100, x) FROM (SELECT DISTINCT s, CAST(s AS REAL) AS x FROM (VALUES ('Infinity'), ('-Infinity'), ('-100'), ('0'), ('100'), ('NaN')) v(s)) t
+=VALUES ('Infinity', NULL, NULL, NULL, NULL), ('-Infinity', NULL, NULL, NULL, NULL), ('-100', NULL, TRUE, NULL, NULL), ('0', NULL, TRUE, NULL, 0), ('100', 26.4::DOUBLE, TRUE, 0::DOUBLE, 1.085736204758::DOUBLE), ('NaN', NULL, NULL, NULL, NULL)
+WITH t AS (SELECT DISTINCT CAST(s AS REAL) AS x FROM (VALUES ('Infinity'), ('-Infinity'), ('-100'), ('0'), ('100')) v(s)) SELECT x FROM t WHERE scisql_nanojanskyToAbMag(x) < 30 UNION ALL SELECT x FROM t WHERE NOT scisql_nanojanskyToAbMagSigma(x, 10) >= 0.2 UNION ALL SELECT x FROM t WHERE scisql_abMagToNanojansky(x) < 1
+=VALUES (100::DOUBLE), (100), (100)
+SELECT COUNT(*) FROM detection WHERE scisql_nanojanskyToAbMagSigma(flux, 1) < 0.2 AND scisql_nanojanskyToAbMag(flux) BETWEEN 20 AND 40
+=SELECT COUNT(*) FROM detection WHERE flux > 5.428681023790648 AND flux <= 36307.8
+-- HEALPix indexes of the IVOA catalogue of user-defined functions
+SELECT ivo_healpix_index(0, 1, 1), ivo_healpix_index(17, POINT(1, 1)), ivo_healpix_index(17, 359, -1), ivo_healpix_index(17, -1, -1), ivo_healpix_index(17, NULL, 1), ivo_healpix_index(NULL, 1, 1)
+=SELECT 4, 81609757711, 73009064944, 73009064944, NULL, NULL

@@ -8,6 +8,7 @@ import org.skyshard.common.schema.GeometryType;
 import org.skyshard.plan.Function;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.InvalidCallException;
 
@@ -33,6 +34,9 @@ final class EpochPropagation {
                     + " argument(s)");
         }
         values.replaceAll(value -> Coercions.toDouble(name, value));
+        if (name.startsWith("IVO_")) {
+            requirePositionAndEpochs(name, values);
+        }
         Scalar scale = apply(
                 Function.MULTIPLY, apply(Function.SUBTRACT, values.get(7), values.get(6)), RADIANS_PER_MILLIARCSECOND);
         Scalar radialMotion =
@@ -49,5 +53,20 @@ final class EpochPropagation {
     /** A NULL {@code motion} counts as zero. */
     private static Scalar computeDisplacement(Scalar motion, Scalar scale) {
         return apply(Function.MULTIPLY, apply(Function.COALESCE, motion, ZERO), scale);
+    }
+
+    /** The IVOA defines a NULL position or epoch as an error. The check wraps all four, so that folding a NULL literal cannot remove it. */
+    private static void requirePositionAndEpochs(String name, List<Scalar> values) {
+        List<Integer> indexes = List.of(0, 1, 6, 7);
+        Scalar hasNull = Scalars.combine(
+                Function.OR,
+                indexes.stream()
+                        .map(index -> Scalars.createPredicate(Function.IS_NULL, values.get(index)))
+                        .toList());
+        String message = name
+                + " needs ra, dec, epoch and target_epoch, but one is NULL; use EPOCH_PROP_POS to get NULL instead";
+        for (int index : indexes) {
+            values.set(index, Scalars.createFailure(hasNull, message, values.get(index)));
+        }
     }
 }

@@ -20,11 +20,6 @@ import org.skyshard.planner.typing.TimestampFunctions;
 
 /** The named scalar functions other than geometry and RAND. */
 final class ScalarFunctions {
-    /** The AB magnitude of one nanojansky. */
-    private static final Constant NANOJANSKY_ZERO_POINT = Constant.of(31.4);
-
-    private static final Constant MAGNITUDES_PER_RELATIVE_FLUX = Constant.of(2.5 / StrictMath.log(10));
-
     private record Definition(
             int minimumArguments, int maximumArguments, BiFunction<String, List<Scalar>, Scalar> binding) {}
 
@@ -156,28 +151,11 @@ final class ScalarFunctions {
                         Coercions.toBigint(name, arguments.get(0)),
                         Coercions.toDouble(name, arguments.get(1)),
                         Coercions.toDouble(name, arguments.get(2))));
-        define("FLUX_TO_MAGNITUDE FLUX_TO_MAG", 1, 2, (name, arguments) -> {
-            Scalar logarithm = Scalars.apply(Function.LOG10, Coercions.toDouble(name, arguments.getFirst()));
-            return Scalars.apply(
-                    Function.SUBTRACT,
-                    getZeroPoint(name, arguments),
-                    Scalars.apply(Function.MULTIPLY, logarithm, Constant.of(2.5)));
-        });
-        define("MAGNITUDE_TO_FLUX MAG_TO_FLUX", 1, 2, (name, arguments) -> {
-            Scalar difference = Scalars.apply(
-                    Function.SUBTRACT, getZeroPoint(name, arguments), Coercions.toDouble(name, arguments.getFirst()));
-            return Scalars.apply(
-                    Function.POWER, Constant.of(10.0), Scalars.apply(Function.DIVIDE, difference, Constant.of(2.5)));
-        });
-        define("SCISQL_NANOJANSKYTOABMAG", 1, 1, getDefinition("FLUX_TO_MAG").binding());
-        define("SCISQL_ABMAGTONANOJANSKY", 1, 1, getDefinition("MAG_TO_FLUX").binding());
-        define("SCISQL_NANOJANSKYTOABMAGSIGMA", 2, 2, (name, arguments) -> {
-            Scalar relativeError = Scalars.apply(
-                    Function.DIVIDE,
-                    Coercions.toDouble(name, arguments.get(1)),
-                    Coercions.toDouble(name, arguments.get(0)));
-            return Scalars.apply(Function.MULTIPLY, relativeError, MAGNITUDES_PER_RELATIVE_FLUX);
-        });
+        define("FLUX_TO_MAGNITUDE FLUX_TO_MAG", 1, 2, PhotometryFunctions::bindMagnitude);
+        define("MAGNITUDE_TO_FLUX MAG_TO_FLUX", 1, 2, PhotometryFunctions::bindFlux);
+        define("SCISQL_NANOJANSKYTOABMAG", 1, 1, PhotometryFunctions::bindSciSqlMagnitude);
+        define("SCISQL_ABMAGTONANOJANSKY", 1, 1, PhotometryFunctions::bindSciSqlFlux);
+        define("SCISQL_NANOJANSKYTOABMAGSIGMA", 2, 2, PhotometryFunctions::bindSciSqlMagnitudeError);
     }
 
     private ScalarFunctions() {}
@@ -248,10 +226,6 @@ final class ScalarFunctions {
     private static Scalar bindTrim(String name, Function function, List<Scalar> arguments) {
         List<Scalar> strings = toStrings(name, arguments);
         return Scalars.apply(function, strings.getFirst(), strings.size() == 1 ? Constant.of(" ") : strings.get(1));
-    }
-
-    private static Scalar getZeroPoint(String name, List<Scalar> arguments) {
-        return arguments.size() == 1 ? NANOJANSKY_ZERO_POINT : Coercions.toDouble(name, arguments.get(1));
     }
 
     private static void defineOnDoubles(String names, Function function, int argumentCount) {
