@@ -8,4 +8,5 @@
 - **Limit:** Columns that `*` stands for are not separated from an earlier item. A cast to a value's own type is no other key, as in PostgreSQL,
   but here that includes `NUMERIC` for a `DOUBLE`, and `TEXT` for a `VARCHAR`. Aliases separate them.
 - **Cost:** The select list of such a query is bound twice.
+- **Replaced** by [keys with an identity](../grouping-key-identity.md).
 - **Test:** `aggregates.sql`.

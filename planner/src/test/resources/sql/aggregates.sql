@@ -104,3 +104,35 @@ SELECT 1 AS a, a + flags AS b, a * 0.5, COUNT(*) FROM object GROUP BY CUBE (a, b
 = SELECT a, b, a * 0.5, COUNT(*) FROM (SELECT 1 AS a, 1 + flags AS b FROM object) GROUP BY CUBE (a, b)
 SELECT TRUE AS a, COUNT(*) FROM object GROUP BY ROLLUP (a)
 = SELECT a, COUNT(*) FROM (SELECT TRUE AS a FROM object) GROUP BY ROLLUP (a)
+-- A key is resolved before an IN list is folded, and no other expression with its value is that key.
+SELECT 1 + 1 AS a, 2 IN (a, 3), 2 IN (1 + 1, 3), 3 IN (a + 1, 4), a IN (SELECT flags FROM object) FROM object GROUP BY ROLLUP (a)
+= SELECT a, 2 IN (a, 3), 2 IN (a, 3), 3 IN (a + 1, 4), a IN (SELECT flags FROM object) FROM (VALUES (2), (NULL)) t(a)
+SELECT 2 AS a, 2 AS b, COALESCE(2, 2), COALESCE(2), CASE WHEN TRUE THEN 2 ELSE 2 END, CAST(2 AS BIGINT), +b FROM object GROUP BY CUBE (a, b)
+= SELECT a, b, 2, 2, 2, 2, b FROM (SELECT 2 AS a, 2 AS b) GROUP BY CUBE (a, b)
+SELECT flags, CAST(flags AS DOUBLE), flags + 0.5, COUNT(*) FROM object GROUP BY CUBE (1, 2)
+= SELECT a, b, a + 0.5::DOUBLE, COUNT(*) FROM (SELECT flags AS a, flags::DOUBLE AS b FROM object) GROUP BY CUBE (a, b)
+SELECT flags + 1 AS a, flags + 1 AS b, +b, ROUND(b), CAST(b AS BIGINT) FROM object GROUP BY CUBE (a, b)
+= SELECT a, b, b, b, b FROM (SELECT flags + 1 AS a, flags + 1 AS b FROM object) GROUP BY CUBE (a, b)
+SELECT class AS a, *, COUNT(*) FROM (SELECT class FROM object) t GROUP BY CUBE (1, 2)
+= SELECT a, b, COUNT(*) FROM (SELECT class AS a, class AS b FROM object) GROUP BY CUBE (a, b)
+SELECT 1, 1 FROM object GROUP BY CUBE (1, 2) ORDER BY 2, 1
+= VALUES (1, 1), (NULL, 1), (1, NULL), (NULL, NULL)
+SELECT 2 AS a, 2 AS b, NULL AS c, NULL AS d, GROUPING(a, b, c, d), NTILE(b) OVER (ORDER BY GROUPING(a, c, d)) FROM object GROUP BY b, ROLLUP (a, c, d)
+= VALUES (2, 2, NULL, NULL, 0, 1), (2, 2, NULL, NULL, 1, 1), (2, 2, NULL, NULL, 3, 2), (NULL, 2, NULL, NULL, 11, 2)
+SELECT 2 AS a, a IN (SELECT 2) AS b, NOT b AS c FROM object GROUP BY CUBE (a, c)
+= VALUES (2, TRUE, FALSE), (2, TRUE, NULL), (NULL, NULL, FALSE), (NULL, NULL, NULL)
+SELECT DISTINCT GROUPING(class) FROM object GROUP BY ROLLUP (class) ORDER BY GROUPING(class)
+-- The alias of a constant key is valid inside another key, and converts as its literal does.
+SELECT 2 AS a, ROUND(ra, a), ROUND(ra, a) + 1, GROUPING(ROUND(ra, a)) FROM object GROUP BY CUBE (a, ROUND(ra, 2))
+= SELECT a, b, b + 1, GROUPING(b) FROM (SELECT 2 AS a, ROUND(ra, 2) AS b FROM object) GROUP BY CUBE (a, b)
+SELECT 2 AS a, COUNT(*) FROM object GROUP BY CUBE (a, flags IN (a, 3)) HAVING flags IN (a, 3)
+= SELECT a, COUNT(*) FROM (SELECT 2 AS a FROM object WHERE flags IN (2, 3)) GROUP BY CUBE (a)
+SELECT 'year' AS u, YEAR(DATE_TRUNC(u, MJD_TO_TIMESTAMP(60000 + ra * 0))) FROM object GROUP BY ROLLUP (u, DATE_TRUNC(u, MJD_TO_TIMESTAMP(60000 + ra * 0)))
+= VALUES ('year', 2023), ('year', NULL), (NULL, NULL)
+SELECT '2024-03-01' AS a, '7' AS b, a < TIMESTAMP '2025-01-01 00:00:00', MONTH(a), b IN (7, 8) FROM object GROUP BY ROLLUP (a, b)
+= VALUES ('2024-03-01', '7', TRUE, 3, TRUE), ('2024-03-01', NULL, TRUE, 3, NULL), (NULL, NULL, NULL, NULL, NULL)
+-- The components of a geometry are keys of their own, and a key keeps its coordinate system.
+SELECT x, COORD1(p), y, z FROM (SELECT POINT(ra, 2) AS p, ra AS x, COORD1(p) AS y, COORD2(p) + 1 AS z FROM object GROUP BY CUBE (p, x)) t
+= SELECT x, p, p, p * 0 + 3 FROM (SELECT ra AS p, ra AS x FROM object) GROUP BY CUBE (p, x)
+SELECT COUNT(*) FROM (SELECT GALACTIC_L(ra, dec) AS x, GALACTIC_B(ra, dec) AS y, DISTANCE(POINT(x, y), POINT(ra, dec)) + DISTANCE(POINT(x + 0, y + 0), POINT(ra, dec)) AS d FROM object GROUP BY ROLLUP ((ra, dec, x, y))) t WHERE d > 1e-6
+= SELECT 0

@@ -1,6 +1,5 @@
 package org.skyshard.testing;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
@@ -66,24 +65,6 @@ class KnownIssuesTest {
             }
             fail("an edited file was refused", failure);
         }
-    }
-
-    @Test
-    @ExpectedToFail(value = "WRONG36", withExceptions = AssertionError.class)
-    void distinguishesAConstantKeyFromOtherConstantsInTheTotal() throws IOException {
-        startCluster(1, Map.of());
-        generateRelease(100);
-        String sql = "SELECT COUNT(b) FROM (SELECT 1 + 1 AS a, 2 IN (a, 3) AS b FROM object GROUP BY ROLLUP (a)) AS t";
-        assertThat(client.executeQuery(new TapQuery(sql, "csv")).readCsvRows().getLast())
-                .containsExactly("1");
-    }
-
-    @Test
-    @ExpectedToFail(value = "FAIL32", withExceptions = AssertionError.class)
-    void acceptsTheAliasOfAConstantKeyInsideAnotherKey() throws IOException {
-        startCluster(1, Map.of());
-        generateRelease(100);
-        assertAnswered("SELECT 2 AS a, ROUND(ra, a) FROM object GROUP BY ROLLUP (a, ROUND(ra, 2))", "GROUP BY");
     }
 
     private static String formatFitsHeader(String cards) {

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlCall;
@@ -33,6 +34,7 @@ final class ExpressionBinder {
     private final QueryBinder queries;
     private final Scope scope;
     private final GeometryBinder geometries = new GeometryBinder(this);
+    private final KeyReferences keyReferences = new KeyReferences(this);
     private final Set<SqlNode> activeAliases = Collections.newSetFromMap(new IdentityHashMap<>(2));
     private int depth;
 
@@ -65,7 +67,16 @@ final class ExpressionBinder {
         return scope;
     }
 
+    KeyReferences getKeyReferences() {
+        return keyReferences;
+    }
+
     Scalar bind(SqlNode node) {
+        SelectList.Output key = keyReferences.findOutput(node);
+        if (key != null) {
+            queries.getNumericCasts().recordReference(key.value());
+            return key.value();
+        }
         QueryLimits.EXPRESSION_DEPTH.check(++depth);
         Scalar value = reportAt(node, () -> switch (node) {
             case SqlIdentifier identifier -> bindIdentifier(identifier);
@@ -80,6 +91,7 @@ final class ExpressionBinder {
         if (node instanceof SqlCall) {
             scope.boundCalls.put(node, value);
         }
+        keyReferences.recordValue(node, value);
         return value;
     }
 
@@ -111,6 +123,11 @@ final class ExpressionBinder {
     /** Returns the field whose name and annotations describe {@code value}, which is the bound {@code node}; null if there is none. */
     @Nullable
     Field findSource(SqlNode node, Scalar value) {
+        if (keyReferences.findOutput(node) != null) {
+            return keyReferences
+                    .bindOverInput(() -> Optional.ofNullable(findSource(node, bind(node))))
+                    .orElse(null);
+        }
         if (node instanceof SqlIdentifier identifier) {
             Field field = findField(identifier);
             return field != null && field.column() == value
@@ -182,7 +199,8 @@ final class ExpressionBinder {
 
     /** Returns the placeholder of a node's deferred value. {@code signature} lists what distinguishes it from other values of its kind. */
     Column defer(SqlNode node, ValueType type, DeferredValue value, Supplier<List<Scalar>> signature) {
-        Column placeholder = scope.deferredNodes.computeIfAbsent(node, _ -> new Column(type));
+        Column placeholder = (keyReferences.isActive() ? scope.groupedDeferredNodes : scope.deferredNodes)
+                .computeIfAbsent(node, _ -> new Column(type));
         addDeferredValue(placeholder, value, signature);
         return placeholder;
     }
@@ -200,11 +218,9 @@ final class ExpressionBinder {
         if (identifier.isStar()) {
             throw new InvalidCallException("* is valid only in a select list and in COUNT(*)");
         }
-        Scalar aliasedValue = mapAlias(identifier, node -> scope.separateKeys.getOrDefault(node, bind(node)));
+        Scalar aliasedValue = mapAlias(identifier, this::bind);
         if (aliasedValue != null) {
-            return aliasedValue instanceof Constant && scope.clause != Clause.AGGREGATE_ARGUMENT
-                    ? scope.constantKeyReferences.getOrDefault(aliasedValue, aliasedValue)
-                    : aliasedValue;
+            return aliasedValue;
         }
         Field field = findField(identifier);
         if (field != null) {
@@ -266,8 +282,10 @@ final class ExpressionBinder {
         if (GeometryBinder.isDefined(name)) {
             return geometries.bindCall(name, call);
         }
+        if (GroupingBinder.isGroupingCall(call)) {
+            return GroupingBinder.bindGroupingCall(this, call);
+        }
         return switch (name) {
-            case "GROUPING", "GROUPING_ID" -> GroupingBinder.bindGroupingCall(this, call);
             case "IN_UNIT" -> new UnitBinder(this).bindConversion(call);
             case "RAND", "RANDOM" -> {
                 Coercions.checkArgumentCount(name, call.operandCount(), 0, 1);

@@ -167,6 +167,10 @@ final class GeometryBinder {
     /** Returns the geometry that a constructor call or a column reference denotes, or null for any other node. */
     @Nullable
     Geometry findGeometry(SqlNode node) {
+        SelectList.Output key = expressions.getKeyReferences().findOutput(node);
+        if (key != null) {
+            return key.geometry();
+        }
         if (node instanceof SqlIdentifier identifier) {
             Field field = expressions.findField(identifier);
             return field == null ? expressions.mapAlias(identifier, this::findGeometry) : field.geometry();

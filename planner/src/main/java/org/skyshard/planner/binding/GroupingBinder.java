@@ -1,19 +1,16 @@
 package org.skyshard.planner.binding;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Aggregation;
@@ -25,175 +22,106 @@ import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
-import org.skyshard.planner.syntax.QueryLimits;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.InvalidCallException;
 
-/** Binds GROUP BY, with ROLLUP, CUBE and GROUPING SETS, and builds the aggregation of one SELECT. */
+/** Builds the aggregation of one SELECT, and binds GROUPING. */
 final class GroupingBinder {
-    /** A call of GROUPING. */
-    record GroupingCall(SqlCall node, List<Scalar> arguments) {}
-
     private final Scope scope;
-    private final SelectList selectList;
-    private final Map<Scalar, Column> keyColumns = new LinkedHashMap<>();
-    /** The keys that have RAND or a subquery, by their signatures. */
-    private final Map<Scalar, Scalar> deferredKeys = new HashMap<>();
+    private final GroupingKeys keys;
 
-    private final Set<Scalar> writtenOutKeys = new HashSet<>();
-    private final Set<SelectList.Item> groupedItems = new HashSet<>();
-    private List<Set<Scalar>> groupingSets = List.of(Set.of());
-
-    GroupingBinder(ExpressionBinder expressions, SelectList selectList) {
-
-        this.scope = expressions.getScope();
-        this.selectList = selectList;
+    GroupingBinder(Scope scope, GroupingKeys keys) {
+        this.scope = scope;
+        this.keys = keys;
     }
 
-    static Column bindGroupingCall(ExpressionBinder expressions, SqlCall call) {
-        Scope scope = expressions.getScope();
-        if (!scope.clause.allowsAggregates) {
-            throw new InvalidCallException("GROUPING is not allowed in " + scope.clause.description);
+    static boolean isGroupingCall(SqlCall call) {
+        String name = ExpressionBinder.getFunctionName(call);
+        return name.equals("GROUPING") || name.equals("GROUPING_ID");
+    }
+
+    static Scalar bindGroupingCall(ExpressionBinder expressions, SqlCall call) {
+        Clause clause = expressions.getScope().clause;
+        GroupingKeys keys = expressions.getKeyReferences().getKeys();
+        if (keys == null || !clause.allowsAggregates) {
+            throw new InvalidCallException("GROUPING is not allowed in " + clause.description);
         }
         Coercions.checkArgumentCount("GROUPING", call.operandCount(), 1, Long.SIZE - 1);
-        Column placeholder = new Column(ValueType.BIGINT);
-        scope.groupingCalls.put(placeholder, new GroupingCall(call, expressions.bindAll(call.getOperandList())));
-        return placeholder;
-    }
-
-    void bindGroupBy(SqlNodeList items) {
-        groupingSets = List.of(Set.of());
-        boolean distinct = items.size() == 1 && items.get(0).getKind() == SqlKind.GROUP_BY_DISTINCT;
-        for (SqlNode item : distinct ? ((SqlCall) items.get(0)).getOperandList() : items) {
-            groupingSets = multiply(groupingSets, bindItem(item));
-        }
-        if (distinct) {
-            groupingSets = groupingSets.stream().distinct().toList();
-        }
-    }
-
-    /**
-     * Gives select list items with equal values a key each, since a grouping set can omit one of them. A key that GROUP BY writes out
-     * denotes the first item. Also records the constant keys that a set may omit.
-     * Returns true if GROUP BY and the select list must be bound again.
-     */
-    boolean separateEqualKeys(List<SelectList.Output> outputs) {
-        Map<Scalar, Scalar> lastKeys = new HashMap<>();
-        Set<Scalar> earlierValues = new HashSet<>();
-        for (int index = 0; groupingSets.size() > 1 && index < outputs.size(); index++) {
-            SelectList.Item item = selectList.getItems().get(index);
-            Scalar value = outputs.get(index).value();
-            boolean isWrittenOut = earlierValues.add(value) && writtenOutKeys.contains(value);
-            if ((isWrittenOut || groupedItems.contains(item))
-                    && outputs.get(index).geometry() == null) {
-                // COALESCE of one argument changes no value, but is another expression.
-                Scalar key = lastKeys.merge(value, value, (last, _) -> Scalars.apply(Function.COALESCE, last));
-                if (key != value && item.node() != null) {
-                    scope.separateKeys.put(item.node(), key);
-                }
-            } else if (item.node() instanceof SqlLiteral
-                    && !writtenOutKeys.contains(value)
-                    && groupingSets.stream().anyMatch(keys -> keys.contains(value))) {
-                // A literal that is no key keeps its value in all sets, although another item with that value is one.
-                scope.separateKeys.put(item.node(), Scalars.createCase(Constant.TRUE, value, value));
+        long[] masks = new long[keys.getSets().size()];
+        for (SqlNode operand : call.getOperandList()) {
+            GroupingKey key = expressions.getKeyReferences().findKey(operand);
+            if (key == null) {
+                throw new InvalidCallException("the arguments of GROUPING must be GROUP BY expressions");
             }
+            Arrays.setAll(
+                    masks,
+                    index -> masks[index] << 1 | (keys.getSets().get(index).contains(key.ordinal()) ? 0 : 1));
         }
-        for (SelectList.Output output : outputs) {
-            if (output.value() instanceof Constant key
-                    && !key.equals(Constant.createNull(key.type()))
-                    && groupingSets.stream().anyMatch(keys -> keys.contains(key))
-                    && groupingSets.size() > 1
-                    && (!scope.separateKeys.isEmpty() || !groupingSets.stream().allMatch(keys -> keys.contains(key)))) {
-                scope.constantKeyReferences.put(key, Scalars.apply(Function.COALESCE, key, key));
+        List<Scalar> branches = new ArrayList<>();
+        for (int index = 0; index < masks.length; index++) {
+            if (index < masks.length - 1) {
+                branches.add(Scalars.createPredicate(Function.EQUAL, keys.getSetIndex(), Constant.of((long) index)));
             }
+            branches.add(Constant.of(masks[index]));
         }
-        return !scope.separateKeys.isEmpty() || !scope.constantKeyReferences.isEmpty();
+        return branches.size() == 1 ? branches.getFirst() : new Call(Function.CASE, ValueType.BIGINT, branches);
     }
 
     /** Aggregates the input, and returns the builder for the clauses that follow. */
     RelationBuilder aggregate(RelationBuilder input, SqlNode select) {
-        groupingSets.forEach(keys ->
-                keys.forEach(key -> keyColumns.computeIfAbsent(key, _ -> materializeKey(input, key))));
+        Map<GroupingKey, Column> keyColumns = new LinkedHashMap<>();
+        keys.getKeys().forEach(key -> keyColumns.put(key, materializeKey(input, key)));
         Map<Column, Aggregation> calls = new LinkedHashMap<>();
         scope.aggregates.forEach((call, placeholder) -> calls.put(placeholder, call.mapScalars(input::resolve)));
-        List<Column> keys = keyColumns.values().stream().distinct().toList();
-        Map<Scalar, Scalar> replacements = new HashMap<>(keyColumns);
-        // A constant key matches only a whole expression: the literals of an IN list, for example, must stay literals.
-        replacements.keySet().removeIf(Constant.class::isInstance);
-        scope.constantKeyReferences.forEach((key, reference) -> {
-            Column column = keyColumns.get(key);
-            if (column != null) {
-                replacements.putIfAbsent(reference, column);
-            }
-        });
-        Column setIndex = new Column(ValueType.BIGINT);
-        scope.groupingCalls.forEach(
-                (placeholder, call) -> replacements.put(placeholder, computeGrouping(call, setIndex)));
-        Relation aggregated = groupingSets.size() == 1
-                ? new Relation.Aggregate(input.getRelation(), keys, calls)
-                : aggregateSets(input.getRelation(), keys, calls, setIndex);
+        List<Column> columns = keyColumns.values().stream().distinct().toList();
+        Relation aggregated = keys.hasSeveralSets()
+                ? aggregateSets(input.getRelation(), columns, calls)
+                : new Relation.Aggregate(input.getRelation(), columns, calls);
         Set<Column> ungrouped = new HashSet<>(input.getRelation().getColumns());
-        keys.forEach(ungrouped::remove);
-        return new RelationBuilder(scope, aggregated, written -> {
-            Scalar value = matchDeferredKeys(written);
-            Scalar rewritten =
-                    keyColumns.containsKey(value) ? keyColumns.get(value) : Scalars.substitute(value, replacements);
-            checkGrouped(rewritten, replacements, ungrouped, select);
+        columns.forEach(ungrouped::remove);
+        return new RelationBuilder(scope, aggregated, value -> {
+            Scalar rewritten = substituteKeys(value, keyColumns, ungrouped);
+            checkGrouped(rewritten, ungrouped, select);
             return rewritten;
         });
     }
 
-    /** Each RAND call and subquery has a placeholder of its own, so a key that is written twice matches only by its signature. */
-    private Scalar matchDeferredKeys(Scalar value) {
-        if (deferredKeys.isEmpty() || keyColumns.containsKey(value) || !hasDeferredValue(value)) {
-            return value;
+    /**
+     * Replaces the subexpressions of {@code value} that equal a key. With several sets, {@link KeyReferences} has resolved the calls that
+     * the query spells out. An implicit one, such as a widening cast, is then a key only if it needs an {@code ungrouped} column.
+     */
+    private Scalar substituteKeys(Scalar value, Map<GroupingKey, Column> keyColumns, Set<Column> ungrouped) {
+        boolean canMatch = value instanceof Call
+                ? !keys.hasSeveralSets() || Scalars.referencesAny(value, ungrouped)
+                : value instanceof Column;
+        GroupingKey key = canMatch ? keys.findKey(value) : null;
+        if (key != null) {
+            return Objects.requireNonNull(keyColumns.get(key));
         }
-        Scalar key = deferredKeys.get(scope.createSignature(value));
-        return key != null ? key : value instanceof Call call ? call.mapArguments(this::matchDeferredKeys) : value;
-    }
-
-    /** Returns the constant key that {@code value} references through an alias, or else {@code value}. */
-    private Scalar matchConstantKey(Scalar value) {
         return value instanceof Call call
-                        && !keyColumns.containsKey(call)
-                        && scope.constantKeyReferences.containsValue(call)
-                ? call.arguments().getFirst()
+                ? call.mapArguments(argument -> substituteKeys(argument, keyColumns, ungrouped))
                 : value;
     }
 
-    /** A key that GROUP BY writes out equals any other that is written alike. Two select list items stay two keys. */
-    private Scalar addKey(Scalar key, boolean isWrittenOut) {
-        Scalar earlier = hasDeferredValue(key) ? deferredKeys.putIfAbsent(scope.createSignature(key), key) : null;
-        if (isWrittenOut) {
-            writtenOutKeys.add(key);
-        }
-        return earlier != null && (isWrittenOut || writtenOutKeys.contains(earlier)) ? earlier : key;
-    }
-
-    private boolean hasDeferredValue(Scalar value) {
-        return Scalars.referencesAny(value, scope.deferredValues.keySet());
-    }
-
-    /** Keys that simplify to the same expression still need a column each if a grouping set can omit one of them. */
-    private Column materializeKey(RelationBuilder input, Scalar key) {
-        Column column = input.materialize(key);
-        if (groupingSets.size() == 1 || column == key) {
+    /** With one grouping set, keys that simplify to the same expression share a column. */
+    private Column materializeKey(RelationBuilder input, GroupingKey key) {
+        Column column = input.materialize(key.value());
+        if (!keys.hasSeveralSets() || column == key.column()) {
             return column;
         }
-        Column copy = new Column(column.type());
-        input.setRelation(Relations.extend(input.getRelation(), Map.of(copy, column)));
-        return copy;
+        input.setRelation(Relations.extend(input.getRelation(), Map.of(key.column(), column)));
+        return key.column();
     }
 
-    private void checkGrouped(Scalar value, Map<Scalar, Scalar> replacements, Set<Column> ungrouped, SqlNode select) {
+    private void checkGrouped(Scalar value, Set<Column> ungrouped, SqlNode select) {
         for (Column column : Scalars.getColumns(value)) {
             // The operands of IN and ANY are checked when they are resolved.
             Set<Column> dependencies = scope.deferredValues.get(column) instanceof DeferredValue.Any any
                     ? Relations.getFreeColumns(any.relation())
                     : RelationBuilder.getDependencies(scope, column);
             for (Column dependency : dependencies) {
-                if (ungrouped.contains(dependency) && !replacements.containsKey(dependency)) {
+                if (ungrouped.contains(dependency)) {
                     SqlIdentifier reference = scope.references.get(dependency);
                     String name = scope.fields.stream()
                             .filter(field -> field.column() == dependency)
@@ -209,17 +137,21 @@ final class GroupingBinder {
     }
 
     /** An empty set gets a global aggregate of its own, because it has a row even if the input has none. */
-    private Relation aggregateSets(
-            Relation source, List<Column> keys, Map<Column, Aggregation> calls, Column setIndex) {
+    private Relation aggregateSets(Relation source, List<Column> keyColumns, Map<Column, Aggregation> calls) {
         Relation input = Determinism.makeRepeatable(source);
-        List<Column> outputs = Relations.concatenate(keys, calls.keySet());
+        Column setIndex = keys.getSetIndex();
+        List<GroupingKey> allKeys = keys.getKeys();
+        List<Column> outputs = Relations.concatenate(keyColumns, calls.keySet());
         outputs.add(setIndex);
-        Map<Column, Column> keyCopies = Relations.createCopies(keys);
+        Map<Column, Column> keyCopies = Relations.createCopies(keyColumns);
         List<Relation> branches = new ArrayList<>();
         List<Map<Column, Scalar>> projections = new ArrayList<>();
-        for (int index = 0; index < groupingSets.size(); index++) {
-            List<Column> present =
-                    groupingSets.get(index).stream().map(keyColumns::get).toList();
+        for (int index = 0; index < keys.getSets().size(); index++) {
+            Set<Integer> ordinals = keys.getSets().get(index);
+            List<Column> present = allKeys.stream()
+                    .filter(key -> ordinals.contains(key.ordinal()))
+                    .map(GroupingKey::column)
+                    .toList();
             Map<Column, Scalar> assignments =
                     Relations.createIdentity(present.isEmpty() ? calls.keySet() : input.getColumns());
             keyCopies.forEach((key, copy) -> assignments.put(
@@ -241,89 +173,5 @@ final class GroupingBinder {
             branches.add(new Relation.Project(grouped, assignments));
         }
         return branches.size() == 1 ? branches.getFirst() : new Relation.Union(branches, outputs);
-    }
-
-    private Scalar computeGrouping(GroupingCall call, Column setIndex) {
-        List<Scalar> arguments = call.arguments().stream()
-                .map(this::matchDeferredKeys)
-                .map(this::matchConstantKey)
-                .toList();
-        if (!keyColumns.keySet().containsAll(arguments)) {
-            throw SqlErrors.create(call.node(), "the arguments of GROUPING must be GROUP BY expressions");
-        }
-        List<Scalar> branches = new ArrayList<>();
-        for (int index = 0; index < groupingSets.size(); index++) {
-            long mask = 0;
-            for (Scalar argument : arguments) {
-                mask = mask << 1 | (groupingSets.get(index).contains(argument) ? 0 : 1);
-            }
-            if (index < groupingSets.size() - 1) {
-                branches.add(Scalars.createPredicate(Function.EQUAL, setIndex, Constant.of((long) index)));
-            }
-            branches.add(Constant.of(mask));
-        }
-        return branches.size() == 1 ? branches.getFirst() : new Call(Function.CASE, ValueType.BIGINT, branches);
-    }
-
-    private List<Set<Scalar>> bindItem(SqlNode item) {
-        List<Set<Scalar>> sets = new ArrayList<>();
-        switch (item.getKind()) {
-            case GROUPING_SETS -> ((SqlCall) item).getOperandList().forEach(operand -> sets.addAll(bindItem(operand)));
-            case ROLLUP -> {
-                sets.add(Set.of());
-                for (SqlNode operand : ((SqlCall) item).getOperandList()) {
-                    sets.addAll(multiply(List.of(sets.getLast()), bindItem(operand)));
-                }
-            }
-            case CUBE -> {
-                sets.add(Set.of());
-                for (SqlNode operand : ((SqlCall) item).getOperandList()) {
-                    sets.addAll(multiply(sets, bindItem(operand)));
-                }
-            }
-            default -> {
-                List<SqlNode> nodes = item instanceof SqlNodeList list
-                        ? list
-                        : item.getKind() == SqlKind.ROW ? ((SqlCall) item).getOperandList() : List.of(item);
-                Set<Scalar> keys = new LinkedHashSet<>();
-                nodes.forEach(node -> keys.addAll(bindKey(node)));
-                keys.forEach(key -> Scalars.collectColumns(key, scope.groupedColumns));
-                sets.add(keys);
-            }
-        }
-        return sets;
-    }
-
-    /** A geometry groups by its components. */
-    private List<Scalar> bindKey(SqlNode node) {
-        return scope.bindInClause(Clause.GROUP_BY, () -> {
-            SelectList.Item item = selectList.findByOrdinal(node);
-            if (item == null && node instanceof SqlIdentifier identifier && !hasColumn(identifier)) {
-                item = selectList.findByName(node);
-            }
-            SelectList.Output output = selectList.bindItem(item == null ? new SelectList.Item("", node, null) : item);
-            Geometry geometry = output.geometry();
-            boolean isWrittenOut = item == null;
-            if (item != null) {
-                groupedItems.add(item);
-            }
-            return Relations.concatenate(List.of(output.value()), geometry == null ? List.of() : geometry.components())
-                    .stream()
-                    .map(key -> addKey(key, isWrittenOut))
-                    .toList();
-        });
-    }
-
-    private boolean hasColumn(SqlIdentifier identifier) {
-        return scope.fields.stream().anyMatch(field -> field.getName().equalsIgnoreCase(identifier.names.getLast()));
-    }
-
-    private static List<Set<Scalar>> multiply(List<Set<Scalar>> first, List<Set<Scalar>> second) {
-        QueryLimits.GROUPING_SETS.check((long) first.size() * second.size());
-        List<Set<Scalar>> product = new ArrayList<>();
-        for (Set<Scalar> left : first) {
-            second.forEach(right -> product.add(new LinkedHashSet<>(Relations.concatenate(left, right))));
-        }
-        return product;
     }
 }

@@ -300,9 +300,7 @@ final class OperatorBinder {
         values = Coercions.unifyForComparison("IN", values);
         Set<Scalar> constants = new LinkedHashSet<>();
         for (Scalar item : values.subList(1, values.size())) {
-            if (Scalars.getColumns(item).isEmpty()
-                    && !expressions.getScope().referencesConstantKey(item)
-                    && Simplifier.simplify(item) instanceof Constant constant) {
+            if (Scalars.getColumns(item).isEmpty() && Simplifier.simplify(item) instanceof Constant constant) {
                 constants.add(constant);
             } else {
                 disjuncts.add(Scalars.createPredicate(Function.EQUAL, values.getFirst(), item));

@@ -41,11 +41,12 @@ final class Scope {
     final Map<String, SqlWindow> namedWindows = new HashMap<>();
 
     final Map<Aggregation, Column> aggregates = new LinkedHashMap<>();
-    final Map<Column, GroupingBinder.GroupingCall> groupingCalls = new LinkedHashMap<>();
     final Map<WindowBinder.Request, Column> windows = new LinkedHashMap<>();
     final Map<Column, DeferredValue> deferredValues = new HashMap<>();
     /** Keeps the placeholder of a node that is bound repeatedly through an alias or ordinal. */
     final IdentityHashMap<SqlNode, Column> deferredNodes = new IdentityHashMap<>();
+    /** Likewise after an aggregation with several grouping sets, where the operands of the same node have other values. */
+    final IdentityHashMap<SqlNode, Column> groupedDeferredNodes = new IdentityHashMap<>(2);
 
     final IdentityHashMap<SqlNode, Field> scalarSubqueries = new IdentityHashMap<>();
 
@@ -56,12 +57,6 @@ final class Scope {
 
     /** For each placeholder of a deferred value, an expression that is equal for values that are written alike. */
     final Map<Column, Supplier<Scalar>> signatures = new HashMap<>();
-
-    /** The values of the select list items that must not match the grouping key of another item with an equal value. */
-    final IdentityHashMap<SqlNode, Scalar> separateKeys = new IdentityHashMap<>(2);
-
-    /** For each constant key that a grouping set omits, the expression that distinguishes its alias from an equal literal. */
-    final Map<Scalar, Scalar> constantKeyReferences = new HashMap<>();
 
     /** The columns that GROUP BY references. */
     final Set<Column> groupedColumns = new HashSet<>();
@@ -114,17 +109,6 @@ final class Scope {
                                 .anyMatch(input -> input.qualifiedOnly()
                                         && input.qualifier().equals(qualifier)
                                         && input.getName().equals(field.getName())));
-    }
-
-    /** Returns true if {@code value} may contain the alias of a constant grouping key, and so must not be folded before grouping. */
-    boolean referencesConstantKey(Scalar value) {
-        if (constantKeyReferences.isEmpty() && separateKeys.isEmpty()) {
-            return false;
-        }
-        return value instanceof Call call
-                && (constantKeyReferences.containsValue(call)
-                        || separateKeys.values().stream().anyMatch(call::equals)
-                        || call.arguments().stream().anyMatch(this::referencesConstantKey));
     }
 
     /** Returns the aliases that equal {@code name} in any letter case. */

@@ -80,24 +80,21 @@ final class SelectBinder {
             }
         }
         input.addFilter(expressions.bindCondition(Clause.WHERE, select.getWhere()));
-        GroupingBinder grouping = new GroupingBinder(expressions, selectList);
         SqlNodeList groupBy = select.getGroup();
-        if (groupBy != null) {
-            grouping.bindGroupBy(groupBy);
-        }
+        GroupingKeys keys = new GroupingKeys(
+                expressions,
+                selectList,
+                GroupByClause.parse(groupBy == null ? List.of() : groupBy),
+                input.getRelation().getColumns());
+        expressions.getKeyReferences().setKeys(keys);
         List<SelectList.Output> outputs = bindOutputs(selectList);
-        if (groupBy != null && grouping.separateEqualKeys(outputs)) {
-            grouping.bindGroupBy(groupBy);
-            outputs = bindOutputs(selectList);
-        }
         expressions.getQueries().getSelectedColumns().addSelect(select, scope, outputs);
         Scalar having = expressions.bindCondition(Clause.HAVING, select.getHaving());
         Scalar qualify = expressions.bindCondition(Clause.QUALIFY, select.getQualify());
         List<WindowBinder.SortExpression> order = bindOrder(Clause.ORDER_BY, select, suffix, selectList, outputs);
 
-        boolean aggregated =
-                groupBy != null || select.getHaving() != null || scope.isAggregated() || !scope.groupingCalls.isEmpty();
-        RelationBuilder builder = aggregated ? grouping.aggregate(input, select) : input;
+        boolean aggregated = groupBy != null || select.getHaving() != null || scope.isAggregated();
+        RelationBuilder builder = aggregated ? new GroupingBinder(scope, keys).aggregate(input, select) : input;
         builder.addFilter(having);
         WindowBinder.addWindows(scope, builder, aggregated ? List.of() : inheritedOrder);
         builder.addFilter(qualify);
@@ -138,7 +135,7 @@ final class SelectBinder {
             }
             Scalar value = item == null
                     ? expressions.bind(clause, key.expression())
-                    : outputs.get(selectList.getItems().indexOf(item)).value();
+                    : outputs.get(item.index()).value();
             order.add(new WindowBinder.SortExpression(value, key.descending(), key.nullsFirst()));
         }
         return order;

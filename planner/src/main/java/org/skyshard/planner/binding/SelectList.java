@@ -16,9 +16,12 @@ import org.skyshard.planner.syntax.SqlErrors;
 
 /** The items of a select list, with stars expanded. */
 final class SelectList {
-    /** An expression, or a field that a star stands for. */
+    /** An expression, or a field that a star stands for. {@code index} is -1 for an expression outside the list. */
     record Item(
-            String name, @Nullable SqlNode node, @Nullable Field field) {}
+            int index,
+            String name,
+            @Nullable SqlNode node,
+            @Nullable Field field) {}
 
     /** A bound item. {@code source} supplies the annotations of a column reference, or the derived ones of an expression. */
     record Output(
@@ -43,9 +46,9 @@ final class SelectList {
                         .aliases
                         .computeIfAbsent(Scope.normalizeName(alias.getSimple()), _ -> new ArrayList<>())
                         .add(new Scope.Alias(alias, expression));
-                items.add(new Item(alias.getSimple(), expression, null));
+                items.add(new Item(items.size(), alias.getSimple(), expression, null));
             } else {
-                items.add(new Item(deriveName(node), node, null));
+                items.add(new Item(items.size(), deriveName(node), node, null));
             }
         }
     }
@@ -55,9 +58,8 @@ final class SelectList {
     }
 
     Output bindItem(Item item) {
-        Output output = bindExpression(item);
-        Scalar key = expressions.getScope().separateKeys.get(item.node());
-        return key == null ? output : new Output(output.name(), key, null, output.source());
+        Output key = expressions.getKeyReferences().findOutput(item);
+        return key != null ? key : bindExpression(item);
     }
 
     private Output bindExpression(Item item) {
@@ -186,7 +188,7 @@ final class SelectList {
         int previousCount = items.size();
         for (Field field : expressions.getScope().fields) {
             if (field.matchesQualifier(qualifier)) {
-                items.add(new Item(field.getName(), null, field));
+                items.add(new Item(items.size(), field.getName(), null, field));
             }
         }
         if (items.size() == previousCount) {

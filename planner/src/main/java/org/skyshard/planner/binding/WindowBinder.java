@@ -65,13 +65,9 @@ final class WindowBinder {
         Map<Specification, Map<Column, WindowFunction>> operators = new LinkedHashMap<>();
         scope.windows.forEach((written, placeholder) -> {
             Request request = inheritOrder(written, inputOrder);
-            // A constant is not the grouping key that equals it, which is NULL in the subtotals of ROLLUP.
             operators
                     .computeIfAbsent(request.specification(), _ -> new LinkedHashMap<>())
-                    .put(
-                            placeholder,
-                            request.function()
-                                    .mapScalars(value -> value instanceof Constant ? value : builder.resolve(value)));
+                    .put(placeholder, request.function().mapScalars(builder::resolve));
         });
         // Partitioned windows come first: they may be chunk-local, and an unpartitioned one gathers its input.
         List<Specification> specifications = new ArrayList<>(operators.keySet());

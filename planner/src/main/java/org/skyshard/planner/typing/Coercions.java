@@ -3,9 +3,11 @@ package org.skyshard.planner.typing;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Call;
+import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
@@ -153,7 +155,7 @@ public final class Coercions {
         ValueType type = Types.NULL;
         boolean hasStringLiteral = false;
         for (Scalar value : values) {
-            if (value instanceof Constant && value.type() == ValueType.VARCHAR) {
+            if (findStringLiteral(value) != null) {
                 hasStringLiteral = true;
                 continue;
             }
@@ -171,10 +173,22 @@ public final class Coercions {
         }
         List<Scalar> converted = new ArrayList<>();
         for (Scalar value : values) {
-            boolean isStringLiteral = value instanceof Constant && value.type() == ValueType.VARCHAR;
-            converted.add(isStringLiteral ? convertLiteral((Constant) value, type) : Scalars.cast(value, type));
+            converted.add(convertImplicitly(value, type));
         }
         return converted;
+    }
+
+    /** Returns the string literal that {@code value} equals wherever it is not NULL; null if there is none. */
+    static @Nullable Constant findStringLiteral(Scalar value) {
+        Scalar source = value instanceof Column column ? column.findLiteral() : value;
+        return source instanceof Constant literal && literal.type() == ValueType.VARCHAR ? literal : null;
+    }
+
+    static Scalar convertImplicitly(Scalar value, ValueType type) {
+        Constant literal = findStringLiteral(value);
+        // The conversion also validates the literal of a nullable copy.
+        Scalar converted = literal == null ? null : convertLiteral(literal, type);
+        return converted != null && value instanceof Constant ? converted : Scalars.cast(value, type);
     }
 
     public static Scalar convertLiteral(Constant text, ValueType type) {

@@ -98,8 +98,8 @@ public final class TimestampFunctions {
 
     /** Accepts a string literal too. */
     public static Scalar toTimestamp(String name, Scalar value) {
-        return value instanceof Constant text && text.type() == ValueType.VARCHAR
-                ? Coercions.convertLiteral(text, ValueType.TIMESTAMP)
+        return Coercions.findStringLiteral(value) != null
+                ? Coercions.convertImplicitly(value, ValueType.TIMESTAMP)
                 : Coercions.requireType(name, value, ValueType.TIMESTAMP);
     }
 

@@ -90,7 +90,9 @@ final class Fuzzer {
                 .as("outcomes; the output has the minimized queries")
                 .doesNotContainKeys(Outcome.WRONG_ANSWER, Outcome.ENGINE_FAILED);
         assertThat(counts.get(Outcome.PASSED))
-                .isGreaterThan(options.roundCount() * (options.queriesPerRound() + getExtendedQueryCount()) / 2);
+                .isGreaterThan(options.roundCount()
+                        * (options.queriesPerRound() + getExtendedQueryCount() + getGroupingQueryCount())
+                        / 2);
         assertThat(counts.get(Outcome.PASSED_CONSISTENT))
                 .isGreaterThan(options.roundCount() * getConsistencyQueryCount() / 2);
     }
@@ -103,6 +105,11 @@ final class Fuzzer {
     /** Returns the number of further queries in each round that use {@link GeometryGenerator} and {@link TimestampGenerator}. */
     private int getExtendedQueryCount() {
         return Math.ceilDiv(options.queriesPerRound(), 2);
+    }
+
+    /** Returns the number of queries of {@link GroupingSetsGenerator} in each round. */
+    private int getGroupingQueryCount() {
+        return Math.ceilDiv(options.queriesPerRound(), 4);
     }
 
     private final class Round {
@@ -133,7 +140,9 @@ final class Fuzzer {
                                 IntStream.range(0, getConsistencyQueryCount())
                                         .map(index -> 2 * options.queriesPerRound() + index),
                                 IntStream.range(0, getExtendedQueryCount())
-                                        .map(index -> 4 * options.queriesPerRound() + index))
+                                        .map(index -> 4 * options.queriesPerRound() + index),
+                                IntStream.range(0, getGroupingQueryCount())
+                                        .map(index -> 6 * options.queriesPerRound() + index))
                         .mapToObj(index -> Executors.callable(() -> runQuery(index)))
                         .toList();
                 for (Future<Object> result : executor.invokeAll(tasks)) {
@@ -180,6 +189,9 @@ final class Fuzzer {
 
         private GeneratedQuery generateQuery(int index, Set<Long> simplifiedIds, List<Long> visitedIds) {
             Choices choices = new Choices(seed << 32 | index, simplifiedIds, visitedIds);
+            if (index >= 6 * options.queriesPerRound()) {
+                return GroupingSetsGenerator.generate(catalog, choices);
+            }
             return isConsistencyQuery(index)
                     ? ConsistencyGenerator.generate(catalog, choices)
                     : QueryGenerator.generate(catalog, choices, isExtendedQuery(index));
