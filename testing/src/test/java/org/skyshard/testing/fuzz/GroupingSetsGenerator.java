@@ -60,12 +60,12 @@ final class GroupingSetsGenerator {
         outputs.add(new Term(Kind.INTEGER, "COUNT(" + choices.pickElement(aliases) + ")", 1e9, true));
         outputs.add(CONSTANTS.getFirst());
         for (int index = 0; index < 3; index++) {
-            outputs.add(generateUse(choices.fork()));
+            outputs.add(generateUse(choices.fork(), true));
         }
         String grouping =
                 choices.pickElement(CLAUSES).formatted(String.join(", ", references), choices.pickElement(references));
         String having = choices.pickChance(25)
-                ? " HAVING " + generateUse(choices.fork()) + choices.pickText(" IS NULL", " IS NOT NULL")
+                ? " HAVING " + generateUse(choices.fork(), false) + choices.pickText(" IS NULL", " IS NOT NULL")
                 : "";
         String select = "SELECT " + DualSql.createAlternatives(formatDefinitions(), QueryGenerator.joinTerms(aliases))
                 + ", " + QueryGenerator.joinTerms(outputs.subList(aliases.size(), outputs.size()));
@@ -101,7 +101,7 @@ final class GroupingSetsGenerator {
     }
 
     /** Returns an expression of the keys' aliases that does not itself repeat a key. */
-    private Term generateUse(Choices choices) {
+    private Term generateUse(Choices choices, boolean allowsWindow) {
         Term key = choices.pickElement(aliases);
         Term other = choices.pickElement(
                 aliases.stream().filter(alias -> alias.kind() == key.kind()).toList());
@@ -116,7 +116,7 @@ final class GroupingSetsGenerator {
                             "COALESCE(%1$s, %2$s, %3$s)",
                             "CASE WHEN %1$s = %3$s THEN %2$s END",
                             "NULLIF(%1$s, %2$s)",
-                            "MAX(%1$s) OVER (PARTITION BY %2$s)",
+                            allowsWindow ? "MAX(%1$s) OVER (PARTITION BY %2$s)" : "%1$s",
                             key.isNumeric() ? "(+%1$s)" : "%1$s")
                     .formatted(key, other, literal));
         }
