@@ -131,6 +131,10 @@ SELECT 'year' AS u, YEAR(DATE_TRUNC(u, MJD_TO_TIMESTAMP(60000 + ra * 0))) FROM o
 = VALUES ('year', 2023), ('year', NULL), (NULL, NULL)
 SELECT '2024-03-01' AS a, '7' AS b, a < TIMESTAMP '2025-01-01 00:00:00', MONTH(a), b IN (7, 8) FROM object GROUP BY ROLLUP (a, b)
 = VALUES ('2024-03-01', '7', TRUE, 3, TRUE), ('2024-03-01', NULL, TRUE, 3, NULL), (NULL, NULL, NULL, NULL, NULL)
+SELECT 'arcsec' AS u, ABS(IN_UNIT(ra, u)) FROM object GROUP BY ROLLUP (u, IN_UNIT(ra, u))
+= SELECT u, b FROM (SELECT 'arcsec' AS u, ra * 3600 AS b FROM object) GROUP BY ROLLUP (u, b)
+SELECT DAY(b) FROM (SELECT '2024-01-31' AS c, c + INTERVAL '1' MONTH AS b FROM object GROUP BY ROLLUP (c)) t
+= VALUES (29), (NULL)
 -- The components of a geometry are keys of their own, and a key keeps its coordinate system.
 SELECT x, COORD1(p), y, z FROM (SELECT POINT(ra, 2) AS p, ra AS x, COORD1(p) AS y, COORD2(p) + 1 AS z FROM object GROUP BY CUBE (p, x)) t
 = SELECT x, p, p, p * 0 + 3 FROM (SELECT ra AS p, ra AS x FROM object) GROUP BY CUBE (p, x)

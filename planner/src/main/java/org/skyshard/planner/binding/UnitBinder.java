@@ -67,6 +67,11 @@ final class UnitBinder {
 
     /** Returns an empty string if the unit is unknown. That includes any product: {@code ra * 3600} is hardly in degrees. */
     String deriveUnit(SqlNode node) {
+        KeyReferences keys = expressions.getKeyReferences();
+        if (keys.isActive()) {
+            // The unit of a grouping key is that of its expression.
+            return keys.bindOverInput(() -> deriveUnit(node));
+        }
         if (node instanceof SqlIdentifier identifier) {
             String aliasedUnit = expressions.mapAlias(identifier, this::deriveUnit);
             Field field = expressions.findField(identifier);
