@@ -7,6 +7,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -69,8 +70,9 @@ record ScanRunner(Coordinators coordinators, Problems problems) {
         Path resultPath = getResultPath(resultDirectory, scan);
         long startNanos = System.nanoTime();
         try {
+            String idempotencyKey = UUID.randomUUID().toString();
             String jobId = coordinators.sendRequest(
-                    RETRY_TIMEOUT, client -> client.submitJob(new TapQuery(scan.sql(), "parquet")));
+                    RETRY_TIMEOUT, client -> client.submitJob(new TapQuery(scan.sql(), "parquet"), idempotencyKey));
             JobSummary job = coordinators.sendRequest(RETRY_TIMEOUT, client -> client.waitForJob(jobId));
             job.checkCompleted();
             long rowCount = job.rowCount() > MAXIMUM_SINGLE_FILE_ROW_COUNT

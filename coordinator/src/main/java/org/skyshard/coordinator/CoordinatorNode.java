@@ -13,7 +13,7 @@ import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.RunningQueryService;
 import org.skyshard.coordinator.forwarding.PeerService;
 import org.skyshard.coordinator.forwarding.QueryRouter;
-import org.skyshard.coordinator.job.JobManager;
+import org.skyshard.coordinator.job.JobSystem;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.query.AttachedTables;
@@ -37,7 +37,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
     private final QueryRouter router;
     private final PeerService peerService;
-    private final JobManager jobs;
+    private final JobSystem jobs;
     private final ClusterQueries runningQueries;
     private final ReleaseService releases;
     private final LoadStatusRouter loadStatuses;
@@ -106,7 +106,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 health,
                 queries,
                 runtime.getConfiguration().memoryBytes());
-        this.jobs = new JobManager(
+        this.jobs = new JobSystem(
                 runtime.getConfiguration(),
                 runtime.getLocalNode(),
                 runtime.getCounters(),
@@ -132,7 +132,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 health,
                 router,
                 queries,
-                jobs::openResult,
+                jobs.getService()::openResult,
                 runtime.getConfiguration().memoryBytes());
         this.runningQueries = new ClusterQueries(runtime.getMembership(), runtime.getChannels(), runner.getRegistry());
         this.releases = new ReleaseService(
@@ -204,7 +204,7 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     public JobService getJobService() {
-        return jobs;
+        return jobs.getService();
     }
 
     /** Makes the workers keep this coordinator's scan tasks for the jobs' next owners, instead of cancelling them. */

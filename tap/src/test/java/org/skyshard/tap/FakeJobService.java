@@ -25,6 +25,7 @@ import org.skyshard.coordinator.api.JobPolicy;
 import org.skyshard.coordinator.api.JobProgress;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.coordinator.api.JobSubmission;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
@@ -58,6 +59,7 @@ final class FakeJobService implements JobService {
     volatile Duration lastWaitTimeout;
     private final QueryService queryService;
     private final LinkedHashMap<String, Job> jobs = new LinkedHashMap<>();
+    private volatile JobPolicy policy = JobPolicy.UNRESTRICTED;
     private int createdCount;
 
     private String remotelyDeletedId;
@@ -67,7 +69,9 @@ final class FakeJobService implements JobService {
     }
 
     @Override
-    public void setPolicy(JobPolicy policy) {}
+    public void setPolicy(JobPolicy policy) {
+        this.policy = policy;
+    }
 
     @Override
     public Map<String, String> readParameters(String id) {
@@ -111,24 +115,28 @@ final class FakeJobService implements JobService {
     }
 
     @Override
-    public JobStatus createJob(
-            String user, UserRole role, Map<String, String> parameters, List<AttachedTable> uploads, boolean start) {
-        submissionCount.incrementAndGet();
-        storeAvailable.join();
-        return storeJob(user, role, parameters, uploads, start);
+    public JobStatus createJob(JobSubmission submission) {
+        return policy.createJobWithinQuota(submission, () -> {
+            submissionCount.incrementAndGet();
+            storeAvailable.join();
+            return storeJob(submission);
+        });
     }
 
-    private synchronized JobStatus storeJob(
-            String user, UserRole role, Map<String, String> parameters, List<AttachedTable> uploads, boolean start) {
+    private synchronized JobStatus storeJob(JobSubmission submission) {
         Job job = new Job();
-        job.user = user;
+        job.user = submission.user();
         job.creationTime = START_TIME.plusSeconds(++createdCount);
         job.destructionTime = job.creationTime.plus(7, ChronoUnit.DAYS);
         String id = "job" + createdCount;
         jobs.put(id, job);
-        updateJob(id, parameters, uploads);
-        if (start) {
-            startJob(id, role);
+        updateJob(id, submission.parameters(), submission.uploads());
+        if (submission.destructionTime() != null) {
+            setDestructionTime(id, submission.destructionTime());
+        }
+        setExecutionDuration(id, submission.executionDuration());
+        if (submission.mode() != JobSubmission.Mode.PENDING) {
+            startJob(id, submission.role());
         }
         return getJob(id);
     }

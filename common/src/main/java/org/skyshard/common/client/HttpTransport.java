@@ -100,13 +100,21 @@ final class HttpTransport implements AutoCloseable {
 
     /** @param timeout the longest silence of the server, or zero for no limit */
     Response sendRequest(
-            String method, URI uri, @Nullable String authorization, @Nullable HttpEntity entity, Duration timeout) {
+            String method,
+            URI uri,
+            @Nullable String authorization,
+            @Nullable String idempotencyKey,
+            @Nullable HttpEntity entity,
+            Duration timeout) {
         HttpUriRequestBase request = new HttpUriRequestBase(method, uri);
         request.setConfig(
                 RequestConfig.custom().setResponseTimeout(Timeout.of(timeout)).build());
         request.setEntity(entity);
         if (authorization != null) {
             request.setHeader("Authorization", authorization);
+        }
+        if (idempotencyKey != null) {
+            request.setHeader(TapHeaders.IDEMPOTENCY_KEY, idempotencyKey);
         }
         try {
             ClassicHttpResponse response = httpClient.executeOpen(HttpHost.create(uri), request, null);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Enums;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.SocketTimeoutException;
 import java.net.URI;
@@ -12,6 +13,7 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.hc.client5.http.ConnectTimeoutException;
@@ -25,7 +27,8 @@ import org.skyshard.common.client.HttpTransport.Response;
 
 /**
  * A client of one coordinator. Thread-safe; calls block, and interrupting a virtual thread cancels its request. A failure is a
- * SkyshardException with the server's code and message, or UNAVAILABLE for a transport error. Only a queued download is retried.
+ * SkyshardException with the server's code and message, or UNAVAILABLE for a transport error. A queued download is retried, and
+ * so is a job creation, CREATE TABLE or DROP TABLE whose response was lost.
  */
 public final class TapClient implements AutoCloseable {
 
@@ -35,6 +38,9 @@ public final class TapClient implements AutoCloseable {
     private static final Duration DOWNLOAD_TIMEOUT = Duration.ofMinutes(10);
 
     private static final Pattern JOB_LOCATION = Pattern.compile("[^?#]*(/tap/async(/[^/?#]+)?)");
+
+    /** Also matches some queries, whose repetition is harmless. */
+    private static final Pattern TABLE_CHANGE = Pattern.compile("\\b(?:CREATE|DROP)\\b", Pattern.CASE_INSENSITIVE);
 
     private final String baseUrl;
     private final Credentials credentials;
@@ -73,10 +79,20 @@ public final class TapClient implements AutoCloseable {
 
     /** Runs a synchronous query, and returns when the response headers arrive. */
     public TapResult executeQuery(TapQuery query) {
+        return TABLE_CHANGE
+                        .matcher(Objects.toString(query.parameters().get("QUERY"), ""))
+                        .find()
+                ? RequestRepeater.sendWithRetries(key -> executeQuery(query, key))
+                : executeQuery(query, null);
+    }
+
+    /** Sends the request once. The caller may repeat it with the same {@code idempotencyKey}, through any coordinator. */
+    public TapResult executeQuery(TapQuery query, @Nullable String idempotencyKey) {
         Response response = transport.sendRequest(
                 "POST",
                 URI.create(baseUrl + "/tap/sync"),
                 credentials.authorization(),
+                idempotencyKey,
                 query.createBody(),
                 Duration.ZERO);
         if (response.getStatus() == 303 || response.getStatus() == 307) {
@@ -84,8 +100,8 @@ public final class TapClient implements AutoCloseable {
             var _ = response.readText();
             URI location = response.uri().resolve(response.getHeader("Location"));
             response = (response.getStatus() == 303
-                    ? transport.sendRequest("GET", location, null, null, Duration.ZERO)
-                    : transport.sendRequest("POST", location, null, query.createBody(), Duration.ZERO));
+                    ? transport.sendRequest("GET", location, null, null, null, Duration.ZERO)
+                    : transport.sendRequest("POST", location, null, idempotencyKey, query.createBody(), Duration.ZERO));
         }
         return createResult(checkStatus(new Response(
                 response.uri(), response.head(), new ReadTimeoutInputStream(response.body(), downloadTimeout))));
@@ -93,8 +109,18 @@ public final class TapClient implements AutoCloseable {
 
     /** Creates and starts a job, and returns its ID, which is then durable. */
     public String submitJob(TapQuery query) {
-        String location = readJobLocation(sendRequest(
-                "POST", "/tap/async", query.withParameter("PHASE", "RUN").createBody(), Duration.ZERO));
+        return RequestRepeater.sendWithRetries(key -> submitJob(query, key));
+    }
+
+    /** Sends the request once. The caller may repeat it with the same {@code idempotencyKey}, through any coordinator. */
+    public String submitJob(TapQuery query, String idempotencyKey) {
+        String location = readJobLocation(checkStatus(transport.sendRequest(
+                "POST",
+                URI.create(baseUrl + "/tap/async"),
+                credentials.authorization(),
+                idempotencyKey,
+                query.withParameter("PHASE", "RUN").createBody(),
+                Duration.ZERO)));
         return location.substring(location.lastIndexOf('/') + 1);
     }
 
@@ -215,8 +241,8 @@ public final class TapClient implements AutoCloseable {
     }
 
     private Response sendRequest(String method, String path, @Nullable HttpEntity body, Duration timeout) {
-        return checkStatus(
-                transport.sendRequest(method, URI.create(baseUrl + path), credentials.authorization(), body, timeout));
+        return checkStatus(transport.sendRequest(
+                method, URI.create(baseUrl + path), credentials.authorization(), null, body, timeout));
     }
 
     private static TapResult createResult(Response response) {
@@ -270,9 +296,11 @@ public final class TapClient implements AutoCloseable {
 
     private static SkyshardException createStatusError(Response response) {
         String location = response.getHeader("Location");
-        return new SkyshardException(
-                ErrorCode.UNAVAILABLE,
-                "HTTP status " + response.getStatus() + " from " + response.uri()
-                        + (location.isEmpty() ? "" : ", which redirects to " + location));
+        String message = "HTTP status " + response.getStatus() + " from " + response.uri()
+                + (location.isEmpty() ? "" : ", which redirects to " + location);
+        return response.getStatus() == 502 || response.getStatus() == 504
+                ? new SkyshardException(
+                        ErrorCode.UNAVAILABLE, message, new IOException("the proxy received no response"))
+                : new SkyshardException(ErrorCode.UNAVAILABLE, message);
     }
 }

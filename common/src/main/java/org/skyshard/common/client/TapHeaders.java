@@ -1,6 +1,6 @@
 package org.skyshard.common.client;
 
-/** The names of Skyshard's HTTP response headers. */
+/** The names of Skyshard's HTTP headers. */
 public final class TapHeaders {
     /** The release that a result was computed from. */
     public static final String RELEASE = "Skyshard-Release";
@@ -10,6 +10,8 @@ public final class TapHeaders {
     public static final String OVERFLOW = "Skyshard-Overflow";
     /** The name of the ErrorCode of a failed request. */
     public static final String ERROR_CODE = "Skyshard-Error-Code";
+    /** The request header that identifies the repeats of a job creation, CREATE TABLE or DROP TABLE. */
+    public static final String IDEMPOTENCY_KEY = "Idempotency-Key";
 
     private TapHeaders() {}
 }

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -65,6 +67,25 @@ class TapClientTimeoutTest {
         try (TapResult result = client.executeQuery(new TapQuery("SELECT 1", "csv"))) {
             assertThatThrownBy(() -> result.body().readAllBytes()).hasMessageContaining("timed out");
         }
+    }
+
+    @Test
+    void repeatsAStatementWithItsKeyAfterALostResponse() throws IOException {
+        startServer(_ -> false, Duration.ofMinutes(1));
+        List<String> keys = new CopyOnWriteArrayList<>();
+        server.createContext("/tap/sync", exchange -> {
+            try (exchange) {
+                keys.add(exchange.getRequestHeaders().getFirst(TapHeaders.IDEMPOTENCY_KEY));
+                exchange.getResponseHeaders().add(TapHeaders.ROW_COUNT, "0");
+                if (keys.size() > 1) {
+                    exchange.sendResponseHeaders(keys.size() == 3 ? 502 : 200, -1);
+                }
+            }
+        });
+        client.executeQuery(new TapQuery("DROP TABLE mydb.t", "csv")).close();
+        client.executeQuery(new TapQuery("DROP TABLE mydb.t", "csv")).close();
+        assertThat(keys).containsExactly(keys.getFirst(), keys.getFirst(), keys.getLast(), keys.getLast());
+        assertThat(keys.getFirst()).isNotEqualTo(keys.getLast());
     }
 
     private void startServer(Predicate<String> isAnswered, Duration timeout) throws IOException {

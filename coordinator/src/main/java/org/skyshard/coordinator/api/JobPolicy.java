@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 public interface JobPolicy {
     JobPolicy UNRESTRICTED = new JobPolicy() {
         @Override
-        public JobStatus createJobWithinQuota(String user, Supplier<JobStatus> creator) {
+        public <T> T createJobWithinQuota(JobSubmission submission, Supplier<T> creator) {
             return creator.get();
         }
 
@@ -17,7 +17,7 @@ public interface JobPolicy {
     };
 
     /** Runs {@code creator}, or throws LIMIT_EXCEEDED if the user may have no further job. */
-    JobStatus createJobWithinQuota(String user, Supplier<JobStatus> creator);
+    <T> T createJobWithinQuota(JobSubmission submission, Supplier<T> creator);
 
     /** Returns the role with which a job is planned now, if it was started with {@code role}. */
     UserRole limitRole(String user, UserRole role);

@@ -20,9 +20,11 @@ import org.skyshard.exchange.protocol.MeasuredRowGroup;
  * A job runs its QUERY parameter, limited by its MAXREC parameter.
  */
 public interface JobService {
-    /** Creates a job in phase PENDING or, if {@code start} is true, QUEUED. */
-    JobStatus createJob(
-            String user, UserRole role, Map<String, String> parameters, List<AttachedTable> uploads, boolean start);
+    /**
+     * Creates a job in phase PENDING or QUEUED, within the quotas of the {@link JobPolicy}. If the user's idempotency key has a job
+     * already, returns that job, or throws CONFLICT if it came from a different request.
+     */
+    JobStatus createJob(JobSubmission submission);
 
     /** Returns the status with every change that was acknowledged before this call. */
     JobStatus getJob(String jobId);

@@ -13,6 +13,7 @@ import org.skyshard.common.schema.AttachedTable;
  * @param uploads tables named {@code TAP_UPLOAD.name}
  * @param defaultRelease the release of unqualified table names; empty for the current one
  * @param cost accumulates the cost of each execution on this coordinator as it ends
+ * @param idempotencyKey that of a CREATE TABLE or DROP TABLE, or empty
  */
 public record QueryRequest(
         String user,
@@ -23,7 +24,8 @@ public record QueryRequest(
         String defaultRelease,
         RetryBudget retries,
         AtomicReference<QueryCost> cost,
-        QueryTrace trace) {
+        QueryTrace trace,
+        String idempotencyKey) {
     public QueryRequest(
             String user, String sql, OptionalLong rowLimit, List<AttachedTable> uploads, String defaultRelease) {
         this(user, UserRole.USER, sql, rowLimit, uploads, defaultRelease);
@@ -45,6 +47,11 @@ public record QueryRequest(
                 defaultRelease,
                 new RetryBudget(),
                 new AtomicReference<>(QueryCost.ZERO),
-                new QueryTrace());
+                new QueryTrace(),
+                "");
+    }
+
+    public QueryRequest withIdempotencyKey(String key) {
+        return new QueryRequest(user, role, sql, rowLimit, uploads, defaultRelease, retries, cost, trace, key);
     }
 }

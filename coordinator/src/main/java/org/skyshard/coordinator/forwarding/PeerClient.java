@@ -64,6 +64,7 @@ final class PeerClient {
         ForwardedQuery.Builder query = ForwardedQuery.newBuilder()
                 .setUser(request.user())
                 .setSql(request.sql())
+                .setIdempotencyKey(request.idempotencyKey())
                 .setDefaultRelease(request.defaultRelease())
                 .setRole(request.role().name())
                 .addAllUploads(Lists.transform(request.uploads(), StoredTables::encodeTable));

@@ -211,11 +211,14 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
 
     private static QueryRequest decodeQuery(ForwardedQuery query) {
         return new QueryRequest(
-                query.getUser(),
-                UserRole.parseName(query.getRole()),
-                query.getSql(),
-                query.hasRowLimit() ? OptionalLong.of(query.getRowLimit()) : OptionalLong.empty(),
-                query.getUploadsList().stream().map(StoredTables::decodeTable).toList(),
-                query.getDefaultRelease());
+                        query.getUser(),
+                        UserRole.parseName(query.getRole()),
+                        query.getSql(),
+                        query.hasRowLimit() ? OptionalLong.of(query.getRowLimit()) : OptionalLong.empty(),
+                        query.getUploadsList().stream()
+                                .map(StoredTables::decodeTable)
+                                .toList(),
+                        query.getDefaultRelease())
+                .withIdempotencyKey(query.getIdempotencyKey());
     }
 }

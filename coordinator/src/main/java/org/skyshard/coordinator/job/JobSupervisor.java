@@ -61,6 +61,10 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
         takeover.startWithRun();
     }
 
+    String getOwnerName() {
+        return owner;
+    }
+
     int getRunningCount() {
         return runningJobs.size();
     }

@@ -367,6 +367,7 @@ final class JobSweeper {
             record.setUnlisted(true)
                     .setDestructionTime(NEVER_MILLIS)
                     .setRequest(Payload.newBuilder().setInline(ByteString.EMPTY))
+                    .clearKeyHash()
                     .clearCounters();
             return;
         }

@@ -2,11 +2,14 @@ package org.skyshard.coordinator.job;
 
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.rpc.PriorityClass;
+import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobProgress;
 import org.skyshard.coordinator.job.store.JobStore;
+import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.protocol.JobProgressServiceGrpc;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.ProgressReport;
@@ -14,7 +17,7 @@ import org.skyshard.coordinator.protocol.ProgressRequest;
 import org.skyshard.exchange.UnitSets;
 
 /** Reads a job's progress: from its owner while it is active, and otherwise from its record. */
-record ProgressReader(JobContext context, JobSupervisor supervisor) {
+record ProgressReader(Membership membership, RpcChannels channels, ClusterClock clock, JobSupervisor supervisor) {
     JobProgress readProgress(JobRecord record) {
         long unitCount = record.getUnitCount();
         ProgressReport report = JobStore.isActive(record)
@@ -30,22 +33,22 @@ record ProgressReader(JobContext context, JobSupervisor supervisor) {
                 report.getPlannedUnitCount(),
                 report.getRemainingMillis() == 0
                         ? null
-                        : Instant.ofEpochMilli(context.clock().getMillis() + report.getRemainingMillis()),
+                        : Instant.ofEpochMilli(clock.getMillis() + report.getRemainingMillis()),
                 UnitSets.decode(report.getCompletedChunks()).stream().boxed().toList(),
                 report.getCountersMap());
     }
 
     /** Progress is unknown, not an error, while the job changes owner. */
     private ProgressReport fetchProgress(JobRecord record) {
-        if (record.getOwner().equals(context.getLocalOwnerName())) {
+        if (record.getOwner().equals(supervisor.getOwnerName())) {
             return supervisor.createProgressReport(record.getId());
         }
         try {
-            return context.membership().getCoordinators().stream()
+            return membership.getCoordinators().stream()
                     .filter(node -> node.getProcessName().equals(record.getOwner()))
                     .findFirst()
                     .map(owner -> RpcErrors.invokeCall(() -> JobProgressServiceGrpc.newBlockingStub(
-                                    context.channels().getChannel(owner, PriorityClass.INTERACTIVE))
+                                    channels.getChannel(owner, PriorityClass.INTERACTIVE))
                             .withDeadlineAfter(1, TimeUnit.SECONDS)
                             .getProgress(ProgressRequest.newBuilder()
                                     .setJobId(record.getId())

@@ -3,6 +3,8 @@ package org.skyshard.coordinator.job;
 import java.time.Duration;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.job.store.JobStore;
+import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * The unlisted record that a submission commits before it writes any file. A compare-and-set replaces it either by the job or by a
  * tombstone, so the files of a submission that fails at any step are deleted like those of any job.
  */
-record SubmissionPlaceholder(JobContext context, JobSweeper sweeper, String jobId) {
+record SubmissionPlaceholder(JobStore store, ClusterClock clock, JobSweeper sweeper, String jobId) {
     private static final Logger LOG = LoggerFactory.getLogger(SubmissionPlaceholder.class);
 
     /** The time after which a sweep deletes the placeholder of a coordinator that has crashed. */
@@ -19,20 +21,20 @@ record SubmissionPlaceholder(JobContext context, JobSweeper sweeper, String jobI
 
     /** Fails as the creation of {@code job} would if its user has no quota. */
     void createRecord(JobRecord job) {
-        context.store()
-                .createRecord(job.toBuilder()
-                        .clearPhase()
-                        .clearOwner()
-                        .setUnlisted(true)
-                        .setMayHaveUnlistedFiles(true)
-                        .setDestructionTime(context.clock().getLatestMillis() + LIFETIME.toMillis())
-                        .build());
+        store.createRecord(job.toBuilder()
+                .clearPhase()
+                .clearOwner()
+                .clearKeyHash()
+                .setUnlisted(true)
+                .setMayHaveUnlistedFiles(true)
+                .setDestructionTime(clock.getLatestMillis() + LIFETIME.toMillis())
+                .build());
     }
 
     /** Returns once a quorum has {@code job}. Fails with UNAVAILABLE if the placeholder has expired. */
     void replaceRecord(JobRecord job) {
         try {
-            context.store().updateRecord(jobId, record -> {
+            store.updateRecord(jobId, record -> {
                 if (record.getDeleted()) {
                     throw createExpiryError();
                 }
@@ -48,7 +50,7 @@ record SubmissionPlaceholder(JobContext context, JobSweeper sweeper, String jobI
     /** Deletes the placeholder and the files, unless a commit with an unknown outcome has created the job. */
     void deleteRecord() {
         try {
-            JobRecord updated = context.store().updateRecord(jobId, record -> {
+            JobRecord updated = store.updateRecord(jobId, record -> {
                 if (isPlaceholder(record)) {
                     sweeper.markDeleted(record);
                 }

@@ -99,6 +99,10 @@ public final class SynchronousQueries implements QueryService {
     }
 
     private QueryResult executeOnce(QueryRequest request) {
+        // The tables that a repeated statement reads may be gone, so it is not planned again.
+        if (!request.idempotencyKey().isEmpty() && preparer.getUserTables().isRepeated(request)) {
+            return preparer.getUserTables().executeTableChange(request);
+        }
         ThreadLocalRandom random = ThreadLocalRandom.current();
         QueryKey key = QueryKey.newBuilder()
                 .setId(Long.toHexString(localNode.incarnation()) + "-" + Long.toHexString(random.nextLong()))

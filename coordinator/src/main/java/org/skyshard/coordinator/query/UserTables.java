@@ -37,6 +37,9 @@ public interface UserTables {
      */
     List<TableSchema> listPersonalTables(String user, UserRole role, boolean needsColumns);
 
+    /** Returns whether an earlier request has used the idempotency key of {@code request}. */
+    boolean isRepeated(QueryRequest request);
+
     /** Runs CREATE TABLE or DROP TABLE, and waits for its result. */
     QueryResult executeTableChange(QueryRequest request);
 }

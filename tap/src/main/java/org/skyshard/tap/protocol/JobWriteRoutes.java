@@ -2,6 +2,7 @@ package org.skyshard.tap.protocol;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.coordinator.api.JobSubmission;
 import org.skyshard.coordinator.api.TapParameters;
 import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.coordinator.query.TableChanges;
@@ -119,28 +121,36 @@ public final class JobWriteRoutes implements Routes {
         boolean run = "RUN".equalsIgnoreCase(request.getValue("PHASE"));
         String destruction = request.getValue("DESTRUCTION");
         String duration = request.getValue("EXECUTIONDURATION");
-        // A refused request must not leave a job behind, so these are checked first.
-        if (destruction != null) {
-            var _ = UwsTimes.parseTime("DESTRUCTION", destruction);
-        }
-        if (duration != null) {
-            var _ = parseDuration(duration);
-        }
+        Instant destructionTime = destruction == null ? null : UwsTimes.parseTime("DESTRUCTION", destruction);
+        Duration executionDuration = duration == null ? Duration.ZERO : parseDuration(duration);
+        String key = IdempotencyHeader.readKey(call);
         List<AttachedTable> uploads = context.uploadReader().readUploads(call);
         String parameterError = findParameterError(parameters);
-        boolean startAtOnce = run && parameterError == null && duration == null;
-        String user = call.getUser().name();
-        JobStatus job = context.quotas()
-                .createJobWithinQuota(
-                        user,
-                        dropsTable(parameters),
-                        () -> jobService.createJob(user, call.getUserRole(), parameters, uploads, startAtOnce));
+        JobStatus job = jobService.createJob(new JobSubmission(
+                call.getUser().name(),
+                call.getUserRole(),
+                parameters,
+                uploads,
+                run && parameterError == null ? JobSubmission.Mode.STARTED : JobSubmission.Mode.PENDING,
+                destructionTime,
+                executionDuration,
+                key));
         event.setJobId(job.id());
-        applyLimits(request, job);
-        if (run && !startAtOnce) {
-            startJob(call, job);
+        if (run && parameterError != null && job.phase() == JobPhase.PENDING) {
+            failNewJob(job, parameterError);
         }
         call.sendRedirect(UwsDocuments.getJobPath(job));
+    }
+
+    private void failNewJob(JobStatus job, String message) {
+        try {
+            jobService.failJob(job.id(), message);
+        } catch (SkyshardException e) {
+            // A concurrent repeat of the request may have ended the job.
+            if (e.getCode() != ErrorCode.CONFLICT) {
+                throw e;
+            }
+        }
     }
 
     private static boolean dropsTable(Map<String, String> parameters) {

@@ -15,7 +15,9 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobPolicy;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
+import org.skyshard.coordinator.api.JobSubmission;
 import org.skyshard.coordinator.api.UserRole;
+import org.skyshard.coordinator.query.TableChanges;
 import org.skyshard.tap.security.Quota;
 
 /**
@@ -66,13 +68,15 @@ public final class QuotaEnforcer implements JobPolicy {
         return roleLimits.apply(user, role);
     }
 
-    @Override
-    public JobStatus createJobWithinQuota(String user, Supplier<JobStatus> creator) {
-        return createJobWithinQuota(user, false, creator);
-    }
-
     /** A job that drops a table stores no rows and can replace the table's job, so it may be one job beyond the limit. */
-    JobStatus createJobWithinQuota(String user, boolean dropsTable, Supplier<JobStatus> creator) {
+    @Override
+    public <T> T createJobWithinQuota(JobSubmission submission, Supplier<T> creator) {
+        String user = submission.user();
+        boolean dropsTable = TableChanges.dropsTable(submission.getSql());
+        // A synchronous DROP TABLE leaves no job, and a user at a quota must be able to free space.
+        if (dropsTable && submission.mode() == JobSubmission.Mode.SYNCHRONOUS) {
+            return creator.get();
+        }
         Quota quota = quotas.apply(user);
         if (quota.maxActiveJobs() == null
                 && quota.maxStoredJobs() == null

@@ -87,8 +87,8 @@ public final class SyncRoutes implements Routes {
         Map<String, String> parameters = QueryParameters.selectParameters(call.getParameters());
         event.setParameters(parameters);
         QueryParameters query = QueryParameters.parseParameters(parameters);
-        if (!call.getMethod().equals("POST")
-                && TableChanges.findChange(query.sql()).isPresent()) {
+        boolean changesTable = TableChanges.findChange(query.sql()).isPresent();
+        if (changesTable && !call.getMethod().equals("POST")) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,
                     "CREATE TABLE and DROP TABLE need the method POST, but the request has " + call.getMethod());
@@ -102,7 +102,8 @@ public final class SyncRoutes implements Routes {
                 parameters.getOrDefault("RELEASE", ""),
                 new RetryBudget(),
                 new AtomicReference<>(QueryCost.ZERO),
-                event.getTrace());
+                event.getTrace(),
+                changesTable ? IdempotencyHeader.readKey(call) : "");
         try {
             sendResult(call, event, query, request);
         } finally {

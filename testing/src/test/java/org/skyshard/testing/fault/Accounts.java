@@ -52,6 +52,7 @@ record Accounts(Credentials operator, Credentials tableOwner, Credentials queryU
     Credentials selectCredentials(Request.Operation operation) {
         return switch (operation) {
             case LOAD, PUBLISH, DROP -> operator;
+            case REPEATED_CREATE, REPEATED_DROP -> tableOwner;
             default -> operation.usesTable() ? tableOwner : queryUser;
         };
     }

@@ -17,6 +17,7 @@ final class Checker {
         List<Violation> violations = new ArrayList<>(AnswerChecker.findViolations(record));
         violations.addAll(JobChecker.findViolations(record));
         violations.addAll(TableChecker.findViolations(record));
+        violations.addAll(RepeatChecker.findViolations(record));
         violations.addAll(ErrorChecker.findViolations(record));
         record.faults().stream()
                 .filter(fault -> !fault.problem().isEmpty())

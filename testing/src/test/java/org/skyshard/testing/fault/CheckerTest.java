@@ -299,4 +299,17 @@ class CheckerTest {
         events.clear();
         assertRules(Violation.Rule.NO_EVIDENCE, Violation.Rule.NO_EVIDENCE);
     }
+
+    @Test
+    void findsRepeatWithASecondEffect() {
+        Request submission = new Request(Request.Operation.REPEATED_SUBMIT, 0, 0, -1, "", "", "first");
+        events.add(new Event(1, 2, submission, Reply.createJob("job1", "")));
+        events.add(new Event(3, 4, submission, Reply.createJob("job1", "")));
+        assertRules();
+        events.add(new Event(5, 6, submission, Reply.createJob("job2", "")));
+        assertRules(Violation.Rule.REPEATED_EFFECT);
+        events.add(new Event(
+                7, 8, new Request(Request.Operation.REPEATED_DROP, 0, 0, -1, "", "t", "second"), UNKNOWN_TABLE));
+        assertRules(Violation.Rule.REPEATED_EFFECT, Violation.Rule.REPEATED_EFFECT, Violation.Rule.FORBIDDEN_ERROR);
+    }
 }

@@ -41,6 +41,7 @@ final class Recorder {
     private final List<Job> jobs = new CopyOnWriteArrayList<>();
     private final List<Job> completedJobs = new CopyOnWriteArrayList<>();
     private final List<TableLoad> tableLoads;
+    private final RepeatLoad repeatLoad;
     private volatile boolean stopped;
 
     private Recorder(
@@ -55,6 +56,7 @@ final class Recorder {
         tableLoads = IntStream.range(0, settings.tableClientCount)
                 .mapToObj(index -> new TableLoad(client, queries, namePrefix + "_" + index + "_"))
                 .toList();
+        repeatLoad = new RepeatLoad(client, queries, namePrefix + "_repeated_", () -> stopped);
         scanIndexes = IntStream.range(0, queries.size())
                 .filter(index -> queries.get(index).kind() == Query.Kind.SCAN)
                 .toArray();
@@ -120,6 +122,9 @@ final class Recorder {
             steps.add(this::runJob);
         }
         tableLoads.forEach(load -> steps.add(load::runStep));
+        if (!tableLoads.isEmpty()) {
+            steps.add(repeatLoad::runStep);
+        }
         List<Future<?>> futures = new ArrayList<>();
         List<Fault> faults;
         try (ExecutorService executor = Executors.newCachedThreadPool()) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -139,7 +140,7 @@ final class RecordingClient implements AutoCloseable {
         }
         return switch (request.operation()) {
             case QUERY -> readAnswer(query, client.executeQuery(tapQuery));
-            case SUBMIT -> Reply.createJob(client.submitJob(tapQuery), "");
+            case SUBMIT -> Reply.createJob(client.submitJob(tapQuery, createKey()), "");
             case RESULT ->
                 resultPartCount > 0
                         ? readParts(client, query, request.jobId())
@@ -160,22 +161,49 @@ final class RecordingClient implements AutoCloseable {
                 client.abortJob(request.jobId());
                 yield Reply.SUCCESS;
             }
-            case CREATE_TABLE -> readCreation(client.executeQuery(tapQuery));
+            case CREATE_TABLE -> readCreation(client.executeQuery(tapQuery, createKey()));
             case CREATE_TABLE_BY_JOB -> createTableByJob(client, tapQuery, request.tableName());
             case READ_TABLE -> readAnswer(query, client.executeQuery(new TapQuery("SELECT * FROM " + table, "csv")));
             case JOIN_TABLE ->
                 readAnswer(query, client.executeQuery(new TapQuery("SELECT t.* FROM " + table + TABLE_JOIN, "csv")));
             case DROP_TABLE -> {
                 jobIdsByTableName.remove(request.tableName());
-                client.executeQuery(new TapQuery("DROP TABLE " + table, "csv")).forEachCsvRow(_ -> {});
+                client.executeQuery(new TapQuery("DROP TABLE " + table, "csv"), createKey())
+                        .forEachCsvRow(_ -> {});
+                yield Reply.SUCCESS;
+            }
+            case REPEATED_SUBMIT ->
+                Reply.createJob(client.submitJob(createRepeatedQuery("", query), request.idempotencyKey()), "");
+            case REPEATED_CREATE -> {
+                TapResult result = client.executeQuery(
+                        createRepeatedQuery("CREATE TABLE " + table + " AS ", query), request.idempotencyKey());
+                yield new Reply(
+                        "", "", result.release(), null, "", result.readCsvRows().toString());
+            }
+            case REPEATED_DROP -> {
+                client.executeQuery(new TapQuery("DROP TABLE " + table, "csv"), request.idempotencyKey())
+                        .forEachCsvRow(_ -> {});
                 yield Reply.SUCCESS;
             }
             case LOAD, PUBLISH, DROP -> throw new IllegalArgumentException("not a TAP request: " + request);
         };
     }
 
+    /** TapClient sends a request only once if the caller supplies its key. */
+    private static String createKey() {
+        return UUID.randomUUID().toString();
+    }
+
+    /** Returns a short statement, which has an upload if {@code query} has one. */
+    private TapQuery createRepeatedQuery(String prefix, Query query) {
+        return query.hasUpload()
+                ? new TapQuery(prefix + "SELECT * FROM TAP_UPLOAD." + Query.UPLOAD_TABLE, "csv")
+                        .withUpload(Query.UPLOAD_TABLE, uploadFile)
+                : new TapQuery(prefix + "SELECT MAX(SIN(ra)) AS x FROM object", "csv");
+    }
+
     private Reply createTableByJob(TapClient client, TapQuery statement, String tableName) {
-        String jobId = client.submitJob(statement);
+        String jobId = client.submitJob(statement, createKey());
         client.waitForJob(jobId).checkCompleted();
         Reply reply = readCreation(client.openResult(jobId));
         jobIdsByTableName.put(tableName, jobId);

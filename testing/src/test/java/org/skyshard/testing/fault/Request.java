@@ -12,7 +12,8 @@ record Request(
         int queryIndex,
         int generation,
         String jobId,
-        String tableName) {
+        String tableName,
+        String idempotencyKey) {
     enum Operation {
         QUERY,
         SUBMIT,
@@ -28,7 +29,11 @@ record Request(
         READ_TABLE,
         /** Reads a table through an outer join with the current release that keeps each row once. */
         JOIN_TABLE,
-        DROP_TABLE;
+        DROP_TABLE,
+        /** The operations of {@link RepeatLoad}, which sends each several times with one key. */
+        REPEATED_SUBMIT,
+        REPEATED_CREATE,
+        REPEATED_DROP;
 
         boolean createsTable() {
             return this == CREATE_TABLE || this == CREATE_TABLE_BY_JOB;
@@ -45,5 +50,9 @@ record Request(
 
     Request(Operation operation, int coordinatorIndex, int queryIndex, int generation, String jobId) {
         this(operation, coordinatorIndex, queryIndex, generation, jobId, "");
+    }
+
+    Request(Operation operation, int coordinatorIndex, int queryIndex, int generation, String jobId, String tableName) {
+        this(operation, coordinatorIndex, queryIndex, generation, jobId, tableName, "");
     }
 }

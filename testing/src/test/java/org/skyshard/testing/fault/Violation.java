@@ -12,6 +12,7 @@ record Violation(Violation.Rule rule, String description) {
         UNREADABLE_RESULT,
         LOST_TABLE,
         STALE_TABLE,
+        REPEATED_EFFECT,
         FORBIDDEN_ERROR,
         STALLED_RELEASE,
         NO_RECOVERY,

@@ -9,15 +9,19 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,7 +41,11 @@ import org.skyshard.common.client.JobSummary;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.coordinator.CoordinatorNode;
+import org.skyshard.coordinator.api.JobSubmission;
+import org.skyshard.coordinator.api.UserRole;
+import org.skyshard.coordinator.job.store.IdempotencyKeys;
 import org.skyshard.coordinator.job.store.JobIds;
+import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.release.GenerateRequest;
 import org.skyshard.coordinator.release.LoadOptions;
@@ -267,5 +275,145 @@ class JobCommitTest {
         }));
         assertThat(waitForJob(submitJob("SELECT unknown_column FROM object")).error())
                 .hasMessageContaining("could not be stored");
+    }
+
+    private static TapQuery attachUpload(String sql, String content) throws IOException {
+        Path file = Files.createTempDirectory(directory, "upload").resolve("t.csv");
+        return new TapQuery(sql, "csv").withUpload("t", Files.writeString(file, content));
+    }
+
+    /** Sends a request eight times at once, through both coordinators, and returns the distinct replies. */
+    private static <T> Set<T> sendConcurrently(Function<TapClient, T> request) {
+        return Set.copyOf(
+                Concurrency.mapInParallel(List.of(client, peer, client, peer, client, peer, client, peer), request));
+    }
+
+    private static long countKeys() {
+        MetadataStore store = runtime.getMetadataStore();
+        store.awaitWriteBarrier();
+        return store.listChildren(IdempotencyKeys.ROOT).stream()
+                .mapToLong(name ->
+                        store.listChildren(IdempotencyKeys.ROOT + "/" + name).size())
+                .sum();
+    }
+
+    @Test
+    void createsOneJobForConcurrentRepeatsAndDeletesItsKeyWithIt() throws IOException {
+        for (TapQuery query : List.of(
+                new TapQuery("SELECT 1", "csv"),
+                attachUpload("SELECT * FROM TAP_UPLOAD.t", "x,y\n" + "1,a\n,b\n3,\n".repeat(100_000)))) {
+            int jobCount = peer.listJobs(1000).size();
+            long keyCount = countKeys();
+            Set<String> jobIds = sendConcurrently(sender -> sender.submitJob(query, "concurrent"));
+            assertThat(jobIds).hasSize(1);
+            assertThat(peer.listJobs(1000)).hasSize(jobCount + 1);
+            assertThat(countKeys()).isEqualTo(keyCount + 1);
+            waitForJob(jobIds.iterator().next()).checkCompleted();
+            jobIds.forEach(client::deleteJob);
+            assertThat(countKeys()).isEqualTo(keyCount);
+        }
+    }
+
+    @Test
+    void returnsTheFirstOutcomeOfARepeatedStatement() throws IOException {
+        replaceTable("input", 1);
+        TapQuery creation =
+                attachUpload("CREATE TABLE mydb.once AS SELECT y FROM TAP_UPLOAD.t, mydb.input", "y\n1\n2\n");
+        TapQuery drop = new TapQuery("DROP TABLE mydb.once", "csv");
+        var creationResults = sendConcurrently(
+                sender -> sender.executeQuery(creation, "create").readCsvRows());
+        assertThat(creationResults)
+                .hasSize(1)
+                .allSatisfy(rows -> assertThat(rows.getFirst()).startsWith("mydb.once", "2"));
+        assertThat(sendConcurrently(sender -> sender.executeQuery(drop, "drop").readCsvRows()))
+                .containsExactly(List.of(List.of("mydb.once")));
+        peer.fetchRows("DROP TABLE mydb.input");
+        assertThat(creationResults)
+                .containsExactly(peer.executeQuery(creation, "create").readCsvRows());
+        assertThatThrownBy(() -> client.executeQuery(drop, "failed drop")).hasMessageContaining("unknown table");
+        replaceTable("once", 7);
+        assertThat(peer.executeQuery(drop, "drop").readCsvRows()).hasSize(1);
+        assertThatThrownBy(() -> peer.executeQuery(drop, "failed drop")).hasMessageContaining("unknown table");
+        assertTableHolds("once", 7);
+    }
+
+    @Test
+    void keepsTheKeyOfADroppedTablesJobUntilItsOutcomeExpires() {
+        TapQuery creation = new TapQuery("CREATE TABLE mydb.transient AS SELECT 1 AS x", "csv");
+        String jobId = waitForJob(client.submitJob(creation, "transient")).id();
+        String keyHash = IdempotencyKeys.hashKey(
+                coordinator.getJobService().getJob(jobId).user(), "transient");
+        peer.fetchRows("DROP TABLE mydb.transient");
+        assertThat(peer.submitJob(creation, "transient")).isEqualTo(jobId);
+        long keyCount = countKeys();
+        JobStore store = new JobStore(runtime.getMetadataStore(), null, null);
+        store.updateRecord(
+                store.findCurrentKeyRecord(keyHash).orElseThrow().getId(), record -> record.setDestructionTime(1));
+        await().atMost(TIMEOUT).until(() -> countKeys() == keyCount - 1);
+    }
+
+    @Test
+    void findsTheJobOfASubmissionWithAnUnknownOutcome() {
+        int jobCount = peer.listJobs(1000).size();
+        TapQuery query = new TapQuery("SELECT 2", "csv");
+        FAULT.set(new CommitFault(hasPhase(JobRecord.Phase.QUEUED), commit -> {
+            commit.run();
+            throw createOutage();
+        }));
+        assertThatThrownBy(() -> client.submitJob(query, "unknown")).hasMessageContaining("quorum");
+        waitForJob(peer.submitJob(query, "\"unknown\"")).checkCompleted();
+        assertThat(peer.listJobs(1000)).hasSize(jobCount + 1);
+    }
+
+    @Test
+    void runsARepeatedStatementAgainIfADisconnectHasCancelledIt() throws InterruptedException {
+        TapQuery creation = new TapQuery("CREATE TABLE mydb.resent AS SELECT 3 AS x", "csv");
+        CountDownLatch commitReached = new CountDownLatch(1);
+        FAULT.set(new CommitFault(hasPhase(JobRecord.Phase.COMPLETED), _ -> {
+            commitReached.countDown();
+            throw createOutage();
+        }));
+        Thread sender =
+                Thread.startVirtualThread(() -> assertThatThrownBy(() -> client.executeQuery(creation, "resent")));
+        commitReached.await();
+        sender.interrupt();
+        assertThat(peer.executeQuery(creation, "resent").readCsvRows()).hasSize(1);
+        assertTableHolds("resent", 3);
+    }
+
+    @Test
+    void refusesAKeyThatIsMalformedOrBelongsToADifferentRequest() throws IOException {
+        String sql = "SELECT * FROM TAP_UPLOAD.t";
+        TapQuery query = attachUpload(sql, "x\n1\n");
+        waitForJob(client.submitJob(query, "reused"));
+        for (TapQuery other : List.of(
+                query.withParameter("MAXREC", "1"),
+                query.withParameter("EXECUTIONDURATION", "9"),
+                attachUpload(sql, "x\n2\n"))) {
+            assertThatThrownBy(() -> peer.submitJob(other, "reused"))
+                    .hasMessageContaining("Idempotency-Key 'reused' was used");
+        }
+        assertThatThrownBy(() -> peer.executeQuery(new TapQuery("DROP TABLE mydb.t", "csv"), "reused"))
+                .hasMessageContaining("Idempotency-Key 'reused' was used");
+        assertThatThrownBy(() -> peer.submitJob(query, "k".repeat(256))).hasMessageContaining("1 to 255");
+    }
+
+    @Test
+    void scopesAKeyToItsUser() {
+        assertThat(Stream.of("alice", "bob", "alice")
+                        .map(user -> coordinator
+                                .getJobService()
+                                .createJob(new JobSubmission(
+                                        user,
+                                        UserRole.USER,
+                                        Map.of(),
+                                        List.of(),
+                                        JobSubmission.Mode.PENDING,
+                                        null,
+                                        Duration.ZERO,
+                                        "scoped"))
+                                .id())
+                        .distinct())
+                .hasSize(2);
     }
 }

@@ -22,7 +22,7 @@ import org.skyshard.coordinator.protocol.JobRecord;
 /**
  * Job records in the metadata store. Each change is a compare-and-set that updates, in the same commit, the two things
  * that exist exactly while a job is active: its entry in its owner's directory, and its pins. The same commit lists or
- * removes the job's personal table.
+ * removes the job's personal table and its idempotency key.
  */
 public final class JobStore {
     public static final int FORMAT_VERSION = 1;
@@ -41,6 +41,7 @@ public final class JobStore {
     private final TableDirectory tables;
     private final SharedBarrier barrier;
     private final RecordQuotas quotas;
+    private final IdempotencyKeys keys;
     private final WrittenRecords writtenRecords = new WrittenRecords();
     private final List<Consumer<JobRecord>> endListeners = new CopyOnWriteArrayList<>();
 
@@ -50,6 +51,7 @@ public final class JobStore {
         this.releases = releases;
         this.barrier = new SharedBarrier(metadata::awaitWriteBarrier);
         this.quotas = new RecordQuotas(metadata);
+        this.keys = new IdempotencyKeys(metadata, this::findRecord);
     }
 
     /** Returns whether the records of {@code user} may grow in the metadata store. */
@@ -96,9 +98,9 @@ public final class JobStore {
             quotas.checkQuota(record.getUser());
         }
         quotas.recordGrowth(record.getUser(), record.getSerializedSize() + MetadataStore.ENTRY_OVERHEAD_BYTES);
-        List<MetadataOperation> operations = getDerivedOperations(JobRecord.getDefaultInstance(), record, false);
-        operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), record.toByteArray()));
         for (int attempt = 1; ; attempt++) {
+            List<MetadataOperation> operations = getDerivedOperations(JobRecord.getDefaultInstance(), record, false);
+            operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), record.toByteArray()));
             try {
                 commitRecord(new VersionedRecord(record, 0), operations);
                 return;
@@ -130,6 +132,17 @@ public final class JobStore {
     /** May miss the latest changes made through other coordinators. Includes tombstones. */
     public Optional<JobRecord> findRecord(String id) {
         return findVersionedRecord(id).map(VersionedRecord::record);
+    }
+
+    /** Returns the job or the outcome record that has a key, with every change that was acknowledged before this call. */
+    public Optional<JobRecord> findCurrentKeyRecord(String keyHash) {
+        awaitWriteBarrier();
+        return keys.findRecord(keyHash);
+    }
+
+    /** Like {@link #findCurrentKeyRecord}, but needs no quorum write for a new key, and so may miss a recent one. */
+    public Optional<JobRecord> findKeyRecord(String keyHash) {
+        return keys.hasEntry(keyHash) ? findCurrentKeyRecord(keyHash) : Optional.empty();
     }
 
     /** Like {@link #findRecord} without tombstones, but a write barrier precedes NOT_FOUND. */
@@ -302,7 +315,7 @@ public final class JobStore {
 
     /** A pin almost always exists, so only a retry spends a read on checking that. */
     private List<MetadataOperation> getDerivedOperations(JobRecord before, JobRecord after, boolean isRetry) {
-        List<MetadataOperation> operations = new ArrayList<>();
+        List<MetadataOperation> operations = new ArrayList<>(keys.createOperations(before, after));
         String id = after.getId();
         String ownerBefore = isActive(before) ? before.getOwner() : "";
         String ownerAfter = isActive(after) ? after.getOwner() : "";

@@ -52,7 +52,7 @@ public record JobViews(JobFiles files) {
                 : 0;
     }
 
-    static JobPhase getPhase(JobRecord record) {
+    public static JobPhase getPhase(JobRecord record) {
         return JobPhase.valueOf(record.getPhase().name());
     }
 

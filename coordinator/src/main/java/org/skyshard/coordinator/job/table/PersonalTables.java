@@ -10,16 +10,14 @@ import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.node.NodeConfiguration;
-import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.schema.TableSchema;
-import org.skyshard.common.vector.Batches;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.UserRole;
+import org.skyshard.coordinator.job.store.IdempotencyKeys;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.JobStore;
@@ -70,23 +68,6 @@ public final class PersonalTables implements UserTables {
                         + (entries.isEmpty()
                                 ? "none"
                                 : String.join(", ", Lists.transform(entries, PersonalTableList.Entry::getName))));
-    }
-
-    /** Returns what a client gets as the result of a CREATE TABLE job. */
-    public static QueryResult describeCreation(JobRecord record) {
-        List<ColumnSchema> columns = List.of(
-                new ColumnSchema("table_name", DataType.VARCHAR),
-                new ColumnSchema("row_count", DataType.BIGINT),
-                new ColumnSchema("byte_count", DataType.BIGINT));
-        return SynchronousJobs.createResult(
-                record.getRelease(),
-                columns,
-                Batches.fromRows(
-                        Lists.transform(columns, ColumnSchema::type),
-                        List.of(List.of(
-                                SchemaNames.MYDB + "." + record.getTableName(),
-                                record.getRowCount(),
-                                record.getByteCount()))));
     }
 
     public TableDirectory getDirectory() {
@@ -195,6 +176,12 @@ public final class PersonalTables implements UserTables {
             }
             return ResultTables.createSchema(record, record.getTableName(), List.of());
         }
+    }
+
+    @Override
+    public boolean isRepeated(QueryRequest request) {
+        return store.findCurrentKeyRecord(IdempotencyKeys.hashKey(request.user(), request.idempotencyKey()))
+                .isPresent();
     }
 
     @Override

@@ -1,0 +1,59 @@
+package org.skyshard.coordinator.job;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.cluster.registry.NodeRegistration;
+import org.skyshard.cluster.release.CatalogStore;
+import org.skyshard.cluster.release.ReleaseCatalog;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.protocol.JobRequest;
+import org.skyshard.coordinator.protocol.Payload;
+
+/** Keeps a drain from losing the files that a request is writing. Thread-safe. */
+record RequestFileGuard(JobFiles files, ReleaseCatalog catalog, MetadataStore metadataStore) {
+    /** Makes a drain wait for the files of a request. */
+    Subscription registerWrite() {
+        return files.getPendingWrites().registerWrite(catalog.getDrainingWorkerIds());
+    }
+
+    /**
+     * Fails if an upload of {@code request} or the file of {@code payload} is only on draining workers, which may be destroyed
+     * already: a drain does not wait for the writes of a coordinator that has left the membership. Call this before the commit, and
+     * again after it; a later drain finds the record.
+     *
+     * @param workers the workers before the write; one that has stopped since may have been drained, emptied and undrained
+     */
+    void checkHolders(JobRequest request, Payload payload, List<NodeInfo> workers) {
+        List<FileReferenceMessage> references = new ArrayList<>(request.getUploadsList());
+        if (payload.hasFile()) {
+            references.add(payload.getFile());
+        }
+        if (references.isEmpty()) {
+            return;
+        }
+        List<String> drainingIds =
+                new CatalogStore(metadataStore).readCatalog().catalog().getDrainingWorkerIdsList();
+        for (FileReferenceMessage file : references) {
+            if (file.getHolderIdsList().stream().allMatch(id -> drainingIds.contains(id) || hasStopped(id, workers))) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        "the holders of file " + file.getName() + ", " + file.getHolderIdsList()
+                                + ", were drained or stopped during the request; send it again");
+            }
+        }
+    }
+
+    private boolean hasStopped(String workerId, List<NodeInfo> formerWorkers) {
+        return NodeRegistration.readNode(metadataStore, workerId)
+                .filter(current -> formerWorkers.stream()
+                        .noneMatch(former ->
+                                former.id().equals(workerId) && former.incarnation() != current.incarnation()))
+                .isEmpty();
+    }
+}
