@@ -309,6 +309,30 @@ class ClientCommandTest {
         return scripts.resolve("skyshard");
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, staged", "2, n"})
+    void keepsStagedPartsOnlyOfTheSameResult(String resultId, String expectedHeader) throws IOException {
+        startServer(exchange -> {
+            if (exchange.getRequestURI().getPath().endsWith(JOB_ID)) {
+                sendResponse(exchange, 200, "<job><phase>COMPLETED</phase></job>");
+            } else if (exchange.getRequestURI().getQuery().endsWith("RESULT_ID=" + resultId)) {
+                sendResult(exchange);
+            } else {
+                sendResponse(exchange, 200, """
+                        {"result_id": "%s", "release": "", "row_count": 1, "overflow": false,
+                         "parts": [{"name": "part.csv", "url": "", "row_count": 1}]}
+                        """.formatted(resultId));
+            }
+        });
+        Path stagingDirectory = Files.createDirectory(directory.resolve(".parts." + JOB_ID + ".csv.incomplete"));
+        Files.createFile(stagingDirectory.resolve(".result-1"));
+        Files.writeString(stagingDirectory.resolve("part.csv"), "staged\n1\n");
+        Path outputDirectory = directory.resolve("parts");
+        assertThat(runCommand("job", "result", JOB_ID, "--format", "csv", "-d", outputDirectory.toString()))
+                .isZero();
+        assertThat(outputDirectory.resolve("part.csv")).hasContent(expectedHeader + "\n1\n");
+    }
+
     private int runCommand(String... arguments) {
         return Main.runCommand(
                 Stream.concat(Stream.of(arguments), Stream.of("--url", url)).toArray(String[]::new));

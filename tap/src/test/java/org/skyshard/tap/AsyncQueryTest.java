@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -142,6 +143,23 @@ class AsyncQueryTest extends ServerFixture {
         jobs.endTime = FakeJobService.START_TIME.plusMillis(1);
         assertThat(fetchBytes(path, "Range", "bytes=1-", "If-Range", entityTag).statusCode())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void refusesToResumeAnUnidentifiedResultAfterARecovery() throws Exception {
+        FakeJobService jobs = (FakeJobService) backend.getJobService();
+        client.submitJob(new TapQuery("one", "csv"));
+        jobs.endTime = Instant.ofEpochMilli(7);
+        jobs.spansRecovery = true;
+        String path = JOB + "/results/result";
+        assertThat(List.of(
+                        fetchBytes(path, "Range", "bytes=1-"),
+                        fetchBytes(path + "?RESULT_ID=6"),
+                        fetchBytes(path + "?RESULT_ID=7", "Range", "bytes=1-"),
+                        fetchBytes(path, "Range", "bytes=1-2"),
+                        fetchBytes(path)))
+                .extracting(HttpResponse::statusCode)
+                .containsExactly(409, 409, 206, 206, 200);
     }
 
     private void assertRedirect(HttpResponse<String> response, String expectedPath) {

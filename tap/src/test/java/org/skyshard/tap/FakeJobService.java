@@ -60,6 +60,7 @@ final class FakeJobService implements JobService {
     private final QueryService queryService;
     private final LinkedHashMap<String, Job> jobs = new LinkedHashMap<>();
     private volatile JobPolicy policy = JobPolicy.UNRESTRICTED;
+    volatile boolean spansRecovery;
     private int createdCount;
 
     private String remotelyDeletedId;
@@ -274,5 +275,10 @@ final class FakeJobService implements JobService {
             throw new SkyshardException(ErrorCode.CONFLICT, "job " + id + " is not PENDING");
         }
         return findJob(id);
+    }
+
+    @Override
+    public boolean mayHaveEarlierResult(String id) {
+        return spansRecovery;
     }
 }

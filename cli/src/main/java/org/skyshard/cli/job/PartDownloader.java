@@ -82,7 +82,7 @@ final class PartDownloader {
                 .readerFor(ResultPartList.class)
                 .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
                 .readValue(client.getPartListJson(jobId, format));
-        Files.createDirectories(stagingDirectory);
+        prepareStagingDirectory(list.resultId());
         // The credentials go to each of these, so a list must not downgrade HTTPS.
         String scheme = URI.create(client.getBaseUrl()).getScheme();
         Stream.concat(
@@ -97,8 +97,8 @@ final class PartDownloader {
                 Thread.ofPlatform().name("download-", 0).daemon().factory());
         try (StatusLine status = new StatusLine()) {
             List<Future<Long>> downloads = IntStream.range(0, list.parts().size())
-                    .mapToObj(index ->
-                            threads.submit(() -> downloadPart(list.parts().get(index), index)))
+                    .mapToObj(index -> threads.submit(
+                            () -> downloadPart(list.resultId(), list.parts().get(index), index)))
                     .toList();
             long byteCount = 0;
             for (int index = 0; index < downloads.size(); index++) {
@@ -119,6 +119,19 @@ final class PartDownloader {
         }
         publishDirectory(list);
         return list;
+    }
+
+    /** Deletes the staged parts unless they belong to {@code resultId}, since another execution divides the rows differently. */
+    private void prepareStagingDirectory(String resultId) throws IOException {
+        Files.createDirectories(stagingDirectory);
+        Path markerFile = stagingDirectory.resolve(URLEncoder.encode(".result-" + resultId, StandardCharsets.UTF_8));
+        if (!Files.exists(markerFile)) {
+            for (Path file : MoreFiles.listFiles(stagingDirectory)) {
+                Files.delete(file);
+            }
+            OutputFiles.syncDirectory(stagingDirectory);
+            Files.createFile(markerFile);
+        }
     }
 
     /** An earlier run may have left temporary files, or the parts of another division. */
@@ -150,14 +163,15 @@ final class PartDownloader {
     }
 
     /** Tries the coordinators in turn, and returns the size of the file. */
-    private long downloadPart(ResultPartList.Part part, int partIndex) throws IOException, InterruptedException {
+    private long downloadPart(String resultId, ResultPartList.Part part, int partIndex)
+            throws IOException, InterruptedException {
         Path file = resolveFile(part);
         for (int attempt = 0; !Files.exists(file); attempt++) {
             if (attempt > 0 && attempt % clients.size() == 0) {
                 Thread.sleep(RETRY_DELAY);
             }
             try {
-                receivePart(clients.get((partIndex + attempt) % clients.size()), part, file);
+                receivePart(clients.get((partIndex + attempt) % clients.size()), resultId, part, file);
             } catch (IOException | SkyshardException e) {
                 if (attempt + 1 == ATTEMPTS_PER_COORDINATOR * clients.size()) {
                     throw e;
@@ -167,9 +181,10 @@ final class PartDownloader {
         return Files.size(file);
     }
 
-    private void receivePart(TapClient client, ResultPartList.Part part, Path file) throws IOException {
+    private void receivePart(TapClient client, String resultId, ResultPartList.Part part, Path file)
+            throws IOException {
         Path temporaryFile = file.resolveSibling("." + UUID.randomUUID());
-        try (TapResult result = client.openResultPart(jobId, part.name(), format, SILENCE_TIMEOUT);
+        try (TapResult result = client.openResultPart(jobId, resultId, part.name(), format, SILENCE_TIMEOUT);
                 FileChannel channel =
                         FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
             if (result.rowCount() != part.rowCount()) {

@@ -31,6 +31,14 @@ public interface MetadataStore {
 
     Optional<VersionedValue> getValue(String path);
 
+    /**
+     * Returns whether a restore or a forced start lies between an entry's creation and its last update, so that acknowledged versions
+     * of it may have been replaced by others.
+     */
+    default boolean spansRecovery(String path) {
+        return false;
+    }
+
     /** Returns the sorted names of the children, or an empty list if {@code path} does not exist. */
     List<String> listChildren(String path);
 

@@ -47,6 +47,11 @@ final class StartupPolicy {
 
     private StartupPolicy() {}
 
+    /** After an epoch that came from a clock, a forced start can add as little as an election. */
+    static boolean maySpanForcedStart(long earlierEpoch, long laterEpoch) {
+        return laterEpoch - earlierEpoch >= (earlierEpoch >= MIN_CLOCK_EPOCH ? 1 : MIN_FORCED_EPOCH_INCREMENT);
+    }
+
     /**
      * Returns the seconds since {@link #FORCED_EPOCH_ORIGIN}, so that a forced start has a higher epoch than an earlier one whose log it
      * omits. If that is not far enough above {@code newestEpoch}, the random {@code forceId} keeps two forced starts from one log apart.

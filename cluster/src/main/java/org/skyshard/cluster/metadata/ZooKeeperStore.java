@@ -155,6 +155,20 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
         }
     }
 
+    /** A restore renews the barrier's creation time, and a forced start raises the epoch, the upper half of a zxid. */
+    @Override
+    public boolean spansRecovery(String path) {
+        return session.sendIdempotent(client -> {
+            Stat entry = client.exists(path, false);
+            Stat barrier = client.exists(BARRIER_PATH, false);
+            if (entry == null || barrier == null) {
+                return false;
+            }
+            return StartupPolicy.maySpanForcedStart(entry.getCzxid() >> 32, entry.getMzxid() >> 32)
+                    || (entry.getCtime() < barrier.getCtime() && barrier.getCtime() <= entry.getMtime());
+        });
+    }
+
     @Override
     public void awaitWriteBarrier() {
         session.sendIdempotent(client -> {

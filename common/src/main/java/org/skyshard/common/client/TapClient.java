@@ -165,8 +165,15 @@ public final class TapClient implements AutoCloseable {
 
     /** @param timeout the longest silence within the body; before the headers, the interval of checks that the server still answers */
     public TapResult openResultPart(String jobId, String partName, String format, Duration timeout) {
+        return openResultPart(jobId, null, partName, format, timeout);
+    }
+
+    /** Fails with CONFLICT if {@code resultId}, from a {@link ResultPartList}, is not that of the job's current result. */
+    public TapResult openResultPart(
+            String jobId, @Nullable String resultId, String partName, String format, Duration timeout) {
         String path = getJobPath(jobId) + "/results/parts/" + URLEncoder.encode(partName, UTF_8) + "?RESPONSEFORMAT="
-                + URLEncoder.encode(format, UTF_8);
+                + URLEncoder.encode(format, UTF_8)
+                + (resultId == null ? "" : "&RESULT_ID=" + URLEncoder.encode(resultId, UTF_8));
         return createResult(sendGet(path, timeout));
     }
 

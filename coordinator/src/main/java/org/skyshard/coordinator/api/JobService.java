@@ -84,6 +84,9 @@ public interface JobService {
 
     QueryResult openResult(String jobId);
 
+    /** Returns whether a metadata restore or forced start may have lost an earlier result of a completed job. */
+    boolean mayHaveEarlierResult(String jobId);
+
     /**
      * Has the workers that hold a range of the result's rows encode it as Parquet, and returns the row groups in order. Throws a
      * retryable exception, also from the iterator, if they cannot.

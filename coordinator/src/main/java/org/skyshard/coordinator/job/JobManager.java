@@ -148,6 +148,11 @@ record JobManager(
     }
 
     @Override
+    public boolean mayHaveEarlierResult(String jobId) {
+        return store.spansRecovery(jobId);
+    }
+
+    @Override
     public Iterator<MeasuredRowGroup> measureRowGroups(
             String jobId, long firstRow, long rowCount, int segmentBytes, long sectionRowCount) {
         return results.measureRowGroups(jobId, firstRow, rowCount, segmentBytes, sectionRowCount);

@@ -81,6 +81,7 @@ public final class ResultRoutes implements Routes {
     }
 
     private void sendFile(HttpCall call, QueryEvent event, String baseName, ResultFile file) throws IOException {
+        checkResultIdentity(call, file);
         call.setHeader(
                 "Content-Disposition",
                 "attachment; filename=\"" + baseName + "." + file.format().getFileExtension() + "\"");
@@ -89,6 +90,28 @@ public final class ResultRoutes implements Routes {
                 event.setResult(result, context.resultSender().sendFile(call, file, result));
             }
         });
+    }
+
+    /** Two executions of a job can order their rows differently, so their bytes and parts must not be combined. */
+    private void checkResultIdentity(HttpCall call, ResultFile file) {
+        String resultId = Long.toString(file.endMillis());
+        String expectedId = call.getParameters().getValue("RESULT_ID");
+        if (expectedId != null && !expectedId.equals(resultId)) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    "the result of job " + file.jobId() + " has RESULT_ID=" + resultId + ", not " + expectedId
+                            + "; the job may have run again, so restart the download");
+        }
+        boolean resumesUnconditionally = expectedId == null
+                && call.getHeader("If-Range") == null
+                && Objects.toString(call.getHeader("Range"), "").matches("bytes=0*[1-9]\\d*-");
+        if (resumesUnconditionally && backend.getJobService().mayHaveEarlierResult(file.jobId())) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    "job " + file.jobId() + " may have run again after a metadata restore or forced start; delete the"
+                            + " partial file and restart the download, with RESULT_ID=" + resultId
+                            + " in the URL to make it resumable");
+        }
     }
 
     /** The failed reads of a download may be what shows that this coordinator is cut off. */
@@ -125,8 +148,12 @@ public final class ResultRoutes implements Routes {
         }
         sendOrForward(call, () -> {
             try (QueryResult result = openResult(job)) {
-                call.sendJson(
-                        new ResultPartList(result.getRelease(), result.getRowCount(), result.isOverflow(), parts));
+                call.sendJson(new ResultPartList(
+                        Long.toString(getEndMillis(job)),
+                        result.getRelease(),
+                        result.getRowCount(),
+                        result.isOverflow(),
+                        parts));
             }
         });
     }
@@ -145,13 +172,12 @@ public final class ResultRoutes implements Routes {
         return urls;
     }
 
+    private static long getEndMillis(JobStatus job) {
+        return Objects.requireNonNullElse(job.endTime(), Instant.EPOCH).toEpochMilli();
+    }
+
     private ResultFile createFile(JobStatus job, ResultPart part, ResultFormat format) {
-        return new ResultFile(
-                job.id(),
-                Objects.requireNonNullElse(job.endTime(), Instant.EPOCH).toEpochMilli(),
-                part,
-                format,
-                () -> openResult(job));
+        return new ResultFile(job.id(), getEndMillis(job), part, format, () -> openResult(job));
     }
 
     private QueryResult openResult(JobStatus job) {

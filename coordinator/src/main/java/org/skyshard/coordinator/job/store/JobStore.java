@@ -294,6 +294,11 @@ public final class JobStore {
         }
     }
 
+    /** See {@link MetadataStore#spansRecovery}. */
+    public boolean spansRecovery(String id) {
+        return metadata.spansRecovery(JobIds.getRecordPath(id));
+    }
+
     public List<String> listOwners() {
         return metadata.listChildren(OWNERS_ROOT);
     }
