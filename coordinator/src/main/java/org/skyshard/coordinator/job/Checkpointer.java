@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.skyshard.coordinator.protocol.Checkpoint;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.query.PreparedQuery;
+import org.skyshard.coordinator.query.QueryRunner;
 import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.plan.PlanCodec;
 import org.skyshard.plan.PlanTypes;
@@ -67,7 +69,9 @@ final class Checkpointer {
 
     private record PendingWrite(SavedState state, long ledgerVersion, long acceptedUnitCount) {}
 
-    private final JobContext context;
+    private final JobStorage storage;
+    private final QueryRunner runner;
+    private final Semaphore checkpointPermits;
     private final JobLease lease;
     private final AtomicReference<@Nullable PendingWrite> pending = new AtomicReference<>();
     private volatile CheckpointChain chain = CheckpointChain.EMPTY;
@@ -78,8 +82,10 @@ final class Checkpointer {
     private long earliestElapsedNanos = MINIMUM_ELAPSED_NANOS;
     private @Nullable SavedState suspendedState;
 
-    Checkpointer(JobContext context, JobLease lease) {
-        this.context = context;
+    Checkpointer(JobStorage storage, QueryRunner runner, Semaphore checkpointPermits, JobLease lease) {
+        this.storage = storage;
+        this.runner = runner;
+        this.checkpointPermits = checkpointPermits;
         this.lease = lease;
     }
 
@@ -116,12 +122,12 @@ final class Checkpointer {
 
     private Checkpoint readFile(FileReferenceMessage file, boolean waitsForHolders) {
         try {
-            return context.files().readMessage(file, Checkpoint.parser());
+            return storage.files().readMessage(file, Checkpoint.parser());
         } catch (SkyshardException e) {
-            boolean holderAbsent = context.runner().hasUnreachableWorkers()
+            boolean holderAbsent = runner.hasUnreachableWorkers()
                     || file.getHolderIdsList().stream()
-                            .anyMatch(id -> context.membership().findNode(id).isEmpty()
-                                    && !context.catalog().getDrainingWorkerIds().contains(id));
+                            .anyMatch(id -> storage.membership().findNode(id).isEmpty()
+                                    && !storage.catalog().getDrainingWorkerIds().contains(id));
             if (!e.getCode().isRetryable() || waitsForHolders && holderAbsent) {
                 throw e;
             }
@@ -159,7 +165,7 @@ final class Checkpointer {
             }
             pending.set(new PendingWrite(SavedState.create(query, snapshot), version, acceptedUnitCount));
         }
-        if (!writing && context.membership().isConnected()) {
+        if (!writing && storage.membership().isConnected()) {
             writing = true;
             Thread.startVirtualThread(this::writePendingState);
         }
@@ -171,7 +177,7 @@ final class Checkpointer {
     }
 
     private void writePendingState() {
-        context.checkpointPermits().acquireUninterruptibly();
+        checkpointPermits.acquireUninterruptibly();
         long startNanos = System.nanoTime();
         PendingWrite write = pending.getAndSet(null);
         try {
@@ -188,24 +194,22 @@ final class Checkpointer {
             if (write != null) {
                 Uninterruptibles.sleepUninterruptibly(MINIMUM_WRITE_DURATION
                         .multipliedBy(Math.clamp(
-                                context.checkpointPermits().getQueueLength() / CONCURRENT_WRITE_COUNT,
-                                1,
-                                MAXIMUM_SLOWDOWN))
+                                checkpointPermits.getQueueLength() / CONCURRENT_WRITE_COUNT, 1, MAXIMUM_SLOWDOWN))
                         .minusNanos(System.nanoTime() - startNanos));
             }
-            context.checkpointPermits().release();
+            checkpointPermits.release();
         }
     }
 
     private void writeCheckpoint(SavedState state, boolean progressed) {
         CheckpointChain retained =
-                chain.retainLinks(state.snapshot(), context.catalog().createReplicaPolicy()::isEligible);
+                chain.retainLinks(state.snapshot(), storage.catalog().createReplicaPolicy()::isEligible);
         Checkpoint checkpoint = retained.encodeSnapshot(state.snapshot())
                 .setFormatVersion(FORMAT_VERSION)
                 .setPlan(state.plan().toByteString())
                 .setSourcesHash(state.sourcesHash())
                 .build();
-        FileReferenceMessage file = context.files().writeMessage(lease.key().getId(), DIRECTORY, checkpoint);
+        FileReferenceMessage file = storage.files().writeMessage(lease.key().getId(), DIRECTORY, checkpoint);
         try {
             lease.updateRecord(record -> {
                 Set<String> holderIds = new TreeSet<>(record.getFormerHolderIdsList());
@@ -217,11 +221,11 @@ final class Checkpointer {
             });
         } catch (JobLease.LostException e) {
             // The commit may have been applied before a takeover, and the next owner then continues from the file.
-            if (context.store()
+            if (storage.store()
                     .findRecord(lease.key().getId())
                     .filter(JobStore::isActive)
                     .isEmpty()) {
-                context.files().deleteFile(file);
+                storage.files().deleteFile(file);
             }
             throw e;
         }
@@ -229,7 +233,7 @@ final class Checkpointer {
         obsoleteFiles.removeAll(retained.listFiles());
         chain = retained.appendFile(file, checkpoint);
         // A paused holder must not delay the next checkpoint.
-        Thread.startVirtualThread(() -> obsoleteFiles.forEach(context.files()::deleteFile));
+        Thread.startVirtualThread(() -> obsoleteFiles.forEach(storage.files()::deleteFile));
     }
 
     /** Deletes the checkpoints of a job that has ended. */
@@ -237,7 +241,7 @@ final class Checkpointer {
         if (record.hasCheckpoint()) {
             Set<String> holderIds = new HashSet<>(record.getFormerHolderIdsList());
             holderIds.addAll(record.getCheckpoint().getHolderIdsList());
-            context.files()
+            storage.files()
                     .getReplicatedFiles()
                     .deleteByPrefix(JobFiles.getDirectory(record.getId()) + "/" + DIRECTORY, holderIds);
         }

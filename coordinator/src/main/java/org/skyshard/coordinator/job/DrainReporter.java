@@ -27,12 +27,14 @@ final class DrainReporter extends DrainServiceGrpc.DrainServiceImplBase {
     private static final JobSweeper.SweepSummary INCOMPLETE = new JobSweeper.SweepSummary(0, 0, Set.of());
 
     private final JobSweeper sweeper;
-    private final JobContext context;
+    private final JobStorage storage;
+    private final NodeInfo localNode;
     private final Runnable sweepRequest;
 
-    DrainReporter(JobSweeper sweeper, Runnable sweepRequest) {
+    DrainReporter(NodeInfo localNode, JobSweeper sweeper, Runnable sweepRequest) {
         this.sweeper = sweeper;
-        this.context = sweeper.getContext();
+        this.storage = sweeper.getStorage();
+        this.localNode = localNode;
         this.sweepRequest = sweepRequest;
     }
 
@@ -41,17 +43,17 @@ final class DrainReporter extends DrainServiceGrpc.DrainServiceImplBase {
         String workerId = request.getWorkerId();
         RpcErrors.sendResponse(observer, () -> {
             // Counted before the sweep, which then reads the records of the writes that have ended.
-            boolean knowsDrain = context.catalog().getDrainingWorkerIds().contains(workerId);
-            int writeCount = context.files().getPendingWrites().countWrites(workerId);
-            if (context.catalog().listMaintainers().stream()
-                    .noneMatch(node -> node.id().equals(context.localNode().id()))) {
+            boolean knowsDrain = storage.catalog().getDrainingWorkerIds().contains(workerId);
+            int writeCount = storage.files().getPendingWrites().countWrites(workerId);
+            if (storage.catalog().listMaintainers().stream()
+                    .noneMatch(node -> node.id().equals(localNode.id()))) {
                 return DrainProgress.newBuilder()
                         .setHasNoShare(knowsDrain)
                         .setJobCount(writeCount)
                         .build();
             }
             JobSweeper.SweepSummary summary = awaitSweep(false, System.nanoTime() + SWEEP_TIMEOUT.toNanos());
-            boolean isLive = context.membership().findNode(workerId).isPresent();
+            boolean isLive = storage.membership().findNode(workerId).isPresent();
             return DrainProgress.newBuilder()
                     .setCoordinatorCount(
                             knowsDrain && summary.drainingIds().contains(workerId) ? summary.coordinatorCount() : 0)
@@ -67,7 +69,7 @@ final class DrainReporter extends DrainServiceGrpc.DrainServiceImplBase {
         // Read in this order, a job whose list becomes readable meanwhile is counted.
         List<String> possibleIds = sweeper.getIndex().listPossiblyDependentJobs(workerId);
         int knownCount = sweeper.getIndex().countDependentJobs(workerId);
-        NodeInfo worker = context.membership().findNode(workerId).orElse(null);
+        NodeInfo worker = storage.membership().findNode(workerId).orElse(null);
         return knownCount
                 + (int) possibleIds.stream()
                         .filter(id -> worker == null || mayHoldFiles(worker, id))
@@ -75,7 +77,7 @@ final class DrainReporter extends DrainServiceGrpc.DrainServiceImplBase {
     }
 
     private boolean mayHoldFiles(NodeInfo worker, String jobId) {
-        FileListing listing = context.files().getReplicatedFiles().listFiles(worker, JobFiles.getDirectory(jobId));
+        FileListing listing = storage.files().getReplicatedFiles().listFiles(worker, JobFiles.getDirectory(jobId));
         return listing.getNamesCount() > 0 || listing.getHasFailedDisk();
     }
 

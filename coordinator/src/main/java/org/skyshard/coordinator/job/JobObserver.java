@@ -32,7 +32,7 @@ import org.skyshard.planner.api.TableChange;
  * before the first task, so that all attempts read the same sources.
  */
 final class JobObserver implements ExecutionObserver, AutoCloseable {
-    private final JobContext context;
+    private final JobStorage storage;
     private final JobLease lease;
     private final PreparedQuery query;
     private final Checkpointer checkpointer;
@@ -55,7 +55,8 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     private boolean resumptionRecorded;
 
     JobObserver(
-            JobContext context,
+            JobStorage storage,
+            OutputServices outputServices,
             JobLease lease,
             PreparedQuery query,
             Checkpointer checkpointer,
@@ -68,15 +69,17 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         this.memory = memory;
         this.creation = creation;
         this.earlierPins = earlierPins;
-        this.context = context;
+        this.storage = storage;
         this.lease = lease;
         this.query = query;
         this.checkpointer = checkpointer;
         this.tracker = tracker;
         TableChange change = query.tableChange();
-        this.tableChange = change == null ? null : new TableChangeRun(context, lease, query.user(), change);
-        this.resultWriter = new ResultWriter(context, lease.key(), query.user());
-        this.usage = context.byteQuotas()
+        this.tableChange = change == null
+                ? null
+                : new TableChangeRun(storage, outputServices.tables(), lease, query.user(), change);
+        this.resultWriter = new ResultWriter(storage, outputServices, lease.key(), query.user());
+        this.usage = outputServices.byteQuotas()
         .new JobUsage(
                 lease,
                 query.user(),
@@ -110,7 +113,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         started = lease.updateRecord(record -> {
             recordRelease(record);
             record.setPhase(JobRecord.Phase.EXECUTING)
-                    .setStartTime(record.getStartTime() == 0 ? context.clock().getMillis() : record.getStartTime());
+                    .setStartTime(record.getStartTime() == 0 ? storage.clock().getMillis() : record.getStartTime());
         });
     }
 
@@ -140,7 +143,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         }
         checkpointer.saveIfDue(query, execution, progress.acceptedUnitCount());
         if (started.getExecutionDurationMillis() != 0
-                && context.clock().hasPassed(started.getStartTime() + started.getExecutionDurationMillis())) {
+                && storage.clock().hasPassed(started.getStartTime() + started.getExecutionDurationMillis())) {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED, "job " + lease.key().getId() + " exceeded its execution duration");
         }
@@ -179,10 +182,10 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         long byteCount = stored.getPartsList().stream()
                 .mapToLong(FileReferenceMessage::getSizeBytes)
                 .sum();
-        boolean prefersFile = tableChange != null || !context.store().hasQuota(query.user());
-        Payload result = context.files().writeResult(lease.key().getId(), stored, prefersFile);
+        boolean prefersFile = tableChange != null || !storage.store().hasQuota(query.user());
+        Payload result = storage.files().writeResult(lease.key().getId(), stored, prefersFile);
         Consumer<JobRecord.Builder> completion = record -> record.setPhase(JobRecord.Phase.COMPLETED)
-                .setEndTime(context.clock().getMillis())
+                .setEndTime(storage.clock().getMillis())
                 .setResult(result)
                 .setByteCount(byteCount)
                 .addAllFormerHolderIds(resultWriter.getFormerHolderIds())

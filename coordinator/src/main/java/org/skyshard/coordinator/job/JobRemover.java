@@ -21,10 +21,10 @@ final class JobRemover {
     /** How long a tombstone waits for a worker that holds its files and is down. */
     private static final Duration TOMBSTONE_RETENTION = Duration.ofDays(7);
 
-    private final JobContext context;
+    private final JobStorage storage;
 
-    JobRemover(JobContext context) {
-        this.context = context;
+    JobRemover(JobStorage storage) {
+        this.storage = storage;
     }
 
     /** Returns whether a request or an attempt that did not complete may have left files on any worker. */
@@ -38,17 +38,17 @@ final class JobRemover {
     }
 
     /** Returns the workers that are down and not drained. */
-    static List<String> listAbsentWorkers(JobContext context) {
+    static List<String> listAbsentWorkers(JobStorage storage) {
         return List.copyOf(Sets.difference(
                 KnownWorkers.listAbsentIds(
-                        context.metadataStore(), context.membership().getWorkers()),
-                context.catalog().getDrainingWorkerIds()));
+                        storage.metadataStore(), storage.membership().getWorkers()),
+                storage.catalog().getDrainingWorkerIds()));
     }
 
     /** Returns whether a query still reads the result of a job whose tombstone is committed. */
     boolean isPinned(JobRecord tombstone) {
         Preconditions.checkArgument(tombstone.getDeleted(), "job %s is not deleted", tombstone.getId());
-        return !new ResultPins(context.metadataStore()).deleteDirectory(tombstone.getId());
+        return !new ResultPins(storage.metadataStore()).deleteDirectory(tombstone.getId());
     }
 
     /** Deletes the files of a job whose tombstone is committed, and then the tombstone. Returns false if the job is pinned. */
@@ -60,38 +60,38 @@ final class JobRemover {
         Set<String> holderIds = new HashSet<>(tombstone.getCheckpoint().getHolderIdsList());
         holderIds.addAll(tombstone.getFormerHolderIdsList());
         boolean holdersKnown = !mayHaveUnlistedFiles(tombstone);
-        List<String> absentIds = holdersKnown ? List.of() : listAbsentWorkers(context);
+        List<String> absentIds = holdersKnown ? List.of() : listAbsentWorkers(storage);
         boolean hasListedFiles = true;
         try {
-            context.files().listFiles(tombstone).forEach(file -> holderIds.addAll(file.getHolderIdsList()));
+            storage.files().listFiles(tombstone).forEach(file -> holderIds.addAll(file.getHolderIdsList()));
         } catch (SkyshardException e) {
             holdersKnown = false;
             hasListedFiles = false;
         }
         // A drained worker that is down may be gone for good.
-        Set<String> drainedIds = context.catalog().getDrainingWorkerIds();
+        Set<String> drainedIds = storage.catalog().getDrainingWorkerIds();
         holderIds.removeIf(id ->
-                drainedIds.contains(id) && context.membership().findNode(id).isEmpty());
+                drainedIds.contains(id) && storage.membership().findNode(id).isEmpty());
         boolean deleted = holdersKnown
-                ? context.files().getReplicatedFiles().deleteByPrefix(directory, holderIds)
-                : context.files().getReplicatedFiles().deleteByPrefix(directory);
+                ? storage.files().getReplicatedFiles().deleteByPrefix(directory, holderIds)
+                : storage.files().getReplicatedFiles().deleteByPrefix(directory);
         if (deleted && !absentIds.isEmpty()) {
             // Without these fields, the next removal asks only the recorded holders, and not all workers again.
             addFormerHolders(
-                    context,
+                    storage,
                     tombstone.getId(),
                     absentIds,
                     record -> record.clearStartTime().clearMayHaveUnlistedFiles());
         }
         deleted &= absentIds.isEmpty()
                 && holderIds.stream()
-                        .allMatch(id -> context.membership().findNode(id).isPresent());
-        if (deleted || context.clock().hasPassed(tombstone.getDestructionTime() + TOMBSTONE_RETENTION.toMillis())) {
-            context.store().deletePath(JobIds.getRecordPath(tombstone.getId()));
+                        .allMatch(id -> storage.membership().findNode(id).isPresent());
+        if (deleted || storage.clock().hasPassed(tombstone.getDestructionTime() + TOMBSTONE_RETENTION.toMillis())) {
+            storage.store().deletePath(JobIds.getRecordPath(tombstone.getId()));
         } else if (hasListedFiles && tombstone.hasRequest()) {
             // A waiting tombstone counts towards its user's share of the metadata store.
             addFormerHolders(
-                    context,
+                    storage,
                     tombstone.getId(),
                     List.copyOf(holderIds),
                     record -> record.clearRequest().clearResult().clearError());
@@ -101,9 +101,9 @@ final class JobRemover {
 
     /** Adds {@code workerIds} to the former holders and applies {@code change}, unless the record is gone. */
     static void addFormerHolders(
-            JobContext context, String jobId, List<String> workerIds, Consumer<JobRecord.Builder> change) {
+            JobStorage storage, String jobId, List<String> workerIds, Consumer<JobRecord.Builder> change) {
         try {
-            context.store().updateRecord(jobId, change.andThen(record -> {
+            storage.store().updateRecord(jobId, change.andThen(record -> {
                 Set<String> holderIds = new TreeSet<>(record.getFormerHolderIdsList());
                 holderIds.addAll(workerIds);
                 record.clearFormerHolderIds().addAllFormerHolderIds(holderIds);

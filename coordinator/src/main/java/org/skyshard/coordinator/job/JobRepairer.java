@@ -18,6 +18,7 @@ import org.skyshard.cluster.proto.EmptyMessage;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.JobRepairServiceGrpc;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.cluster.rpc.RpcServer;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
@@ -33,7 +34,8 @@ final class JobRepairer extends JobRepairServiceGrpc.JobRepairServiceImplBase {
     private static final Logger LOG = LoggerFactory.getLogger(JobRepairer.class);
     private static final int MAXIMUM_SUSPECT_COUNT = 100_000;
 
-    private final JobContext context;
+    private final JobStorage storage;
+    private final RpcServer server;
     private final JobRemover remover;
     private final Consumer<String> damagedJobListener;
 
@@ -50,15 +52,16 @@ final class JobRepairer extends JobRepairServiceGrpc.JobRepairServiceImplBase {
     private final BackgroundTask task = new BackgroundTask("job repair", Duration.ofDays(1), this::repairDamagedJobs);
 
     /** {@code damagedJobListener} receives the ID of each job in which damage is reported. */
-    JobRepairer(JobContext context, JobRemover remover, Consumer<String> damagedJobListener) {
-        this.context = context;
+    JobRepairer(JobStorage storage, RpcServer server, JobRemover remover, Consumer<String> damagedJobListener) {
+        this.storage = storage;
+        this.server = server;
         this.remover = remover;
         this.damagedJobListener = damagedJobListener;
     }
 
     Subscription watchReads() {
-        context.server().addService(this);
-        Subscription listener = context.files().getReplicatedFiles().addDamageListener(this::reportDamage);
+        server.addService(this);
+        Subscription listener = storage.files().getReplicatedFiles().addDamageListener(this::reportDamage);
         task.start();
         return () -> {
             listener.close();
@@ -87,7 +90,7 @@ final class JobRepairer extends JobRepairServiceGrpc.JobRepairServiceImplBase {
                 if (suspectNames.addAll(names)) {
                     damagedJobListener.accept(id);
                 }
-                context.store()
+                storage.store()
                         .findRecord(id)
                         .filter(record -> !record.getDeleted() || remover.isPinned(record))
                         .ifPresent(this::repairJob);
@@ -102,10 +105,10 @@ final class JobRepairer extends JobRepairServiceGrpc.JobRepairServiceImplBase {
     /** Returns the repair of the files that the stored record refers to, or null if those have changed meanwhile. */
     @Nullable
     RecordRepair repairJob(JobRecord record) {
-        try (Subscription _ = context.files()
+        try (Subscription _ = storage.files()
                 .getPendingWrites()
-                .registerWrite(context.catalog().getDrainingWorkerIds())) {
-            RecordRepair repair = new RecordRepair(context.files(), record, suspectNames);
+                .registerWrite(storage.catalog().getDrainingWorkerIds())) {
+            RecordRepair repair = new RecordRepair(storage.files(), record, suspectNames);
             if (!repair.getRecord().equals(record)) {
                 if (!commitRepair(record, repair)) {
                     return null;
@@ -120,8 +123,8 @@ final class JobRepairer extends JobRepairServiceGrpc.JobRepairServiceImplBase {
 
     /** The files of an outdated record may have been deleted rather than lost. */
     private boolean isCurrent(JobRecord record) {
-        context.store().awaitWriteBarrier();
-        JobRecord current = context.store().findRecord(record.getId()).orElse(null);
+        storage.store().awaitWriteBarrier();
+        JobRecord current = storage.store().findRecord(record.getId()).orElse(null);
         return !removeIfDeleted(record, current) && current != null && hasSamePayloads(current, record);
     }
 
@@ -130,7 +133,7 @@ final class JobRepairer extends JobRepairServiceGrpc.JobRepairServiceImplBase {
         JobRecord repaired = repair.getRecord();
         JobRecord updated = null;
         try {
-            updated = context.store().updateRecord(record.getId(), current -> {
+            updated = storage.store().updateRecord(record.getId(), current -> {
                 Set<String> formerHolderIds = new TreeSet<>(current.getFormerHolderIdsList());
                 if (hasSamePayloads(current.build(), record)) {
                     current.setRequest(repaired.getRequest());
@@ -148,8 +151,8 @@ final class JobRepairer extends JobRepairServiceGrpc.JobRepairServiceImplBase {
             if (e.getCode() != ErrorCode.NOT_FOUND) {
                 throw e;
             }
-            context.store().awaitWriteBarrier();
-            if (context.store().findRecord(record.getId()).isPresent()) {
+            storage.store().awaitWriteBarrier();
+            if (storage.store().findRecord(record.getId()).isPresent()) {
                 return false;
             }
         }

@@ -44,7 +44,9 @@ final class JobRun implements Runnable {
     /** How long a new owner waits for a worker that holds the checkpoint. */
     private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(2);
 
-    private final JobContext context;
+    private final JobStorage storage;
+    private final ExecutionServices execution;
+    private final OutputServices outputServices;
     private final JobLease lease;
     private final JobRecord initialRecord;
     private final List<NodeInfo> initialWorkers;
@@ -61,20 +63,28 @@ final class JobRun implements Runnable {
     /** When the job first got its memory. */
     private @Nullable Long grantNanos;
 
-    JobRun(JobContext context, JobRecord record, CompletableFuture<JobRecord> creation, long startupDeadlineNanos) {
+    JobRun(
+            JobStorage storage,
+            ExecutionServices execution,
+            OutputServices outputServices,
+            JobRecord record,
+            CompletableFuture<JobRecord> creation,
+            long startupDeadlineNanos) {
         this.initialRecord = record;
         this.creation = creation;
-        this.context = context;
-        this.initialWorkers = context.membership().getWorkers();
+        this.storage = storage;
+        this.execution = execution;
+        this.outputServices = outputServices;
+        this.initialWorkers = storage.membership().getWorkers();
         this.lease = new JobLease(
-                context.store(),
+                storage.store(),
                 QueryKey.newBuilder()
                         .setId(record.getId())
                         .setEpoch(record.getEpoch())
                         .build());
         this.startupDeadlineNanos = startupDeadlineNanos;
-        this.checkpointer = new Checkpointer(context, lease);
-        this.reservation = new SlotReservation(context.runner());
+        this.checkpointer = new Checkpointer(storage, execution.runner(), execution.checkpointPermits(), lease);
+        this.reservation = new SlotReservation(execution.runner());
         reservation.reserveIfExecuting(record);
     }
 
@@ -93,7 +103,7 @@ final class JobRun implements Runnable {
     @Override
     public void run() {
         if (lease.key().getEpoch() > 1) {
-            Thread.startVirtualThread(() -> ResultWriter.deleteEarlierEpochs(context.files(), lease.key()));
+            Thread.startVirtualThread(() -> ResultWriter.deleteEarlierEpochs(storage.files(), lease.key()));
         }
         try (reservation) {
             runAttempts();
@@ -139,12 +149,12 @@ final class JobRun implements Runnable {
             }
             if (attempt == 0
                     || tracker.getProgress().acceptedUnitCount() > acceptedCount
-                    || !context.membership().isConnected()) {
+                    || !storage.membership().isConnected()) {
                 retryDeadlineNanos = System.nanoTime() + MAXIMUM_RETRY_DURATION.toNanos();
             }
             boolean retry = failure.getCode() == ErrorCode.CHUNKS_UNAVAILABLE
                     ? System.nanoTime() - startupDeadlineNanos < 0
-                            || !context.membership().isConnected()
+                            || !storage.membership().isConnected()
                     : failure.getCode().isRetryable() && System.nanoTime() - retryDeadlineNanos < 0;
             // An attempt that finds no room has itself retried for minutes, which count towards the same limit.
             if (!retry
@@ -155,8 +165,8 @@ final class JobRun implements Runnable {
                 return;
             }
             if (failure.getCode() == ErrorCode.UNAVAILABLE
-                    && context.membership().isConnected()
-                    && context.runner().hasSilentWorkers()
+                    && storage.membership().isConnected()
+                    && execution.runner().hasSilentWorkers()
                     && tryHandOver()) {
                 return;
             }
@@ -196,7 +206,7 @@ final class JobRun implements Runnable {
         }
         Checkpointer.SavedState saved =
                 checkpointer.restoreState(record, System.nanoTime() - grantNanos < CHECKPOINT_TIMEOUT.toNanos());
-        executeQuery(record, readUploads(record, context.files().readRequest(record)), saved, memory);
+        executeQuery(record, readUploads(record, storage.files().readRequest(record)), saved, memory);
     }
 
     private JobRecord readRecord() {
@@ -215,21 +225,27 @@ final class JobRun implements Runnable {
                 ? payload.getFile().getSizeBytes()
                 : payload.getInline().size();
         long uploadBytes =
-                UPLOAD_COPY_COUNT * JobRequests.sumUploadBytes(JobRequests.readSummary(context.files(), record));
+                UPLOAD_COPY_COUNT * JobRequests.sumUploadBytes(JobRequests.readSummary(storage.files(), record));
         return new QueryMemory(
-                context.planningBudget(), context.memoryBudget(), progress, record.getUser(), textBytes, uploadBytes);
+                execution.planningBudget(),
+                execution.memoryBudget(),
+                progress,
+                record.getUser(),
+                textBytes,
+                uploadBytes);
     }
 
     private QueryRegistry.Registration registerJob(JobRecord record, QueryRequest request) {
-        long ageMillis = context.clock().getMillis() - record.getCreationTime();
-        return context.runner().getRegistry().registerJob(record.getId(), request, ageMillis);
+        long ageMillis = storage.clock().getMillis() - record.getCreationTime();
+        return execution.runner().getRegistry().registerJob(record.getId(), request, ageMillis);
     }
 
     private void executeQuery(
             JobRecord record, QueryRequest request, Checkpointer.@Nullable SavedState saved, QueryMemory memory)
             throws InterruptedException {
         try (QueryRegistry.Registration registration = registerJob(record, request);
-                PreparedQuery planned = context.preparer()
+                PreparedQuery planned = execution
+                        .preparer()
                         .prepareQuery(request, record.getId(), JobStore.getPins(record), registration)) {
             if (saved != null && !saved.hasSourcesOf(planned)) {
                 LOG.info("job {} starts again, since the data that it reads has changed", record.getId());
@@ -238,7 +254,8 @@ final class JobRun implements Runnable {
             // A new plan can differ, for example in its partitions after a worker has been removed.
             PreparedQuery query = saved == null ? planned : planned.withPlan(saved.plan());
             try (JobObserver observer = new JobObserver(
-                    context,
+                    storage,
+                    outputServices,
                     lease,
                     query,
                     checkpointer,
@@ -247,7 +264,8 @@ final class JobRun implements Runnable {
                     JobStore.getPins(record),
                     memory,
                     reservation)) {
-                context.runner()
+                execution
+                        .runner()
                         .runQuery(
                                 lease.key(),
                                 query,
@@ -262,10 +280,10 @@ final class JobRun implements Runnable {
         Map<String, String> parameters = request.getParametersMap();
         return new QueryRequest(
                 record.getUser(),
-                context.policy().get().limitRole(record.getUser(), UserRole.parseName(record.getRole())),
+                execution.policy().get().limitRole(record.getUser(), UserRole.parseName(record.getRole())),
                 parameters.getOrDefault("QUERY", ""),
                 TapParameters.parseRowLimit(parameters),
-                JobRequests.readUploads(context.files(), request),
+                JobRequests.readUploads(storage.files(), request),
                 parameters.getOrDefault("RELEASE", ""));
     }
 
@@ -273,7 +291,7 @@ final class JobRun implements Runnable {
     private void handOverOrFail(SkyshardException failure) {
         boolean possiblyIsolated =
                 (failure.getCode() == ErrorCode.CHUNKS_UNAVAILABLE || failure.getCode() == ErrorCode.UNAVAILABLE)
-                        && context.runner().hasUnreachableWorkers();
+                        && execution.runner().hasUnreachableWorkers();
         if (failure.getCode() == ErrorCode.INTERNAL) {
             LOG.error("job {} failed", lease.key().getId(), failure);
         }
@@ -284,8 +302,8 @@ final class JobRun implements Runnable {
 
     /** Returns false if every other coordinator has tried since the job's last progress. */
     private boolean tryHandOver() {
-        List<NodeInfo> others = context.membership().getCoordinators().stream()
-                .filter(node -> !node.id().equals(context.localNode().id()))
+        List<NodeInfo> others = storage.membership().getCoordinators().stream()
+                .filter(node -> !node.id().equals(execution.localNode().id()))
                 .toList();
         if (lease.updateRecord(_ -> {}).getHandoverCount() >= others.size()) {
             return false;
@@ -299,15 +317,15 @@ final class JobRun implements Runnable {
 
     private void failJob(SkyshardException failure) {
         lease.failJob(
-                failure, context.clock().getMillis(), tracker.getProgress().counters());
+                failure, storage.clock().getMillis(), tracker.getProgress().counters());
     }
 
     /** Frees the partial files and the checkpoint of a final job; those of an active one pass to its next owner. */
     private void endLeases() {
         try {
-            JobRecord record = context.store().findRecord(lease.key().getId()).orElse(JobRecord.getDefaultInstance());
+            JobRecord record = storage.store().findRecord(lease.key().getId()).orElse(JobRecord.getDefaultInstance());
             if (!JobStore.isActive(record)) {
-                context.leases().release(lease.key());
+                execution.leases().release(lease.key());
                 recordDepartedWorkers(record);
                 checkpointer.deleteFiles(record);
             } else {
@@ -319,7 +337,7 @@ final class JobRun implements Runnable {
                     lease.key().getId(),
                     e.getMessage());
         }
-        context.leases().abandon(lease.key());
+        execution.leases().abandon(lease.key());
     }
 
     /** A worker that left during the job may hold unlisted parts of a large result, so the job's tombstone must wait for it. */
@@ -329,10 +347,10 @@ final class JobRun implements Runnable {
         }
         List<String> departedIds = initialWorkers.stream()
                 .map(NodeInfo::id)
-                .filter(id -> context.membership().findNode(id).isEmpty())
+                .filter(id -> storage.membership().findNode(id).isEmpty())
                 .toList();
         if (!departedIds.isEmpty()) {
-            context.store().updateRecord(record.getId(), current -> current.addAllFormerHolderIds(departedIds));
+            storage.store().updateRecord(record.getId(), current -> current.addAllFormerHolderIds(departedIds));
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
@@ -39,7 +40,10 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
 
     private record RunningJob(JobRun run, Thread thread) {}
 
-    private final JobContext context;
+    private final JobStorage storage;
+    private final ExecutionServices execution;
+    private final OutputServices outputServices;
+    private final Counters counters;
     private final String owner;
     private final long startupDeadlineNanos = System.nanoTime() + STARTUP_GRACE.toNanos();
     private final Map<String, RunningJob> runningJobs = new ConcurrentHashMap<>();
@@ -48,15 +52,18 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
     private final BackgroundTask takeover = new BackgroundTask("job takeover", INTERVAL, this::takeOverJobs);
     private List<Subscription> subscriptions = List.of();
 
-    JobSupervisor(JobContext context) {
-        this.context = context;
-        this.owner = context.getLocalOwnerName();
+    JobSupervisor(JobStorage storage, ExecutionServices execution, OutputServices outputServices, Counters counters) {
+        this.storage = storage;
+        this.execution = execution;
+        this.outputServices = outputServices;
+        this.counters = counters;
+        this.owner = execution.localNode().getProcessName();
     }
 
     void start() {
         subscriptions = List.of(
-                context.metadataStore().watchSubtree(JobStore.getOwnerPath(owner), _ -> reconciliation.requestRun()),
-                context.membership().addListener(takeover::requestRun));
+                storage.metadataStore().watchSubtree(JobStore.getOwnerPath(owner), _ -> reconciliation.requestRun()),
+                storage.membership().addListener(takeover::requestRun));
         reconciliation.startWithRun();
         takeover.startWithRun();
     }
@@ -98,7 +105,12 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
         runningJobs.computeIfAbsent(record.getId(), id -> {
             // Only a job from before this process started can have workers that are still starting.
             JobRun run = new JobRun(
-                    context, record, creation, record.getEpoch() > 1 ? startupDeadlineNanos : System.nanoTime());
+                    storage,
+                    execution,
+                    outputServices,
+                    record,
+                    creation,
+                    record.getEpoch() > 1 ? startupDeadlineNanos : System.nanoTime());
             return new RunningJob(run, Thread.ofVirtual().name("job-" + id).start(() -> {
                 try {
                     run.run();
@@ -113,10 +125,10 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
         // A job that is being created may be missing from the list below.
         Map<String, RunningJob> running =
                 Map.copyOf(Maps.filterValues(runningJobs, job -> !job.run().isBeingCreated()));
-        Set<String> ownedIds = new HashSet<>(context.store().listOwnedJobs(owner));
+        Set<String> ownedIds = new HashSet<>(storage.store().listOwnedJobs(owner));
         for (String id : ownedIds) {
             if (!runningJobs.containsKey(id)) {
-                context.store()
+                storage.store()
                         .findRecord(id)
                         .filter(record ->
                                 JobStore.isActive(record) && record.getOwner().equals(owner))
@@ -126,7 +138,7 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
         running.forEach((id, job) -> {
             // A job that ended by itself is left to clean up.
             if (!ownedIds.contains(id)
-                    && context.store()
+                    && storage.store()
                             .findRecord(id)
                             .filter(record -> record.getEpoch()
                                             == job.run().getLease().key().getEpoch()
@@ -142,16 +154,16 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
     private void takeOverJobs() {
         List<String> liveOwners = listLiveOwners();
         int localIndex = liveOwners.indexOf(owner);
-        if (localIndex < 0 || !context.membership().isConnected()) {
+        if (localIndex < 0 || !storage.membership().isConnected()) {
             return;
         }
         List<Runnable> laterTakeovers = new ArrayList<>();
-        for (String formerOwner : context.store().listOwners()) {
+        for (String formerOwner : storage.store().listOwners()) {
             if (listLiveOwners().contains(formerOwner)) {
                 continue;
             }
-            List<String> ids = context.store().listOwnedJobs(formerOwner);
-            boolean hasCrashed = !new PlannedShutdowns(context.metadataStore()).wasStopped(formerOwner);
+            List<String> ids = storage.store().listOwnedJobs(formerOwner);
+            boolean hasCrashed = !new PlannedShutdowns(storage.metadataStore()).wasStopped(formerOwner);
             for (String id : ids) {
                 if (Math.floorMod(id.hashCode(), liveOwners.size()) != localIndex) {
                     continue;
@@ -163,7 +175,7 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
                 }
             }
             if (ids.isEmpty()) {
-                context.store().deletePath(JobStore.getOwnerPath(formerOwner));
+                storage.store().deletePath(JobStore.getOwnerPath(formerOwner));
             }
         }
         // The executing jobs have reserved their scan slots by now.
@@ -171,23 +183,23 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
     }
 
     private boolean isExecuting(String id) {
-        return context.store()
+        return storage.store()
                 .findRecord(id)
                 .filter(record -> record.getPhase() == JobRecord.Phase.EXECUTING)
                 .isPresent();
     }
 
     private List<String> listLiveOwners() {
-        return context.membership().getCoordinators().stream()
+        return storage.membership().getCoordinators().stream()
                 .map(NodeInfo::getProcessName)
                 .toList();
     }
 
     private void takeOverJob(String id, String formerOwner, boolean hasCrashed) {
-        JobRecord updated = JobLease.takeOver(context.store(), id, formerOwner, owner, hasCrashed);
+        JobRecord updated = JobLease.takeOver(storage.store(), id, formerOwner, owner, hasCrashed);
         if (JobStore.isActive(updated) && updated.getOwner().equals(owner)) {
             LOG.info("took over job {} from {} in epoch {}", id, formerOwner, updated.getEpoch());
-            context.counters().getCounter("resumed_jobs").increment();
+            counters.getCounter("resumed_jobs").increment();
             startJob(updated);
         }
     }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.cluster.rpc.RpcServer;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
@@ -34,6 +35,7 @@ import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.TableDirectory;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.Payload;
+import org.skyshard.coordinator.query.QueryRunner;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -66,7 +68,8 @@ final class JobSweeper {
     /** {@code coordinatorCount} is 0 unless the sweep had read its whole share. It knew of the drains of {@code drainingIds}. */
     record SweepSummary(int coordinatorCount, int coordinatorIndex, Set<String> drainingIds) {}
 
-    private final JobContext context;
+    private final JobStorage storage;
+    private final NodeInfo localNode;
     private final JobRemover remover;
     private final JobRepairer repairer;
     private final MissingReplicaWriter missingReplicas;
@@ -82,17 +85,18 @@ final class JobSweeper {
             new AtomicReference<>(new CompletableFuture<>());
     private Set<NodeInfo> liveDrainingWorkers = Set.of();
 
-    JobSweeper(JobContext context) {
-        this.context = context;
-        this.index = new MaintenanceIndex(context.files().getReplicaCount());
-        this.remover = new JobRemover(context);
-        this.repairer = new JobRepairer(context, remover, index::clearVerification);
-        this.missingReplicas = new MissingReplicaWriter(context, repairer);
-        this.surplusFiles = new SurplusFileDeleter(context, index::clearVerification);
+    JobSweeper(JobStorage storage, NodeInfo localNode, RpcServer server, QueryRunner runner) {
+        this.storage = storage;
+        this.localNode = localNode;
+        this.index = new MaintenanceIndex(storage.files().getReplicaCount());
+        this.remover = new JobRemover(storage);
+        this.repairer = new JobRepairer(storage, server, remover, index::clearVerification);
+        this.missingReplicas = new MissingReplicaWriter(storage, runner, repairer);
+        this.surplusFiles = new SurplusFileDeleter(storage, index::clearVerification);
     }
 
-    JobContext getContext() {
-        return context;
+    JobStorage getStorage() {
+        return storage;
     }
 
     MaintenanceIndex getIndex() {
@@ -109,10 +113,10 @@ final class JobSweeper {
         Subscription reads = repairer.watchReads();
         Subscription workers = missingReplicas.watchWorkers();
         Subscription deletions = surplusFiles.startTask();
-        context.store()
+        storage.store()
                 .addEndListener(record -> Thread.startVirtualThread(
                         () -> findFiles(record).ifPresent(files -> missingReplicas.trackJob(record.getId(), files))));
-        Subscription records = context.metadataStore().watchSubtree(JobIds.ROOT, path -> {
+        Subscription records = storage.metadataStore().watchSubtree(JobIds.ROOT, path -> {
             if (path.equals(JobIds.ROOT)) {
                 changesMissed.set(true);
             } else if (JobIds.isValid(JobIds.getId(path))) {
@@ -140,7 +144,7 @@ final class JobSweeper {
         CountDownLatch marker = new CountDownLatch(1);
         markersByPath.put(path, marker);
         try {
-            context.metadataStore().createEphemeral(path, new byte[0]).close();
+            storage.metadataStore().createEphemeral(path, new byte[0]).close();
             if (!marker.await(WATCH_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
                 throw new SkyshardException(ErrorCode.UNAVAILABLE, "the watch on the job records is not current");
             }
@@ -172,8 +176,8 @@ final class JobSweeper {
 
     private Optional<Share> findShare() {
         List<String> coordinators =
-                context.catalog().listMaintainers().stream().map(NodeInfo::id).toList();
-        int localIndex = coordinators.indexOf(context.localNode().id());
+                storage.catalog().listMaintainers().stream().map(NodeInfo::id).toList();
+        int localIndex = coordinators.indexOf(localNode.id());
         return localIndex < 0 ? Optional.empty() : Optional.of(new Share(localIndex, coordinators.size()));
     }
 
@@ -182,15 +186,15 @@ final class JobSweeper {
         if (share == null) {
             return new SweepSummary(0, 0, Set.of());
         }
-        Set<String> drainingIds = context.catalog().getDrainingWorkerIds();
-        index.beginSweep(context.catalog().getPlacementWorkers());
-        Set<NodeInfo> drainingWorkers = context.membership().getWorkers().stream()
+        Set<String> drainingIds = storage.catalog().getDrainingWorkerIds();
+        index.beginSweep(storage.catalog().getPlacementWorkers());
+        Set<NodeInfo> drainingWorkers = storage.membership().getWorkers().stream()
                 .filter(worker -> drainingIds.contains(worker.id()))
                 .collect(Collectors.toSet());
         Sets.difference(drainingWorkers, liveDrainingWorkers).forEach(worker -> index.clearLosses(worker.id()));
         liveDrainingWorkers = drainingWorkers;
         updateIndex(share);
-        maintainJobs(index.selectJobs(context.clock()::hasPassed).stream());
+        maintainJobs(index.selectJobs(storage.clock()::hasPassed).stream());
         if (sampleRequested.getAndSet(false)) {
             long deadlineNanos = System.nanoTime() + SAMPLE_TIMEOUT.toNanos();
             maintainJobs(index.selectSample().stream().takeWhile(_ -> System.nanoTime() - deadlineNanos < 0));
@@ -209,7 +213,7 @@ final class JobSweeper {
                     } catch (SkyshardException e) {
                         index.clearVerification(id);
                         if (e.getCode() == ErrorCode.CANCELLED
-                                || !context.membership().isConnected()) {
+                                || !storage.membership().isConnected()) {
                             throw e;
                         }
                         LOG.atLevel(failureCount.incrementAndGet() <= WARNINGS_PER_SWEEP ? Level.WARN : Level.DEBUG)
@@ -226,8 +230,8 @@ final class JobSweeper {
             listedShare = null;
             index.removeJobs(id -> !share.containsJob(id));
             unloadedDirectories.clear();
-            for (String userPath : context.store().listPaths(JobIds.ROOT)) {
-                context.store().listPaths(userPath).stream()
+            for (String userPath : storage.store().listPaths(JobIds.ROOT)) {
+                storage.store().listPaths(userPath).stream()
                         .filter(share::containsDirectory)
                         .forEach(unloadedDirectories::add);
             }
@@ -253,9 +257,9 @@ final class JobSweeper {
 
     /** Returns the paths of a directory's records, and deletes the directory if it has none. */
     private List<String> listOrDeleteDirectory(String path) {
-        List<String> recordPaths = context.store().listPaths(path);
+        List<String> recordPaths = storage.store().listPaths(path);
         if (recordPaths.isEmpty()) {
-            context.store().deletePath(path);
+            storage.store().deletePath(path);
         }
         return recordPaths;
     }
@@ -264,7 +268,7 @@ final class JobSweeper {
     private boolean loadJob(String id) {
         JobRecord record = null;
         try {
-            record = context.store().findRecord(id).orElse(null);
+            record = storage.store().findRecord(id).orElse(null);
         } catch (SkyshardException e) {
             if (e.getCode() != ErrorCode.CORRUPT_DATA && e.getCode() != ErrorCode.CONFLICT) {
                 throw e;
@@ -300,7 +304,7 @@ final class JobSweeper {
     /** Returns nothing if the list of files cannot be read. */
     private Optional<List<FileReferenceMessage>> findFiles(JobRecord record) {
         try {
-            return Optional.of(context.files().listFiles(record));
+            return Optional.of(storage.files().listFiles(record));
         } catch (SkyshardException e) {
             return Optional.empty();
         }
@@ -310,7 +314,7 @@ final class JobSweeper {
     private void sweepJob(String id) {
         for (int attempt = 0; attempt < MAXIMUM_REPAIR_ATTEMPT_COUNT; attempt++) {
             JobRecord record =
-                    context.store().findRecord(id).map(this::expireJob).orElse(null);
+                    storage.store().findRecord(id).map(this::expireJob).orElse(null);
             if (record == null) {
                 index.removeJob(id);
                 return;
@@ -329,10 +333,10 @@ final class JobSweeper {
     }
 
     private JobRecord expireJob(JobRecord record) {
-        return record.getDeleted() || !context.clock().hasPassed(record.getDestructionTime())
+        return record.getDeleted() || !storage.clock().hasPassed(record.getDestructionTime())
                 ? record
-                : context.store().updateRecord(record.getId(), current -> {
-                    if (context.clock().hasPassed(current.getDestructionTime())) {
+                : storage.store().updateRecord(record.getId(), current -> {
+                    if (storage.clock().hasPassed(current.getDestructionTime())) {
                         markDeleted(current);
                     }
                 });
@@ -372,7 +376,7 @@ final class JobSweeper {
             return;
         }
         record.setDeleted(true)
-                .setDestructionTime(context.clock().getMillis())
+                .setDestructionTime(storage.clock().getMillis())
                 .setPhase(JobStore.isActive(record.build()) ? JobRecord.Phase.ABORTED : record.getPhase());
     }
 

@@ -43,6 +43,7 @@ import org.skyshard.exchange.partial.PartialFetcher;
 public final class JobSystem implements AutoCloseable {
     private static final Duration MINIMUM_SCRUB_INTERVAL = Duration.ofMillis(100);
 
+    private final NodeInfo localNode;
     private final Counters counters;
     private final Membership membership;
     private final RpcServer server;
@@ -81,6 +82,7 @@ public final class JobSystem implements AutoCloseable {
         JobFiles files = new JobFiles(
                 replicatedFiles, requestFiles, Math.max(2, settings.getValue(NodeSettings.JOB_REPLICATION)));
         JobLister lister = new JobLister(metadataStore, store);
+        this.localNode = localNode;
         this.counters = counters;
         this.membership = membership;
         this.server = server;
@@ -88,38 +90,29 @@ public final class JobSystem implements AutoCloseable {
         ByteQuotas byteQuotas = new ByteQuotas(lister);
         PersonalTables tables = new PersonalTables(
                 configuration, membership, metadataStore, store, files, directory, this::runStatement);
-        JobContext context = new JobContext(
+        JobStorage storage = new JobStorage(membership, metadataStore, catalog, store, files, clock);
+        ExecutionServices execution = new ExecutionServices(
                 localNode,
-                counters,
-                membership,
-                channels,
-                server,
-                metadataStore,
-                catalog,
-                store,
-                files,
-                clock,
                 preparer,
                 runner,
                 leases,
-                fetcher,
                 new Semaphore(Checkpointer.CONCURRENT_WRITE_COUNT, true),
                 new QueryMemoryBudget(configuration.memoryBytes() / 3),
                 new QueryMemoryBudget(configuration.memoryBytes() / 8),
-                new PartPacker(configuration.memoryBytes() / 4),
-                () -> policy,
-                byteQuotas,
-                tables);
+                () -> policy);
+        OutputServices outputServices = new OutputServices(
+                channels, fetcher, new PartPacker(configuration.memoryBytes() / 4), byteQuotas, tables);
         preparer.setUserTables(tables);
         JobRetention retention = new JobRetention(clock, settings.getValue(NodeSettings.JOB_RETENTION));
-        this.supervisor = new JobSupervisor(context);
+        this.supervisor = new JobSupervisor(storage, execution, outputServices, counters);
         this.phaseWaiter = new PhaseWaiter(store);
         ProgressReader progressReader = new ProgressReader(membership, channels, clock, supervisor);
         Duration sweepInterval = settings.getValue(NodeSettings.JOB_SWEEP_INTERVAL);
         Duration verificationInterval = settings.getValue(NodeSettings.JOB_VERIFICATION_INTERVAL);
-        this.sweeper = new JobSweeper(context);
+        this.sweeper = new JobSweeper(storage, localNode, server, runner);
         this.scrubber = new ResultScrubber(
-                context,
+                storage,
+                counters,
                 sweeper::listJobsOfHolder,
                 Math.max(1, settings.getValue(NodeSettings.JOB_SCRUB_BYTES_PER_SECOND)));
         this.scrubbing = new BackgroundTask(
@@ -170,7 +163,7 @@ public final class JobSystem implements AutoCloseable {
         server.addService(new JobStateReporter(metadataStore, store));
         counters.registerGauge("active_jobs", supervisor::getRunningCount);
         supervisor.start();
-        server.addService(new DrainReporter(sweeper, sweeping::requestRun));
+        server.addService(new DrainReporter(localNode, sweeper, sweeping::requestRun));
         watches = List.of(
                 sweeper.watchJobs(),
                 watchCoordinators(),

@@ -12,6 +12,7 @@ import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.query.QueryRunner;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +34,8 @@ final class MissingReplicaWriter {
 
     private record Entry(int replicaCount, @Nullable ClusterState attemptedState) {}
 
-    private final JobContext context;
+    private final JobStorage storage;
+    private final QueryRunner runner;
     private final JobRepairer repairer;
     private final Map<String, Entry> entries = Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -42,13 +44,14 @@ final class MissingReplicaWriter {
             .asMap();
     private final BackgroundTask task = new BackgroundTask("missing-result-replicas", POLL_INTERVAL, this::addReplicas);
 
-    MissingReplicaWriter(JobContext context, JobRepairer repairer) {
-        this.context = context;
+    MissingReplicaWriter(JobStorage storage, QueryRunner runner, JobRepairer repairer) {
+        this.storage = storage;
+        this.runner = runner;
         this.repairer = repairer;
     }
 
     Subscription watchWorkers() {
-        Subscription listener = context.membership().addListener(task::requestRun);
+        Subscription listener = storage.membership().addListener(task::requestRun);
         task.start();
         return () -> {
             listener.close();
@@ -59,7 +62,7 @@ final class MissingReplicaWriter {
     /** Receives the files that a committed record refers to. */
     void trackJob(String id, List<FileReferenceMessage> files) {
         int replicaCount = countReplicas(files);
-        if (replicaCount >= context.files().getReplicaCount()) {
+        if (replicaCount >= storage.files().getReplicaCount()) {
             entries.remove(id);
         } else if (entries.putIfAbsent(id, new Entry(replicaCount, null)) == null) {
             task.requestRun();
@@ -75,8 +78,7 @@ final class MissingReplicaWriter {
     }
 
     private void addReplicas() {
-        ClusterState state = new ClusterState(
-                context.catalog().getPlacementWorkers(), context.runner().hasUnreachableWorkers());
+        ClusterState state = new ClusterState(storage.catalog().getPlacementWorkers(), runner.hasUnreachableWorkers());
         long domainCount =
                 state.workers().stream().map(NodeInfo::failureDomain).distinct().count();
         try (ExecutorService threads = Executors.newFixedThreadPool(
@@ -92,13 +94,13 @@ final class MissingReplicaWriter {
 
     private void repairJob(String id) {
         try {
-            context.store()
+            storage.store()
                     .findRecord(id)
                     .filter(record -> !record.getDeleted())
                     .map(repairer::repairJob)
                     .map(RecordRepair::getRecord)
                     .ifPresentOrElse(
-                            record -> trackJob(id, context.files().listFiles(record)), () -> entries.remove(id));
+                            record -> trackJob(id, storage.files().listFiles(record)), () -> entries.remove(id));
         } catch (SkyshardException e) {
             LOG.warn("cannot add the missing replicas of job {}: {}", id, e.getMessage());
         }

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.Counters;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.ResultPins;
 import org.skyshard.coordinator.protocol.JobRecord;
@@ -42,7 +43,8 @@ final class ResultScrubber implements AutoCloseable {
 
     private record Replica(String holderId, String fileName) {}
 
-    private final JobContext context;
+    private final JobStorage storage;
+    private final Counters counters;
     private final Function<String, List<String>> jobIdsByHolder;
     private final long workerBytesPerSecond;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -56,15 +58,20 @@ final class ResultScrubber implements AutoCloseable {
             .<Replica, Boolean>build()
             .asMap());
 
-    ResultScrubber(JobContext context, Function<String, List<String>> jobIdsByHolder, long workerBytesPerSecond) {
-        this.context = context;
+    ResultScrubber(
+            JobStorage storage,
+            Counters counters,
+            Function<String, List<String>> jobIdsByHolder,
+            long workerBytesPerSecond) {
+        this.storage = storage;
+        this.counters = counters;
         this.jobIdsByHolder = jobIdsByHolder;
         this.workerBytesPerSecond = workerBytesPerSecond;
     }
 
     /** Starts a pass for each live worker that has none running. */
     void startPasses() {
-        for (NodeInfo worker : context.membership().getWorkers()) {
+        for (NodeInfo worker : storage.membership().getWorkers()) {
             if (activeHolderIds.add(worker.id())) {
                 threads.execute(() -> scrubHolder(worker.id()));
             }
@@ -104,7 +111,7 @@ final class ResultScrubber implements AutoCloseable {
             Collections.shuffle(ids);
             for (String id : ids) {
                 if (Thread.currentThread().isInterrupted()
-                        || context.membership().findNode(holderId).isEmpty()) {
+                        || storage.membership().findNode(holderId).isEmpty()) {
                     return false;
                 }
                 try {
@@ -133,7 +140,7 @@ final class ResultScrubber implements AutoCloseable {
             listingPermits.acquireUninterruptibly();
             try {
                 return findLiveRecord(id).stream()
-                        .flatMap(record -> context.files().listFiles(record).stream())
+                        .flatMap(record -> storage.files().listFiles(record).stream())
                         .filter(file -> file.getHolderIdsList().contains(holderId))
                         .map(FileInfo::fromMessage)
                         .toList();
@@ -143,14 +150,14 @@ final class ResultScrubber implements AutoCloseable {
         }
 
         private Optional<JobRecord> findLiveRecord(String id) {
-            return context.store().findRecord(id).filter(new ResultPins(context.metadataStore())::needsFiles);
+            return storage.store().findRecord(id).filter(new ResultPins(storage.metadataStore())::needsFiles);
         }
 
         private boolean verifyReplica(FileInfo file) {
             long startNanos = System.nanoTime();
             try {
-                boolean isIntact = context.files().getReplicatedFiles().scrubReplica(file, holderId);
-                context.counters().getCounter("scrubbed_result_bytes").add(file.sizeBytes());
+                boolean isIntact = storage.files().getReplicatedFiles().scrubReplica(file, holderId);
+                counters.getCounter("scrubbed_result_bytes").add(file.sizeBytes());
                 return isIntact;
             } finally {
                 Concurrency.sleepFor(computeMinimumDuration(file).minusNanos(System.nanoTime() - startNanos));
@@ -160,7 +167,7 @@ final class ResultScrubber implements AutoCloseable {
         private Duration computeMinimumDuration(FileInfo file) {
             double bytesPerSecond = (double) workerBytesPerSecond
                     * (followsDamage || hasNewDamage ? ACCELERATION_FACTOR : 1)
-                    / Math.max(1, context.membership().getCoordinators().size());
+                    / Math.max(1, storage.membership().getCoordinators().size());
             return Duration.ofNanos((long) (1e9 * Math.max(MINIMUM_FILE_BYTES, file.sizeBytes()) / bytesPerSecond));
         }
     }

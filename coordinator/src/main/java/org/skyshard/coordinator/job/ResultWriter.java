@@ -80,14 +80,14 @@ final class ResultWriter implements AutoCloseable {
 
     private volatile boolean closed;
 
-    ResultWriter(JobContext context, QueryKey key, String user) {
-        this.packer = context.partPacker();
+    ResultWriter(JobStorage storage, OutputServices outputServices, QueryKey key, String user) {
+        this.packer = outputServices.partPacker();
         this.user = user;
-        this.membership = context.membership();
-        this.catalog = context.catalog();
-        this.channels = context.channels();
-        this.files = context.files();
-        this.fetcher = context.fetcher();
+        this.membership = storage.membership();
+        this.catalog = storage.catalog();
+        this.channels = outputServices.channels();
+        this.files = storage.files();
+        this.fetcher = outputServices.fetcher();
         this.key = key;
 
         this.threads = Executors.newFixedThreadPool(

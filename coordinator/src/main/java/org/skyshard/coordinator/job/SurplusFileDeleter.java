@@ -50,7 +50,7 @@ final class SurplusFileDeleter {
     /** {@code isDelayed} once the worker's deletion delay has begun. */
     private record Sweep(long dueNanos, boolean isDelayed) {}
 
-    private final JobContext context;
+    private final JobStorage storage;
     private final Consumer<String> deletionListener;
 
     /** By job ID and worker ID. Only the task's thread changes an inner map. */
@@ -59,8 +59,8 @@ final class SurplusFileDeleter {
     private final BackgroundTask task = new BackgroundTask("surplus-file-deleter", INTERVAL, this::sweepWorkers);
 
     /** {@code deletionListener} receives the job's ID, since a concurrent repair may have adopted a deleted replica. */
-    SurplusFileDeleter(JobContext context, Consumer<String> deletionListener) {
-        this.context = context;
+    SurplusFileDeleter(JobStorage storage, Consumer<String> deletionListener) {
+        this.storage = storage;
         this.deletionListener = deletionListener;
     }
 
@@ -88,9 +88,9 @@ final class SurplusFileDeleter {
         if (!workerIds.isEmpty()) {
             workerIds.addAll(retainedHolderIds);
         }
-        if (record.getStartTime() != 0 && !context.clock().hasPassed(record.getEndTime() + RECENT_JOB_AGE.toMillis())) {
+        if (record.getStartTime() != 0 && !storage.clock().hasPassed(record.getEndTime() + RECENT_JOB_AGE.toMillis())) {
             if (record.getEndTime() - record.getStartTime() >= MINIMUM_RETRIED_DURATION.toMillis()) {
-                context.membership().getWorkers().forEach(worker -> workerIds.add(worker.id()));
+                storage.membership().getWorkers().forEach(worker -> workerIds.add(worker.id()));
             }
             if (JobRemover.mayHaveUnlistedFiles(record)) {
                 workerIds.addAll(recordAbsentWorkers(record));
@@ -103,9 +103,9 @@ final class SurplusFileDeleter {
 
     /** Returns the workers that are down. They become former holders, which every later maintainer of the job sweeps. */
     private List<String> recordAbsentWorkers(JobRecord record) {
-        List<String> absentIds = JobRemover.listAbsentWorkers(context);
+        List<String> absentIds = JobRemover.listAbsentWorkers(storage);
         if (!record.getFormerHolderIdsList().containsAll(absentIds)) {
-            JobRemover.addFormerHolders(context, record.getId(), absentIds, _ -> {});
+            JobRemover.addFormerHolders(storage, record.getId(), absentIds, _ -> {});
         }
         return absentIds;
     }
@@ -115,15 +115,15 @@ final class SurplusFileDeleter {
     }
 
     private void sweepWorkers() {
-        Set<String> drainingIds = context.catalog().getDrainingWorkerIds();
+        Set<String> drainingIds = storage.catalog().getDrainingWorkerIds();
         sweeps.forEach((jobId, sweepsByWorker) -> {
             sweepsByWorker
                     .keySet()
                     .removeIf(id -> drainingIds.contains(id)
-                            && context.membership().findNode(id).isEmpty());
+                            && storage.membership().findNode(id).isEmpty());
             List<NodeInfo> dueWorkers = sweepsByWorker.entrySet().stream()
                     .filter(entry -> System.nanoTime() - entry.getValue().dueNanos() >= 0)
-                    .flatMap(entry -> context.membership().findNode(entry.getKey()).stream())
+                    .flatMap(entry -> storage.membership().findNode(entry.getKey()).stream())
                     .toList();
             if (!dueWorkers.isEmpty()) {
                 sweepJob(jobId, dueWorkers, sweepsByWorker);
@@ -135,7 +135,7 @@ final class SurplusFileDeleter {
     }
 
     private void sweepJob(String jobId, List<NodeInfo> workers, Map<String, Sweep> sweepsByWorker) {
-        JobRecord record = context.store()
+        JobRecord record = storage.store()
                 .findRecord(jobId)
                 .filter(SurplusFileDeleter::hasEnded)
                 .orElse(null);
@@ -144,13 +144,13 @@ final class SurplusFileDeleter {
             return;
         }
         Supplier<Map<String, FileReferenceMessage>> references =
-                Suppliers.memoize(() -> context.files().listFiles(record).stream()
+                Suppliers.memoize(() -> storage.files().listFiles(record).stream()
                         .collect(Collectors.toMap(FileReferenceMessage::getName, file -> file, (first, _) -> first)));
         for (NodeInfo worker : workers) {
             Sweep sweep = requireNonNull(sweepsByWorker.remove(worker.id()));
             try {
                 FileListing listing =
-                        context.files().getReplicatedFiles().listFiles(worker, JobFiles.getDirectory(jobId));
+                        storage.files().getReplicatedFiles().listFiles(worker, JobFiles.getDirectory(jobId));
                 List<String> surplusNames = listing.getNamesList().stream()
                         .filter(name -> isSurplus(jobId, name, references.get().get(name), worker))
                         .toList();
@@ -184,19 +184,19 @@ final class SurplusFileDeleter {
 
     /** Deletes a replica only if the record's own replicas have just matched their checksums. */
     private void deleteFile(JobRecord record, String name, @Nullable FileReferenceMessage reference, NodeInfo worker) {
-        ReplicatedFiles files = context.files().getReplicatedFiles();
+        ReplicatedFiles files = storage.files().getReplicatedFiles();
         if (reference != null) {
             List<String> intactIds = reference.getHolderIdsList().stream()
                     .filter(id -> files.scrubReplica(FileInfo.fromMessage(reference), id))
                     .toList();
-            if (!context.catalog()
+            if (!storage.catalog()
                     .createReplicaPolicy()
-                    .isSafe(intactIds, context.files().getReplicaCount())) {
+                    .isSafe(intactIds, storage.files().getReplicaCount())) {
                 throw new SkyshardException(ErrorCode.UNAVAILABLE, "file " + name + " has too few intact replicas");
             }
         }
-        context.store().awaitWriteBarrier();
-        if (context.store()
+        storage.store().awaitWriteBarrier();
+        if (storage.store()
                 .findRecord(record.getId())
                 .filter(current -> hasEnded(current) && JobRepairer.hasSamePayloads(current, record))
                 .isEmpty()) {

@@ -21,7 +21,8 @@ import org.skyshard.planner.api.TableChange;
 
 /** What one attempt of a job does for CREATE TABLE or DROP TABLE, beyond running its query. For one thread. */
 final class TableChangeRun {
-    private final JobContext context;
+    private final JobStorage storage;
+    private final PersonalTables tables;
     private final JobLease lease;
     private final String user;
     private final TableChange change;
@@ -30,12 +31,13 @@ final class TableChangeRun {
     private final List<PersonalTableList.Entry> entries;
 
     /** Refuses a duplicate name or an exhausted quota before the query runs. */
-    TableChangeRun(JobContext context, JobLease lease, String user, TableChange change) {
-        this.context = context;
+    TableChangeRun(JobStorage storage, PersonalTables tables, JobLease lease, String user, TableChange change) {
+        this.storage = storage;
+        this.tables = tables;
         this.lease = lease;
         this.user = user;
         this.change = change;
-        entries = context.tables().listCurrentEntries(user);
+        entries = tables.listCurrentEntries(user);
         checkAddition(entries, 0);
     }
 
@@ -46,7 +48,7 @@ final class TableChangeRun {
 
     private void checkAddition(List<PersonalTableList.Entry> otherTables, long byteCount) {
         if (change.kind() == TableChange.Kind.CREATE) {
-            context.tables().getDirectory().checkAddition(user, otherTables, change.tableName(), byteCount);
+            tables.getDirectory().checkAddition(user, otherTables, change.tableName(), byteCount);
         }
     }
 
@@ -61,7 +63,7 @@ final class TableChangeRun {
 
     /** The job's uploads are deleted, since they would otherwise last as long as the table. */
     private void createTable(JobResult result, Consumer<JobRecord.Builder> completion) {
-        JobFiles files = context.files();
+        JobFiles files = storage.files();
         JobRequest request = files.readRequest(lease.updateRecord(_ -> {}));
         Payload remainingRequest = files.writePayload(
                 lease.key().getId(), request.toBuilder().clearUploads().build());
@@ -93,7 +95,7 @@ final class TableChangeRun {
                 .getDroppedJobId();
         lease.updateRecord(completion, () -> {
             List<MetadataOperation> operations =
-                    context.store().createDropOperations(jobId, context.clock().getMillis());
+                    storage.store().createDropOperations(jobId, storage.clock().getMillis());
             if (operations.isEmpty() && change.kind() == TableChange.Kind.DROP) {
                 throw PersonalTables.createUnknownTable(
                         change.tableName(),

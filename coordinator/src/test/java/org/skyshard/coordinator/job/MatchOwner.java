@@ -68,28 +68,13 @@ final class MatchOwner implements SchedulerEnvironment {
             .build();
 
     /** Only what {@link JobObserver#handleAdmitted} uses. */
-    private static final JobContext CONTEXT = new JobContext(
-            null,
-            null,
+    private static final JobStorage STORAGE = new JobStorage(
             Reflection.newProxy(Membership.class, (_, _, _) -> List.of()),
             null,
             null,
             null,
             null,
-            null,
-            null,
-            new ClusterClock(null, null, null, null),
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            new ByteQuotas(null),
-            null);
+            new ClusterClock(null, null, null, null));
 
     private final MatchSimulation simulation;
     private final JobLease lease;
@@ -181,10 +166,11 @@ final class MatchOwner implements SchedulerEnvironment {
 
     private void startExecution(JobRecord record, String tableJobId) {
         try (JobObserver observer = new JobObserver(
-                CONTEXT,
+                STORAGE,
+                new OutputServices(null, null, null, new ByteQuotas(null), null),
                 lease,
                 query,
-                new Checkpointer(CONTEXT, lease),
+                new Checkpointer(STORAGE, null, null, lease),
                 null,
                 CompletableFuture.completedFuture(record),
                 JobStore.getPins(record),
