@@ -1,5 +1,7 @@
 # Functions shared by the scripts in bin/. The caller sets SKYSHARD_HOME.
 
+WITHOUT_STATIC_ANALYSIS="-Derrorprone.options=-Xplugin:ErrorProne -XepExcludedPaths:.* -XepOpt:NullAway:AnnotatedPackages=org.skyshard"
+
 exit_with_error() {
   echo "skyshard: $*" >&2
   exit 1
@@ -63,7 +65,7 @@ build_libraries() {
   mkdir -p "$SKYSHARD_HOME/target"
   echo "Building Skyshard, which takes a few minutes the first time (log: $log_file)" >&2
   (cd "$SKYSHARD_HOME" && mvn --batch-mode --threads 1C --projects cli --also-make -Dmaven.test.skip=true \
-    "-Derrorprone.options=-Xplugin:ErrorProne -XepExcludedPaths:.* -XepOpt:NullAway:AnnotatedPackages=org.skyshard" \
+    "$WITHOUT_STATIC_ANALYSIS" \
     package) >"$log_file" 2>&1 </dev/null ||
     exit_with_error "the build failed: $(grep -m 1 '^\[ERROR\] .*\(Failed\|java\)' "$log_file") (log: $log_file)"
   echo "$source_checksum" >"$SKYSHARD_HOME/cli/target/lib/sources.checksum"

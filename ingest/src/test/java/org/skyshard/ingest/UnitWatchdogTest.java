@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,7 @@ import org.skyshard.ingest.proto.UnitRequest;
 
 /** Opening a named pipe without a writer hangs in the kernel, as a file on a dead mount does. */
 @Timeout(60)
+@Tag("process")
 class UnitWatchdogTest {
     private final UnitWatchdog watchdog = new UnitWatchdog("worker-0", Duration.ofSeconds(1), 2);
     private final ExecutorService executor = Executors.newCachedThreadPool();

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.concurrent.BackgroundTask;
@@ -26,6 +27,7 @@ import org.skyshard.cluster.metadata.MemberConfiguration;
 import org.skyshard.cluster.metadata.MetadataMember;
 import org.skyshard.cluster.node.NodeRole;
 
+@Tag("process")
 class FatalErrorTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.ClusterAdministration;
@@ -46,6 +47,7 @@ import org.skyshard.cluster.rpc.GrpcChannels;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.StoredFile;
 
+@Tag("process")
 class ReplicaRepairTest {
     private static final int UNIT_COUNT = 48;
     private static final int FILE_BYTES = 20_000;

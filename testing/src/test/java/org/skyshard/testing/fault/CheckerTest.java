@@ -9,9 +9,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Adds one forbidden or permitted event at a time to a correct record. Times are in seconds. */
+@Tag("in-process")
 class CheckerTest {
     private static final Generations GENERATIONS = new Generations("r");
     private static final List<Answer> ANSWERS = List.of(new Answer(1, 100), new Answer(1, 101), new Answer(1, 102));

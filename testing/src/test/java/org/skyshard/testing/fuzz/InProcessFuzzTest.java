@@ -2,9 +2,11 @@ package org.skyshard.testing.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A short run by default; {@link FuzzOptions} lists the system properties that lengthen it. */
+@Tag("in-process")
 class InProcessFuzzTest {
     @Test
     void answersGeneratedQueriesLikeOneDatabase() throws Exception {

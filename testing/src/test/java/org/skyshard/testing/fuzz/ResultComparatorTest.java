@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("in-process")
 class ResultComparatorTest {
     private static final Term NUMBER = new Term(Term.Kind.INTEGER, "");
     private static final List<Term> OUTPUTS = List.of(NUMBER, new Term(Term.Kind.DOUBLE, "", 1, false));
