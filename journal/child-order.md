@@ -16,7 +16,9 @@ A parent's children were stored in input order, so no operator could assume anyt
 - Only ascending order exists, since nothing would use a descending one.
 
 Loading 20 million detections on 4 cores took 8.4 s without an order on 295433e3, and 12.5 s with one. These are single runs, and the second ran
-while other work saturated the machine, so the sort's own cost is not established. A parent of 1.5 million rows loaded on a 1 GB worker in 3.7 s, and in 2.5 s
+while other work saturated the machine. On 32 otherwise idle cores, 60 million with three replicas took 30.1 s without and 27.7 s with it, again in one run each.
+
+A parent of 1.5 million rows loaded on a 1 GB worker in 3.7 s, and in 2.5 s
 as a value-added table. DuckDB's `ORDER BY band, mjd` and input row matched the stored order of all rows, with orphans, NULLs and non-ASCII text.
 
 ## `release generate --deep`

@@ -10,7 +10,15 @@ visit order. One worker had 4 cores of an AMD EPYC (2.6 GHz nominal, AVX-512), a
 Costs are the processor time of all nodes for one list, in ns for each detection. They include compilation and the coordinator.
 
 **The machine was shared**, with a load of up to 42 on 32 cores. The same build measured 251 and 356 ns on the science templates (with 10 and 2 lists), so
-these figures rank the costs, and do not show whether the order by itself gains or loses.
+the figures by class and component only rank the costs.
+
+## The order by itself
+A default cluster on 32 cores that ran nothing else, with 60 million such detections and the main templates, in three alternating runs. The difference is within the noise.
+
+| | thousand scans per hour | ns for each detection |
+| --- | --- | --- |
+| 295433e3, input order | 346, 335, 317 | 273, 282, 313 |
+| 504f7aee, `order_by: [band, mjd]` | 326, 344, 330 | 299, 287, 289 |
 
 ## Cost of each class
 Each cell is together / one scan at a time, as the mean of two lists. "Input order" is 295433e3, and "ordered" has `order_by: [band, mjd]`.
