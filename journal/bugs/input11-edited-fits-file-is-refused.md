@@ -1,4 +1,4 @@
-# INPUT11: an edited FITS table with stale checksums is refused (open, no fix is possible)
+# INPUT11: an edited FITS table with stale checksums is refused (a permanent limit)
 
 **Found by** an independent model-run test of the fix that [verifies `DATASUM`](damage-passes-gzip-and-fits-checks.md). 202bcee loaded such a file.
 
@@ -15,4 +15,4 @@
 **Conclusion.** No reader can accept the edit and refuse the damage. Nor does the size of the difference separate them: an overwritten sector changes the sum by any amount, as an edit does.
 The refusal stays, because the old bug put wrong values into a release unnoticed. The error names both causes and the remedy, `checksum=True`.
 
-**Tests.** `FitsFormatTest.verifiesADataSumUnlessTheHeaderHasChangedSince` asserts that message; `KnownIssuesTest.readsAFitsTableThatWasEditedWithoutNewChecksums` is expected to fail.
+**Tests.** `FitsFormatTest.verifiesADataSumUnlessTheHeaderHasChangedSince` asserts that message. The [manual](../../docs/loading.md#declared-contents) states the limit.

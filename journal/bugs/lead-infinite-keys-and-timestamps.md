@@ -7,4 +7,4 @@
 - **Timestamps:** DuckDB's `'infinity'` in a Parquet file loads as `+294247-01-10T04:00:54.775807`. Parquet has no infinite timestamp, and that is
   the number of microseconds in the file. It survives a round trip through VOTable. An infinite `DATE` is refused
   with `long overflow`, which does not name the column.
-- **Fix:** None.
+- **Fix:** None for the frames. The timestamps [became errors](parquet-order-variant-and-infinity.md) later.

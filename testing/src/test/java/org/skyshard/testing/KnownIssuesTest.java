@@ -3,11 +3,8 @@ package org.skyshard.testing;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,8 +15,6 @@ import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.coordinator.release.GenerateRequest;
 import org.skyshard.coordinator.release.LoadOptions;
-import org.skyshard.ingest.reader.TableFiles;
-import org.skyshard.ingest.reader.input.TableFile;
 
 /**
  * The README's known issues. Each test asserts the right behavior, and is expected to fail on that assertion. It is an error if
@@ -47,31 +42,6 @@ class KnownIssuesTest {
         startCluster(1, Map.of("query.sync_time_limit", "10s"));
         generateRelease(30_000);
         assertAnswered("SELECT COUNT(*) FROM detection AS a JOIN detection AS b ON a.mjd < b.mjd", "time_limit");
-    }
-
-    /** Astropy computed the checksums for the value 7. Its {@code writeto} keeps them after the value is changed to 6. */
-    @Test
-    @ExpectedToFail(value = "INPUT11", withExceptions = AssertionError.class)
-    void readsAFitsTableThatWasEditedWithoutNewChecksums() {
-        String text = formatFitsHeader("SIMPLE=T BITPIX=8 NAXIS=0")
-                + formatFitsHeader("XTENSION='BINTABLE' BITPIX=8 NAXIS=2 NAXIS1=4 NAXIS2=1 PCOUNT=0 GCOUNT=1 TFIELDS=1"
-                        + " TTYPE1='x' TFORM1='J' DATASUM='7' CHECKSUM='1BLA29L91ALA19L9'")
-                + "\0\0\0\6" + "\0".repeat(2876);
-        try {
-            var _ = TableFiles.inspect(TableFile.wrapBytes(text.getBytes(StandardCharsets.US_ASCII), "t"));
-        } catch (SkyshardException failure) {
-            if (!failure.getMessage().contains("DATASUM")) {
-                throw failure;
-            }
-            fail("an edited file was refused", failure);
-        }
-    }
-
-    private static String formatFitsHeader(String cards) {
-        return "%-2880s"
-                .formatted(Arrays.stream(cards.split(" "))
-                        .map(card -> "%-8s= %-70s".formatted((Object[]) card.split("=")))
-                        .collect(Collectors.joining("", "", "END")));
     }
 
     private void assertAnswered(String sql, String knownMessage) {

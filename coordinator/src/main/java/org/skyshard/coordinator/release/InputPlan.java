@@ -69,6 +69,7 @@ final class InputPlan {
                 parent == null ? Map.of() : parent.getTablesByReference());
         long unitBytes = getUnitBytes(estimatePartitionedBytes(), settings);
         for (int table = 0; table < schemas.size(); table++) {
+            inputs.get(table).checkRowCounts(manifest.tables().get(table).files());
             TableKind kind = schemas.get(table).kind();
             long rowBytes = estimateRowBytes(table);
             TablePlan.Builder plan = TablePlan.newBuilder()

@@ -10,7 +10,9 @@ import org.skyshard.ingest.proto.FileInspection;
 import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
+import org.skyshard.ingest.reader.input.DeclaredRowCount;
 import org.skyshard.ingest.reader.input.FileLayout;
+import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.ingest.unit.InputSplits;
 
 /** The units of INSPECT for one table, and what they find. Files with equal columns share one layout. For one thread. */
@@ -55,6 +57,13 @@ final class InspectedTable {
         }
         layoutsByUnit.put(unit, layouts);
         splitsByUnit.put(unit, splits);
+    }
+
+    /** Throws INVALID_INPUT if the inspected row counts contradict those that {@code files} declare. */
+    void checkRowCounts(List<TableFile> files) {
+        Map<String, Long> rowCountsByPath = new HashMap<>();
+        getSplits().forEach(split -> rowCountsByPath.merge(split.getPath(), split.getRowCount(), Long::sum));
+        DeclaredRowCount.checkFiles(files, path -> rowCountsByPath.getOrDefault(path.toString(), 0L));
     }
 
     /** Returns one layout for each file, without splits. */

@@ -1,7 +1,6 @@
 package org.skyshard.ingest.manifest;
 
 import java.io.IOException;
-import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystems;
 import java.nio.file.FileVisitOption;
@@ -14,10 +13,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.skyshard.ingest.reader.input.DeclaredRowCount;
 import org.skyshard.ingest.reader.input.TableFile;
 
 /** Expands the {@code files} entries of a manifest: paths, glob patterns and directories, including HATS catalogs. */
@@ -35,13 +35,15 @@ final class FilePatterns {
         Map<Object, TableFile> files = new LinkedHashMap<>();
         for (ManifestValue pattern : patterns) {
             try {
-                List<Path> paths = expandPattern(pattern.text());
-                if (paths.isEmpty()) {
+                FileSelection selection = expandPattern(pattern.text());
+                if (selection.paths().isEmpty()) {
                     throw pattern.createError("no file matches '" + pattern.text() + "' in " + baseDirectory);
                 }
-                for (Path path : paths) {
+                for (Path path : selection.paths()) {
                     TableFile file = new TableFile(
-                            path, (path.startsWith(baseDirectory) ? baseDirectory.relativize(path) : path).toString());
+                                    path,
+                                    (path.startsWith(baseDirectory) ? baseDirectory.relativize(path) : path).toString())
+                            .withDeclaredRowCounts(selection.rowCountsByPath().get(path));
                     Object identity = Files.readAttributes(path, BasicFileAttributes.class)
                             .fileKey();
                     TableFile previous = files.put(Objects.requireNonNullElse(identity, path.toRealPath()), file);
@@ -60,49 +62,58 @@ final class FilePatterns {
         return List.copyOf(files.values());
     }
 
-    private List<Path> expandPattern(String pattern) throws IOException {
+    private FileSelection expandPattern(String pattern) throws IOException {
         Path path = baseDirectory.resolve(pattern);
         if (Files.exists(path)) {
-            return Files.isDirectory(path) ? expandDirectory(path) : List.of(path);
+            return Files.isDirectory(path) ? expandDirectory(path) : new FileSelection(path);
         }
         Matcher wildcard = GLOB_CHARACTER.matcher(pattern);
         if (!wildcard.find()) {
-            return List.of();
+            return new FileSelection();
         }
         int globStart = pattern.lastIndexOf('/', wildcard.start()) + 1;
-        return findMatches(baseDirectory.resolve(pattern.substring(0, globStart)), pattern.substring(globStart));
+        return findMatches(baseDirectory.resolve(pattern.substring(0, globStart)), pattern.substring(globStart), false);
     }
 
-    private static List<Path> expandDirectory(Path directory) throws IOException {
+    private static FileSelection expandDirectory(Path directory) throws IOException {
         Path collectionFile = directory.resolve("collection.properties");
         if (Files.isRegularFile(collectionFile)) {
-            Properties properties = new Properties();
-            try (Reader reader = Files.newBufferedReader(collectionFile)) {
-                properties.load(reader);
-            }
-            return findMatches(
-                    directory.resolve(properties.getProperty("hats_primary_table_url", "")), "dataset/Norder=*/**");
+            String catalog = HatsCatalog.readProperties(collectionFile).getProperty("hats_primary_table_url", "");
+            return findMatches(directory.resolve(catalog), "dataset/Norder=*/**", true);
         }
-        List<Path> hatsFiles = findMatches(directory, "{dataset/,}Norder=*/**");
-        return hatsFiles.isEmpty() ? findMatches(directory, "**") : hatsFiles;
+        FileSelection hatsFiles = findMatches(directory, "{dataset/,}Norder=*/**", true);
+        if (!hatsFiles.paths().isEmpty()) {
+            return hatsFiles;
+        }
+        Path partitionList = directory.resolve(HatsCatalog.PARTITION_LIST_NAME);
+        if (Files.isRegularFile(partitionList)) {
+            throw DeclaredRowCount.createError(
+                    partitionList, "belongs to a HATS catalog whose partitions are all missing");
+        }
+        return findMatches(directory, "**", true);
     }
 
     /** Skips names that start with a dot or an underscore, which hold metadata, unless the pattern asks for them. */
-    private static List<Path> findMatches(Path directory, String glob) throws IOException {
+    private static FileSelection findMatches(Path directory, String glob, boolean isWholeDirectory) throws IOException {
         if (!Files.isDirectory(directory)) {
-            return List.of();
+            return new FileSelection();
         }
         boolean isRecursive = glob.contains("**");
         // As in shells, "**/" also matches no directory at all.
         PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + glob.replace("**/", "{**/,}"));
+        Predicate<Path> isSelected = path -> {
+            Path relativePath = directory.relativize(path);
+            return path.startsWith(directory)
+                    && matcher.matches(relativePath)
+                    && (isHidden(glob) || !isHidden(relativePath.toString()));
+        };
         try (Stream<Path> paths = Files.walk(
                 directory, isRecursive ? Integer.MAX_VALUE : glob.split("/").length, FileVisitOption.FOLLOW_LINKS)) {
-            return paths.filter(path -> !Files.isDirectory(path))
-                    .map(directory::relativize)
-                    .filter(path -> matcher.matches(path) && (isHidden(glob) || !isHidden(path.toString())))
+            List<Path> matches = paths.filter(path -> !Files.isDirectory(path))
+                    .filter(isSelected)
                     .sorted()
-                    .map(directory::resolve)
                     .toList();
+            return FileSelection.selectFiles(directory, matches, isSelected, isWholeDirectory);
         }
     }
 

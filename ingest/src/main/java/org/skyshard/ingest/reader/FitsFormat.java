@@ -38,6 +38,11 @@ final class FitsFormat implements TableFormat {
     }
 
     @Override
+    public boolean isTruncatedResult() {
+        return "OVERFLOW".equals(firstTable.header().getStringValue("QSTATUS"));
+    }
+
+    @Override
     public FileLayout inspect(TableFile file) throws IOException {
         List<FileSplit> splits = new ArrayList<>();
         long firstRow = 0;
@@ -65,7 +70,7 @@ final class FitsFormat implements TableFormat {
                 file.isCompressed() && splits.size() > 1 ? List.of(createWholeSplit(firstRow)) : splits);
     }
 
-    /** Each split of a gzipped file would decompress all of it. */
+    /** Each split of a compressed file would decompress all of it. */
     private FileSplit createWholeSplit(long rowCount) {
         long startByte = (rowCount > firstTable.rowCount() ? LATER_TABLE_OFFSET : 0) + firstTable.dataOffset();
         return new FileSplit(

@@ -76,6 +76,26 @@ record FitsTable(FitsHeader header, int extensionIndex, long dataOffset, long ro
         }
     }
 
+    /** Requires an ASCII table. */
+    List<FitsAsciiField> describeAsciiColumns() throws IOException {
+        List<FitsAsciiField> fields = new ArrayList<>();
+        for (int number = 1; number <= header.getRequiredIntValue("TFIELDS"); number++) {
+            fields.add(FitsAsciiField.parseField(header, number, rowBytes));
+        }
+        return fields;
+    }
+
+    /** Returns the columns of an ASCII table, without access to its rows. */
+    StarTable createAsciiMetadata() throws IOException {
+        List<FitsAsciiField> fields = describeAsciiColumns();
+        StarTable table =
+                AsciiTableStarTable.createTable(header, InputFactory.createByteStoreFactory(new MemoryByteStore()));
+        for (int index = 0; index < fields.size(); index++) {
+            table.getColumnInfo(index).setContentClass(fields.get(index).getContentClass());
+        }
+        return table;
+    }
+
     /** Returns the types that the columns load as, which also depend on TSCAL, TZERO and the width of an ASCII field. */
     List<DataType> findColumnTypes() throws IOException {
         if (isBinary()) {
@@ -83,8 +103,7 @@ record FitsTable(FitsHeader header, int extensionIndex, long dataOffset, long ro
                     .map(field -> field.getSchema().type())
                     .toList();
         }
-        try (StarTable table =
-                AsciiTableStarTable.createTable(header, InputFactory.createByteStoreFactory(new MemoryByteStore()))) {
+        try (StarTable table = createAsciiMetadata()) {
             return IntStream.range(0, table.getColumnCount())
                     .mapToObj(index -> StilFormat.describeColumn(table.getColumnInfo(index), index)
                             .type())

@@ -56,6 +56,7 @@ final class IpacFormat implements TableFormat {
                     inferences.get(column).add(rowCount, TextValues.normalizeText(fields.get(column)), false);
                 }
             }
+            IpacRowCount.checkRowCount(file, rowCount);
             List<ColumnSchema> columns = new ArrayList<>();
             Map<Integer, String> typeErrors = new TreeMap<>();
             for (int column = 0; column < names.size(); column++) {

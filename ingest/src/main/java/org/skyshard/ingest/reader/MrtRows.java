@@ -4,82 +4,70 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
-import org.skyshard.ingest.reader.column.TextValues;
+import org.skyshard.ingest.reader.MrtDescription.Field;
 import org.skyshard.ingest.reader.input.TableFile;
 
-/** The lines of a machine-readable table: a title, the description of the columns, notes, and data. */
+/** The data lines of a machine-readable table or a CDS data file. */
 final class MrtRows {
-    /** {@code start} and {@code end} are zero-based character offsets; {@code nullText} may be empty. */
-    private record Field(ColumnSchema schema, int start, int end, String nullText) {
-        boolean isNull(String text) {
-            if (text.equals(nullText)) {
-                return true;
-            }
-            if (schema.type() != DataType.VARCHAR && TextValues.isNumber(nullText) && TextValues.isNumber(text)) {
-                return TextValues.parseNumber(text, DataType.DOUBLE)
-                        == TextValues.parseNumber(nullText, DataType.DOUBLE);
-            }
-            // A single hyphen in a column of one character is a sign.
-            return (nullText.isEmpty() ? end - start > 1 : nullText.endsWith("-"))
-                    && text.chars().allMatch(character -> character == '-');
-        }
-    }
+    private static final Pattern NOTE = Pattern.compile(" *(Note ?\\(|(Global )?[Nn]otes?( on .*)?:).*");
 
-    private static final Predicate<String> IS_RULE =
-            Pattern.compile("-{11,}\\s*").asMatchPredicate();
-    private static final Pattern FIELD =
-            Pattern.compile(" *(?:(\\d{1,6})-)? *(\\d{1,6}) +([AIFE])[\\d.]+ +(\\S+) +(\\S+) *(.*)");
-    private static final Pattern NULL_VALUE = Pattern.compile("^\\*?(?:[\\[\\]]\\S*[\\[\\]])?\\?=(\\S+) *");
-    private static final Pattern NOTE = Pattern.compile("Note \\(.*|Notes: *");
-
-    /** Beyond the Bytes column, so a line with this indent continues an explanation even if it resembles a field. */
-    private static final String CONTINUATION_INDENT = " ".repeat(16);
-
-    private static final int MAXIMUM_SMALLINT_WIDTH = 4;
-    private static final int MAXIMUM_INTEGER_WIDTH = 9;
+    /** CDS data files may have these characters between columns. */
+    private static final String SEPARATORS = "|:";
 
     private final TableFile file;
     private final FixedWidthLines text;
-    private final List<Field> fields = new ArrayList<>();
+    private final List<Field> fields;
 
     /** The offsets that belong to a field. */
     private final BitSet fieldOffsets = new BitSet();
 
     private @Nullable String line;
 
-    /** Reads the header. */
-    MrtRows(TableFile file, FixedWidthLines text) throws IOException {
+    /** @param externalDescription null if {@code text} starts with a header, which is then read */
+    MrtRows(TableFile file, FixedWidthLines text, @Nullable MrtDescription externalDescription) throws IOException {
         this.file = file;
         this.text = text;
-        skipThrough(MrtRows::isDescriptionTitle);
-        skipThrough(IS_RULE);
-        skipThrough(IS_RULE);
-        String next = readHeaderLine();
-        while (!IS_RULE.test(next)) {
-            StringBuilder description = new StringBuilder(next.stripTrailing());
-            next = readHeaderLine();
-            while (next.startsWith(CONTINUATION_INDENT)
-                    || next.startsWith("       ") && !FIELD.matcher(next).matches()) {
-                description.append(' ').append(next.strip());
-                next = readHeaderLine();
+        MrtDescription description = externalDescription == null ? new MrtDescription(file, text) : externalDescription;
+        fields = description.getFields();
+        fields.forEach(field -> fieldOffsets.set(field.start(), field.end()));
+        if (externalDescription != null) {
+            line = readDataLine();
+        } else if (description.hasFileSummary()) {
+            skipReadMe(description);
+        } else {
+            while ((line = readDataLine()) != null && NOTE.matcher(line).matches()) {
+                description.skipThrough(MrtDescription.IS_RULE);
             }
-            fields.add(parseField(description.toString()));
-            fieldOffsets.set(fields.getLast().start(), fields.getLast().end());
-        }
-        while ((line = text.readLine()) != null && NOTE.matcher(line).matches()) {
-            skipThrough(IS_RULE);
         }
     }
 
-    static boolean isDescriptionTitle(String line) {
-        return line.startsWith("Byte-by-byte Description");
+    /** Skips the rest of a ReadMe to which the data was appended. */
+    private void skipReadMe(MrtDescription description) throws IOException {
+        boolean hasOtherTables = false;
+        for (String skipped = ""; !skipped.startsWith("(End)"); skipped = description.readHeaderLine()) {
+            hasOtherTables |= MrtDescription.IS_TITLE.test(skipped);
+        }
+        line = readDataLine();
+        if (line != null && MrtDescription.IS_RULE.test(line)) {
+            line = readDataLine();
+        }
+        if (line == null || hasOtherTables) {
+            throw file.createError("this is a CDS ReadMe " + (line == null ? "without data" : "of several tables")
+                    + "; load a data file from the directory of the ReadMe, or upload one table's byte-by-byte"
+                    + " description followed by its data");
+        }
+    }
+
+    /** Skips blank lines, except one of the full width, which is a row of NULLs. */
+    private @Nullable String readDataLine() throws IOException {
+        String next;
+        do {
+            next = text.readLine();
+        } while (next != null && next.isBlank() && next.length() != fieldOffsets.length());
+        return next;
     }
 
     List<ColumnSchema> getColumns() {
@@ -89,17 +77,13 @@ final class MrtRows {
     /** Returns the fields of the next row, which are empty if NULL, or null at the end. */
     @Nullable
     List<String> readRow() throws IOException {
-        // A blank line of the full width is a row of NULLs.
-        while (line != null && line.isBlank() && line.length() != fieldOffsets.length()) {
-            line = text.readLine();
-        }
         if (line == null) {
             return null;
         }
         int[] characters = line.codePoints().toArray();
         text.checkComplete(characters.length, fieldOffsets.length());
         for (int offset = 0; (offset = fieldOffsets.nextClearBit(offset)) < characters.length; offset++) {
-            if (!Character.isWhitespace(characters[offset])) {
+            if (!Character.isWhitespace(characters[offset]) && SEPARATORS.indexOf(characters[offset]) < 0) {
                 throw file.createError("line " + text.getLineNumber() + " has a character at position " + (offset + 1)
                         + ", which belongs to no column of the byte-by-byte description");
             }
@@ -110,52 +94,7 @@ final class MrtRows {
             String value = new String(characters, start, Math.min(field.end(), characters.length) - start).strip();
             values.add(field.isNull(value) ? "" : value);
         }
-        line = text.readLine();
+        line = readDataLine();
         return values;
-    }
-
-    private Field parseField(String description) {
-        Matcher field = FIELD.matcher(description);
-        int end = field.matches() ? Integer.parseInt(field.group(2)) : 0;
-        int start = end == 0 ? -1 : Integer.parseInt(Objects.requireNonNullElse(field.group(1), field.group(2))) - 1;
-        if (start < 0 || start >= end) {
-            throw file.createError("the byte-by-byte description has the invalid line '" + description.strip() + "'");
-        }
-        DataType type = switch (field.group(3)) {
-            case "A" -> DataType.VARCHAR;
-            case "I" ->
-                end - start <= MAXIMUM_SMALLINT_WIDTH
-                        ? DataType.SMALLINT
-                        : end - start <= MAXIMUM_INTEGER_WIDTH ? DataType.INTEGER : DataType.BIGINT;
-            default -> DataType.DOUBLE;
-        };
-        Matcher nullValue = NULL_VALUE.matcher(field.group(6));
-        String nullText = nullValue.find() ? nullValue.group(1).replace("\"", "") : "";
-        String unit = field.group(4).matches("-+") ? "" : field.group(4);
-        return new Field(
-                new ColumnSchema(
-                        field.group(5),
-                        type,
-                        unit,
-                        "",
-                        nullValue.replaceFirst("").strip()),
-                start,
-                end,
-                nullText);
-    }
-
-    private void skipThrough(Predicate<String> isLastLine) throws IOException {
-        String skipped;
-        do {
-            skipped = readHeaderLine();
-        } while (!isLastLine.test(skipped));
-    }
-
-    private String readHeaderLine() throws IOException {
-        String headerLine = text.readLine();
-        if (headerLine == null) {
-            throw file.createError("the file is truncated: it ends inside the MRT header");
-        }
-        return headerLine;
     }
 }

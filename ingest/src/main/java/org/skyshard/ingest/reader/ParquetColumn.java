@@ -5,8 +5,10 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.LayerKind;
+import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.Validity;
 import dev.hardwood.schema.FileSchema;
+import dev.hardwood.schema.SchemaNode;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -48,13 +50,33 @@ final class ParquetColumn {
     private final dev.hardwood.schema.ColumnSchema leaf;
     private final @Nullable LogicalType logicalType;
 
-    private ParquetColumn(dev.hardwood.schema.ColumnSchema leaf) {
+    /** DuckDB writes infinity as the largest integer, which in nanoseconds is also pandas' {@code Timestamp.max}. */
+    private final boolean isFromDuckDb;
+
+    private ParquetColumn(dev.hardwood.schema.ColumnSchema leaf, boolean isFromDuckDb) {
         this.leaf = leaf;
         this.logicalType = leaf.logicalType();
+        this.isFromDuckDb = isFromDuckDb;
     }
 
-    static List<ParquetColumn> describeAll(FileSchema schema) {
-        return schema.getColumns().stream().map(ParquetColumn::new).toList();
+    static List<ParquetColumn> describeAll(TableFile file, ParquetFileReader reader) {
+        FileSchema schema = reader.getFileSchema();
+        for (SchemaNode column : schema.getRootNode().children()) {
+            if (containsVariant(column)) {
+                throw file.createError("column " + column.name()
+                        + " has the Parquet type VARIANT, which is not supported; cast it to JSON or to a scalar type");
+            }
+        }
+        boolean isFromDuckDb =
+                String.valueOf(reader.getFileMetaData().createdBy()).startsWith("DuckDB");
+        return schema.getColumns().stream()
+                .map(leaf -> new ParquetColumn(leaf, isFromDuckDb))
+                .toList();
+    }
+
+    private static boolean containsVariant(SchemaNode node) {
+        return node instanceof SchemaNode.GroupNode group
+                && (group.isVariant() || group.children().stream().anyMatch(ParquetColumn::containsVariant));
     }
 
     String getPath() {
@@ -200,7 +222,18 @@ final class ParquetColumn {
         };
     }
 
+    private boolean isInfinite(long value) {
+        return switch (logicalType) {
+            case LogicalType.DateType _ -> Math.abs(value) == Integer.MAX_VALUE;
+            case LogicalType.TimestampType _ -> Math.abs(value) == Long.MAX_VALUE && isFromDuckDb;
+            case null, default -> false;
+        };
+    }
+
     private Object convertInteger(long value) {
+        if (isInfinite(value)) {
+            return value > 0 ? "infinity" : "-infinity";
+        }
         return switch (logicalType) {
             case LogicalType.IntType integer
             when !integer.isSigned() ->

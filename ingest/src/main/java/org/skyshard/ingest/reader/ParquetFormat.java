@@ -67,19 +67,28 @@ public final class ParquetFormat implements TableFormat {
 
     private static final HardwoodContext DECODER_POOL = HardwoodContext.create();
 
+    private boolean isTruncatedResult;
+
     /** Applies to the decoder threads of this process that start from now on. */
     public static void setDecoderThreadFactory(ThreadFactory factory) {
         ((ThreadPoolExecutor) DECODER_POOL.executor()).setThreadFactory(factory);
     }
 
     @Override
+    public boolean isTruncatedResult() {
+        return isTruncatedResult;
+    }
+
+    @Override
     public FileLayout inspect(TableFile file) throws IOException {
         try (ParquetFileReader reader = open(file)) {
+            isTruncatedResult = "OVERFLOW"
+                    .equals(reader.getFileMetaData().keyValueMetadata().get("skyshard.query_status"));
             checkRowCounts(
                     file,
                     reader.getFileMetaData().rowGroups(),
                     reader.getFileMetaData().numRows());
-            List<ParquetColumn> fileColumns = ParquetColumn.describeAll(reader.getFileSchema());
+            List<ParquetColumn> fileColumns = ParquetColumn.describeAll(file, reader);
             List<ColumnSchema> columns =
                     new ArrayList<>(findMasks(reader, fileColumns).getDataColumns());
             PandasRangeIndex index = findRangeIndex(reader, fileColumns);
@@ -122,7 +131,7 @@ public final class ParquetFormat implements TableFormat {
             throws IOException {
         try (InputFile input = openInput(file);
                 ParquetFileReader reader = ParquetFileReader.open(input, DECODER_POOL)) {
-            List<ParquetColumn> fileColumns = ParquetColumn.describeAll(reader.getFileSchema());
+            List<ParquetColumn> fileColumns = ParquetColumn.describeAll(file, reader);
             List<ColumnSchema> columns = new ArrayList<>(allColumns);
             Consumer<Batch> consumer = allColumnsConsumer;
             PandasRangeIndex rangeIndex = findRangeIndex(reader, fileColumns);
@@ -177,11 +186,15 @@ public final class ParquetFormat implements TableFormat {
 
     /** Tests the row group's midpoint, which the library's own filter would get wrong once a column chunk is replaced. */
     private static boolean isInSplit(RowGroup rowGroup, FileSplit split) {
+        long midpoint = getMidpoint(rowGroup);
+        return midpoint >= split.startByte() && midpoint < split.endByte();
+    }
+
+    private static long getMidpoint(RowGroup rowGroup) {
         long byteCount = rowGroup.columns().stream()
                 .mapToLong(chunk -> chunk.metaData().totalCompressedSize())
                 .sum();
-        long midpoint = rowGroup.columns().getFirst().chunkStartOffset() + byteCount / 2;
-        return midpoint >= split.startByte() && midpoint < split.endByte();
+        return rowGroup.columns().getFirst().chunkStartOffset() + byteCount / 2;
     }
 
     private static void splitLargePages(RepagedInputFile input, ParquetFileReader reader, int[] indexes)
@@ -282,7 +295,7 @@ public final class ParquetFormat implements TableFormat {
 
     private static InputFile openInput(TableFile file) throws IOException {
         if (file.isCompressed()) {
-            throw file.createError("Parquet needs random access; decompress the file with gunzip");
+            throw file.createError("Parquet needs random access; decompress the file with gunzip, bunzip2 or unxz");
         }
         if (file.contents() != null) {
             return InputFile.of(ByteBuffer.wrap(file.contents().toByteArray()));
@@ -292,20 +305,30 @@ public final class ParquetFormat implements TableFormat {
                 : new RepagedInputFile(file, file.spillContext());
     }
 
-    /** A row group belongs to the byte range that holds its midpoint, which lies between its start and the next one. */
+    /**
+     * A row group belongs to the byte range that holds its midpoint. The footer may list row groups in another order than the
+     * file's, so a split ends only at an offset that separates all earlier row groups from all later ones.
+     */
     private static List<FileSplit> createSplits(List<RowGroup> allRowGroups) {
         List<RowGroup> rowGroups =
                 allRowGroups.stream().filter(rowGroup -> rowGroup.numRows() > 0).toList();
+        long[] laterStartBytes = new long[rowGroups.size()];
+        long minimumStartByte = Long.MAX_VALUE;
+        for (int index = rowGroups.size() - 1; index >= 0; index--) {
+            laterStartBytes[index] = minimumStartByte;
+            minimumStartByte = Math.min(
+                    minimumStartByte, rowGroups.get(index).columns().getFirst().chunkStartOffset());
+        }
         List<FileSplit> splits = new ArrayList<>();
+        long maximumMidpoint = 0;
         long firstRow = 0;
         long rowCount = 0;
         long startByte = 0;
         for (int index = 0; index < rowGroups.size(); index++) {
             rowCount += rowGroups.get(index).numRows();
-            long endByte = index + 1 == rowGroups.size()
-                    ? Long.MAX_VALUE
-                    : rowGroups.get(index + 1).columns().getFirst().chunkStartOffset();
-            if (endByte - startByte >= SPLIT_BYTES) {
+            maximumMidpoint = Math.max(maximumMidpoint, getMidpoint(rowGroups.get(index)));
+            long endByte = laterStartBytes[index];
+            if (endByte > maximumMidpoint && endByte - startByte >= SPLIT_BYTES) {
                 splits.add(new FileSplit(firstRow, rowCount, startByte, endByte, false, DateOrder.UNKNOWN, rowCount));
                 firstRow += rowCount;
                 rowCount = 0;

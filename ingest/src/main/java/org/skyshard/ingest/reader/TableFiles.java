@@ -4,9 +4,7 @@ import com.google.common.base.Throwables;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -27,14 +25,13 @@ import org.skyshard.common.vector.Batches;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.TableFile;
+import org.tukaani.xz.XZIOException;
 import org.xml.sax.SAXParseException;
 
 /** Reads table files, whose format is recognized from their contents. Every problem in a file is INVALID_INPUT. */
 public final class TableFiles {
     /** A whole file in memory. */
     public record Table(List<ColumnSchema> columns, List<Batch> batches) {}
-
-    private static final int SIGNATURE_BYTES = 64;
 
     private TableFiles() {}
 
@@ -52,7 +49,7 @@ public final class TableFiles {
         List<Batch> batches = new ArrayList<>();
         AtomicLong byteCount = new AtomicLong();
         try {
-            List<ColumnSchema> columns = detectFormat(file).readWholeFile(file, batch -> {
+            List<ColumnSchema> columns = FormatDetector.detectFormat(file).readWholeFile(file, batch -> {
                 if (byteCount.addAndGet(Batches.getByteSize(batch)) > maximumBytes) {
                     throw new SkyshardException(
                             ErrorCode.LIMIT_EXCEEDED,
@@ -70,7 +67,12 @@ public final class TableFiles {
     public static FileLayout inspect(TableFile file) {
         FileLayout layout;
         try {
-            layout = detectFormat(file).inspect(file);
+            TableFormat format = FormatDetector.detectFormat(file);
+            layout = format.inspect(file);
+            if (format.isTruncatedResult()) {
+                throw file.createError(
+                        "the file has the query status OVERFLOW: a row limit truncated this result; repeat the query with a larger MAXREC, or select the rows with TOP");
+            }
         } catch (IOException | RuntimeException e) {
             throw describeFailure(file, e);
         }
@@ -100,7 +102,7 @@ public final class TableFiles {
         AtomicLong rowCount = new AtomicLong();
         AtomicReference<RuntimeException> consumerFailure = new AtomicReference<>();
         try {
-            detectFormat(file).read(file, split, columns, batch -> {
+            FormatDetector.detectFormat(file).read(file, split, columns, batch -> {
                 rowCount.addAndGet(batch.rowCount());
                 try {
                     consumer.accept(batch);
@@ -116,33 +118,6 @@ public final class TableFiles {
             throw file.createError("expected " + split.rowCount() + " rows from row " + (split.firstRow() + 1)
                     + " but read " + rowCount + "; the file is damaged or changed while it was read");
         }
-    }
-
-    private static TableFormat detectFormat(TableFile file) throws IOException {
-        String signature;
-        try (InputStream stream = file.openStream()) {
-            signature = new String(stream.readNBytes(SIGNATURE_BYTES), StandardCharsets.ISO_8859_1);
-        }
-        if (signature.startsWith("PAR1")) {
-            return new ParquetFormat();
-        }
-        if (signature.startsWith("SIMPLE  =")) {
-            return FitsFormat.detectFormat(file);
-        }
-        if (signature.startsWith("PK\3\4")) {
-            throw file.createError("this is a ZIP archive or a spreadsheet; extract it, or save it as CSV");
-        }
-        String text = signature.replaceAll("[^!-~]", "");
-        if (text.startsWith("#%ECSV")) {
-            return new EcsvFormat();
-        }
-        if ((text.startsWith("\\") || text.startsWith("|")) && IpacFormat.isIpac(file)) {
-            return new IpacFormat();
-        }
-        if (text.startsWith("Title:") && MrtFormat.isMrt(file)) {
-            return new MrtFormat();
-        }
-        return text.startsWith("<") ? new VoTableFormat() : new CsvFormat();
     }
 
     private static SkyshardException describeFailure(TableFile file, Exception failure) {
@@ -167,6 +142,7 @@ public final class TableFiles {
                 case CharacterCodingException _ -> "the text is not valid UTF-8; save the file as UTF-8";
                 case CsvParseException e when e.getCause() == null -> "invalid CSV: " + e.getMessage();
                 case ZipException e -> "the gzip data is damaged: " + e.getMessage();
+                case XZIOException e -> "the xz data cannot be decompressed: " + e.getMessage();
                 case EOFException _ -> "the file is truncated";
                 case SAXParseException e -> "invalid XML at line " + e.getLineNumber() + ": " + e.getMessage();
                 default -> cause.getMessage() == null ? problem : "cannot be read: " + cause.getMessage();

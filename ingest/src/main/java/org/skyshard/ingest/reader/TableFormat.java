@@ -11,13 +11,19 @@ import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.TableFile;
 
-/** The reader of one file format. Immutable. */
+/** The reader of one file format. An instance serves one file and one thread. */
 interface TableFormat {
     FileLayout inspect(TableFile file) throws IOException;
 
+    /** Returns whether the file is a query result that a row limit truncated. Requires an earlier {@link #inspect}. */
+    default boolean isTruncatedResult() {
+        return false;
+    }
+
     /** Reads a whole file with its own types, and returns its columns. */
     default List<ColumnSchema> readWholeFile(TableFile file, Consumer<Batch> consumer) throws IOException {
-        FileLayout layout = TableFiles.inspect(file);
+        FileLayout layout = inspect(file);
+        TableFiles.checkColumns(file, layout.columns());
         if (!layout.typeErrors().isEmpty()) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,

@@ -33,6 +33,13 @@ final class VoTableFormat extends StilFormat {
     /** The JDK expands at most 2,500 declared entities in a document. */
     private static final int MAXIMUM_ENTITY_LENGTH = 1000;
 
+    private boolean isTruncatedResult;
+
+    @Override
+    public boolean isTruncatedResult() {
+        return isTruncatedResult;
+    }
+
     @Override
     void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException {
         if (!parseDocument(stream, new FirstTableFilter(file, sink, false))) {
@@ -46,7 +53,7 @@ final class VoTableFormat extends StilFormat {
     }
 
     /** Returns whether the filter received a table. */
-    private static boolean parseDocument(InputStream stream, FirstTableFilter filter) throws IOException {
+    private boolean parseDocument(InputStream stream, FirstTableFilter filter) throws IOException {
         TableContentHandler contentHandler = new TableContentHandler(true);
         contentHandler.setReadHrefTables(false);
         filter.setContentHandler(contentHandler);
@@ -79,6 +86,7 @@ final class VoTableFormat extends StilFormat {
         } finally {
             filter.stopStreamReader();
         }
+        isTruncatedResult = filter.hasOverflowStatus;
         return filter.hasTable;
     }
 
@@ -149,6 +157,7 @@ final class VoTableFormat extends StilFormat {
         private boolean isTextTable;
         private boolean hasNullFlags;
         private boolean isFromAstropy;
+        private boolean hasOverflowStatus;
         private int tableCount;
         private long rowCount;
 
@@ -196,7 +205,9 @@ final class VoTableFormat extends StilFormat {
 
         /** A service whose query fails during the transfer closes the table, and then reports the failure (DALI 1.1, 4.4). */
         private void checkStatus(Attributes info) {
-            if ("QUERY_STATUS".equals(info.getValue("name")) && "ERROR".equals(info.getValue("value"))) {
+            String status = "QUERY_STATUS".equals(info.getValue("name")) ? info.getValue("value") : null;
+            hasOverflowStatus |= "OVERFLOW".equals(status);
+            if ("ERROR".equals(status)) {
                 throw file.createError(
                         "the VOTable has QUERY_STATUS=ERROR: the query that wrote it failed, so rows are missing");
             }

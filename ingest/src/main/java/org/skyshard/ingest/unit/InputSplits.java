@@ -24,6 +24,7 @@ import org.skyshard.ingest.proto.FileInspection;
 import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
+import org.skyshard.ingest.reader.CdsReadMe;
 import org.skyshard.ingest.reader.HivePartitions;
 import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.ingest.reader.column.ColumnNames;
@@ -44,6 +45,8 @@ public final class InputSplits {
     /** Returns a split without rows that identifies the file's present contents by size and times. */
     public static InputSplit describeFile(int table, TableFile file) {
         try {
+            // A corrected ReadMe changes the rows of its data files.
+            Path readMePath = CdsReadMe.findPath(file);
             BasicFileAttributes attributes = Files.readAttributes(file.path(), BasicFileAttributes.class);
             return InputSplit.newBuilder()
                     .setTable(table)
@@ -53,13 +56,17 @@ public final class InputSplits {
                     .addAllColumnNames(file.options().columnNames())
                     .setFileSize(attributes.size())
                     .setModifiedMillis(attributes.lastModifiedTime().toMillis())
-                    .setChangedNanos(
-                            ((FileTime) Files.getAttribute(file.path(), "unix:ctime")).to(TimeUnit.NANOSECONDS))
+                    .setChangedNanos(Math.max(
+                            getChangedNanos(file.path()), readMePath == null ? 0 : getChangedNanos(readMePath)))
                     .build();
         } catch (IOException e) {
             throw file.createError(
                     "cannot access " + file.path() + "; the coordinator and all workers must see the same files");
         }
+    }
+
+    private static long getChangedNanos(Path path) throws IOException {
+        return ((FileTime) Files.getAttribute(path, "unix:ctime")).to(TimeUnit.NANOSECONDS);
     }
 
     private static void checkUnchanged(InputSplit split) {

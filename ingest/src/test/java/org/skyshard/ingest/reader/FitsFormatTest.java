@@ -131,6 +131,56 @@ class FitsFormatTest {
                 .hasMessage("t, row 3, column x: '2.5O0' is not a valid DOUBLE");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            TFORM1='I4' TNULL1='' | "" | INTEGER | null
+            TFORM1='I4' TNULL1='' | 0 | INTEGER | 0
+            TFORM1='I4' | "" | INTEGER | 0
+            TFORM1='I4' TNULL1='-99' | " -99" | INTEGER | null
+            TFORM1='I4' TNULL1=-99 | -99 | INTEGER | null
+            TFORM1='I4' TZERO1=9007199254740992 | +1 | BIGINT | 9007199254740993
+            TFORM1='I4' TSCAL1=0.5 | 3 | DOUBLE | 1.5
+            TFORM1='I10' | 9999999999 | BIGINT | 9999999999
+            TFORM1='F7.3' | 187.123 | DOUBLE | 187.123
+            TFORM1='F7.3' | 187123 | DOUBLE | 187.123
+            TFORM1='F7.3' | "" | DOUBLE | null
+            TFORM1='F7.3' | NAN | DOUBLE | null
+            TFORM1='F4.1' TZERO1=2450000 | 0.1 | DOUBLE | 2450000.1
+            TFORM1='E7.1' | 1.2E+45 | DOUBLE | 1.2E45
+            TFORM1='E7.1' | 3.4-150 | DOUBLE | 3.4E-150
+            TFORM1='D7.1' | -15D2 | DOUBLE | -150.0
+            TFORM1='A4' TNULL1='*' | * | VARCHAR | null
+            TFORM1='A4' | M31 | VARCHAR | M31
+            """)
+    void readsAsciiCell(String cards, String cell, DataType type, String expected) throws IOException {
+        TableFiles.Table table = readTable(
+                createFile(formatExtension("XTENSION='TABLE' NAXIS1=10 NAXIS2=1 TFIELDS=1 TBCOL1=1 " + cards, cell)));
+        assertThat(table.columns().getFirst().type()).isEqualTo(type);
+        assertThat(Batches.toRows(table.batches().getFirst())).hasToString("[[" + expected + "]]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"I4,****,not a valid INTEGER", "E8.1,1.0E+999,not a valid DOUBLE", "I11,1,outside the row"})
+    void rejectsAsciiCell(String form, String cell, String message) {
+        String cards = "XTENSION='TABLE' NAXIS1=10 NAXIS2=1 TFIELDS=1 TBCOL1=1 TFORM1='" + form + "'";
+        assertThatThrownBy(() -> readTable(createFile(formatExtension(cards, cell))))
+                .hasMessageContaining(message);
+    }
+
+    @Test
+    void rejectsATruncatedResultOnlyInALoad() throws IOException {
+        byte[] bytes = createFile("TFORM1='B' QSTATUS='OVERFLOW'", 1, new byte[1], new byte[0]);
+        assertThat(readTable(bytes).batches()).hasSize(1);
+        assertThatThrownBy(() -> TableFiles.inspect(TableFile.wrapBytes(bytes, "t")))
+                .hasMessageContaining("OVERFLOW");
+    }
+
+    @Test
+    void rejectsARowLengthThatContradictsTheColumns() {
+        assertThatThrownBy(() -> readTable(createFile("TFORM1='I'", 1, new byte[4], new byte[0])))
+                .hasMessageContaining("row length");
+    }
+
     @Test
     void rejectsAColumnOrientedTable() {
         String cards =
@@ -164,9 +214,9 @@ class FitsFormatTest {
 
     @ParameterizedTest
     @CsvSource({
-        "TABLE,NAXIS1=4 TFORM1='F4.1',NAXIS1=8 TFORM1='F8.6'",
-        "TABLE,NAXIS1=8 TFORM1='F8.6',NAXIS1=4 TFORM1='F4.1'",
-        "TABLE,NAXIS1=4 TFORM1='F4.1',NAXIS1=4 TFORM1='F4.1' TZERO1=2450000",
+        "TABLE,NAXIS1=4 TFORM1='I4',NAXIS1=12 TFORM1='I12'",
+        "TABLE,NAXIS1=12 TFORM1='I12',NAXIS1=4 TFORM1='I4'",
+        "TABLE,NAXIS1=4 TFORM1='I4',NAXIS1=4 TFORM1='I4' TZERO1=2450000.5",
         "BINTABLE,NAXIS1=4 TFORM1='E',NAXIS1=4 TFORM1='E' TZERO1=2450000",
         "BINTABLE,NAXIS1=8 TFORM1='2E',NAXIS1=4 TFORM1='E'"
     })

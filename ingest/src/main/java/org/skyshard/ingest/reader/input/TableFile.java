@@ -1,7 +1,6 @@
 package org.skyshard.ingest.reader.input;
 
 import com.google.common.io.ByteStreams;
-import com.google.common.io.CountingInputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.BufferedInputStream;
@@ -12,6 +11,7 @@ import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
@@ -30,6 +30,7 @@ import org.skyshard.executor.api.ExecutionContext;
  * @param fileName the name that the user gave the file, whose extension decides between ambiguous text formats
  * @param spillContext the memory limit and temporary files of the reader, or null if it must work in the heap
  * @param options what the user declares about the file
+ * @param declaredRowCounts the row counts of metadata files that cover this file
  */
 public record TableFile(
         Path path,
@@ -37,34 +38,54 @@ public record TableFile(
         @Nullable ByteString contents,
         String fileName,
         @Nullable ExecutionContext spillContext,
-        ReadOptions options) {
+        ReadOptions options,
+        List<DeclaredRowCount> declaredRowCounts) {
+    /** A regular expression for the extension that a compressor appends. */
+    public static final String COMPRESSION_SUFFIX = "(\\.gz|\\.bz2|\\.xz)";
+
     private static final int BUFFER_BYTES = 1 << 16;
 
     public TableFile(Path path, String name) {
-        this(path, name, null, name, null, ReadOptions.NONE);
+        this(path, name, null, name, null, ReadOptions.NONE, List.of());
     }
 
     public static TableFile wrapBytes(byte[] contents, String name) {
         return new TableFile(
-                Path.of(name), name, UnsafeByteOperations.unsafeWrap(contents), name, null, ReadOptions.NONE);
+                Path.of(name),
+                name,
+                UnsafeByteOperations.unsafeWrap(contents),
+                name,
+                null,
+                ReadOptions.NONE,
+                List.of());
     }
 
     public TableFile withFileName(@Nullable String originalName) {
         return new TableFile(
-                path, name, contents, Objects.requireNonNullElse(originalName, fileName), spillContext, options);
+                path,
+                name,
+                contents,
+                Objects.requireNonNullElse(originalName, fileName),
+                spillContext,
+                options,
+                declaredRowCounts);
     }
 
     public TableFile withSpillContext(@Nullable ExecutionContext context) {
-        return new TableFile(path, name, contents, fileName, context, options);
+        return new TableFile(path, name, contents, fileName, context, options, declaredRowCounts);
     }
 
     public TableFile withOptions(ReadOptions readOptions) {
-        return new TableFile(path, name, contents, fileName, spillContext, readOptions);
+        return new TableFile(path, name, contents, fileName, spillContext, readOptions, declaredRowCounts);
     }
 
-    /** {@code pattern} is a regular expression without the dot. The file may also be gzipped. */
+    public TableFile withDeclaredRowCounts(List<DeclaredRowCount> rowCounts) {
+        return new TableFile(path, name, contents, fileName, spillContext, options, rowCounts);
+    }
+
+    /** {@code pattern} is a regular expression without the dot. The file may also be compressed. */
     public boolean hasExtension(String pattern) {
-        return fileName.matches("(?i).*\\.(" + pattern + ")(\\.gz)?");
+        return fileName.matches("(?i).*\\.(" + pattern + ")" + COMPRESSION_SUFFIX + "?");
     }
 
     public long getByteCount() throws IOException {
@@ -75,17 +96,13 @@ public record TableFile(
         return contents == null ? DiskFiles.newInputStream(path, IoClass.LOAD) : contents.newInput();
     }
 
-    /** Opens the contents, decompressed if the file is gzipped. The stream supports {@code mark}. */
+    /** Opens the contents, decompressed if the file is compressed. The stream supports {@code mark}. */
     public InputStream openStream() throws IOException {
-        boolean compressed = isCompressed();
+        Compression compression = detectCompression();
         InputStream stream = openRawStream();
         try {
             return new BufferedInputStream(
-                    compressed
-                            ? new StrictGzipInputStream(
-                                    new CountingInputStream(stream), this::openRawStream, BUFFER_BYTES)
-                            : stream,
-                    BUFFER_BYTES);
+                    compression.decompressStream(stream, this::openRawStream, BUFFER_BYTES), BUFFER_BYTES);
         } catch (IOException e) {
             stream.close();
             throw e;
@@ -99,7 +116,7 @@ public record TableFile(
         return ByteStreams.limit(stream, endByte - startByte);
     }
 
-    /** Reads the rest of a stream of {@link #openStream} if the file is gzipped, because the checksum is at the end. */
+    /** Reads the rest of a stream of {@link #openStream} if the file is compressed, because the checksum is at the end. */
     public void verifyChecksum(InputStream stream) throws IOException {
         if (isCompressed()) {
             ByteStreams.exhaust(stream);
@@ -123,8 +140,12 @@ public record TableFile(
     }
 
     public boolean isCompressed() throws IOException {
+        return detectCompression() != Compression.NONE;
+    }
+
+    private Compression detectCompression() throws IOException {
         try (InputStream stream = openRawStream()) {
-            return stream.read() == 0x1f && stream.read() == 0x8b;
+            return Compression.detectCompression(stream);
         }
     }
 
