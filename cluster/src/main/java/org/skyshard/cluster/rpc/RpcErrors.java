@@ -2,11 +2,14 @@ package org.skyshard.cluster.rpc;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Enums;
+import com.google.common.base.Throwables;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.StatusRuntimeException;
+import io.grpc.netty.shaded.io.netty.channel.ConnectTimeoutException;
 import io.grpc.stub.StreamObserver;
+import java.net.ConnectException;
 import java.util.concurrent.Callable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -46,6 +49,12 @@ public final class RpcErrors {
             }
         }
         return SkyshardException.classify(failure);
+    }
+
+    /** Returns whether a call failed because no process listens at its address. */
+    public static boolean isConnectionRefused(Throwable failure) {
+        Throwable cause = Throwables.getRootCause(failure);
+        return cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
     }
 
     /** Completes a unary call with the handler's result or failure. */

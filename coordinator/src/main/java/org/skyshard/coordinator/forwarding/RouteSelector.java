@@ -98,9 +98,15 @@ final class RouteSelector {
                 return new Route.Forward(peer);
             }
         }
-        return answeringPeers.isEmpty() && lacksConnectivity() && !health.hasRecentAnswer(getSilenceTimeout())
-                ? new Route.Redirect(peers.getFirst())
-                : Route.LOCAL;
+        if (!answeringPeers.isEmpty() || !lacksConnectivity() || health.hasRecentAnswer(getSilenceTimeout())) {
+            return Route.LOCAL;
+        }
+        return peers.stream()
+                .filter(peer ->
+                        health.mayBePartitioned(peer.id(), getSilenceTimeout().dividedBy(2)))
+                .findFirst()
+                .<Route>map(Route.Redirect::new)
+                .orElse(Route.LOCAL);
     }
 
     private boolean lacksConnectivity() {

@@ -46,6 +46,9 @@ public final class NodeHealth {
     /** For each node that is being probed, when its first unanswered probe was requested. */
     private final Map<String, Long> probeStartNanos = new ConcurrentHashMap<>();
 
+    /** For each such node, when the first probe was sent since its host last refused a connection. */
+    private final Map<String, Long> unrefusedProbeNanos = new ConcurrentHashMap<>();
+
     private final StalledWorkers stalledWorkers;
     private volatile long answerNanos = System.nanoTime();
     private int hedgeTokenCount = MAXIMUM_TOKEN_COUNT;
@@ -124,6 +127,15 @@ public final class NodeHealth {
         return startNanos != null && System.nanoTime() - startNanos >= nanos;
     }
 
+    /**
+     * Returns whether the node's probes of the last {@code duration} have had neither an answer nor a refused connection. Only
+     * such a node can be running behind a partition: the host of a process that has ended refuses connections.
+     */
+    public boolean mayBePartitioned(String nodeId, Duration duration) {
+        Long sendNanos = unrefusedProbeNanos.get(nodeId);
+        return sendNanos != null && System.nanoTime() - sendNanos >= duration.toNanos();
+    }
+
     /** Returns whether any node has answered a probe within {@code duration}. */
     public boolean hasRecentAnswer(Duration duration) {
         return System.nanoTime() - answerNanos < duration.toNanos();
@@ -163,9 +175,11 @@ public final class NodeHealth {
         if (probeStartNanos.putIfAbsent(nodeId, System.nanoTime()) == null) {
             Thread.ofVirtual().name("probe-" + nodeId).start(() -> {
                 LockSupport.parkNanos(delay.toNanos());
-                while (!probeNode(nodeId)) {
-                    LockSupport.parkNanos(PROBE_INTERVAL.toNanos());
+                // The first failure may be the reset of an old connection, so a new one is tried at once.
+                for (Duration interval = Duration.ZERO; !probeNode(nodeId); interval = PROBE_INTERVAL) {
+                    LockSupport.parkNanos(interval.toNanos());
                 }
+                unrefusedProbeNanos.remove(nodeId);
                 // In this order, a failure reported meanwhile either is cleared here or starts a new probe.
                 probeStartNanos.remove(nodeId);
                 suspicions.remove(nodeId);
@@ -178,11 +192,15 @@ public final class NodeHealth {
         Optional<NodeInfo> node = membership.findNode(nodeId);
         try {
             if (node.isPresent()) {
+                unrefusedProbeNanos.putIfAbsent(nodeId, System.nanoTime());
                 callNode(node.get(), LeaseRequest.getDefaultInstance());
                 answerNanos = System.nanoTime();
             }
             return true;
         } catch (SkyshardException e) {
+            if (RpcErrors.isConnectionRefused(e)) {
+                unrefusedProbeNanos.remove(nodeId);
+            }
             node.ifPresent(this::suspectNode);
             return false;
         }

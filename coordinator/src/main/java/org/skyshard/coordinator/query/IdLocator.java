@@ -3,6 +3,7 @@ package org.skyshard.coordinator.query;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.FutureCallback;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
@@ -43,7 +45,7 @@ final class IdLocator {
     private record Reply(
             LocateIdsRequest request,
             Set<Integer> shards,
-            String workerId,
+            NodeInfo worker,
             @Nullable ChunkRowsList rows,
             @Nullable SkyshardException failure) {}
 
@@ -80,10 +82,14 @@ final class IdLocator {
         private final PinnedRelease release;
         private final String table;
         private final Map<Integer, List<Long>> missingKeys = new TreeMap<>();
-        private final SetMultimap<Integer, String> askedWorkersByShard = HashMultimap.create();
-        private final SetMultimap<String, Integer> awaitedShardsByWorker = HashMultimap.create();
+        private final SetMultimap<Integer, NodeInfo> askedWorkersByShard = HashMultimap.create();
+        private final SetMultimap<NodeInfo, Integer> awaitedShardsByWorker = HashMultimap.create();
         private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
         private final Map<Integer, ChunkRows.Builder> rowsByChunk = new HashMap<>();
+
+        /** For how long each shard has had no request at a reachable replica. */
+        private final Map<Integer, Long> outageNanosByShard = new HashMap<>();
+
         private final HedgeDelay hedgeDelay;
         private String lastError = "";
 
@@ -125,7 +131,7 @@ final class IdLocator {
                     // Each request of a long list takes long, so only a silence counts.
                     deadlineNanos = priorityClass == PriorityClass.BULK ? System.nanoTime() + waitNanos : deadlineNanos;
                 } else {
-                    checkGracePeriod(startNanos);
+                    checkGracePeriod(startNanos, waitNanos);
                     hedgeRequests(waitNanos >= RETRY_NANOS);
                     waitNanos = Math.clamp(2 * waitNanos, 1, RETRY_NANOS);
                     deadlineNanos = System.nanoTime() + waitNanos;
@@ -134,17 +140,24 @@ final class IdLocator {
             return new HashMap<>(Maps.transformValues(rowsByChunk, ChunkRows.Builder::build));
         }
 
-        private void checkGracePeriod(long startNanos) {
-            if (System.nanoTime() - startNanos <= settings.unavailableGrace().toNanos()) {
+        private void checkGracePeriod(long startNanos, long lastWaitNanos) {
+            Set<Integer> unservedShards =
+                    Set.copyOf(Sets.filter(missingKeys.keySet(), shard -> !isAwaitedFromReachableWorker(shard)));
+            unservedShards.forEach(shard -> outageNanosByShard.merge(shard, lastWaitNanos, Long::sum));
+            long graceNanos = settings.unavailableGrace().toNanos();
+            if (System.nanoTime() - startNanos <= graceNanos) {
                 return;
             }
+            // A replica that has only just returned has had no time to answer.
             List<Integer> unreachableShards = missingKeys.keySet().stream()
-                    .filter(shard -> !isAwaitedFromReachableWorker(shard))
+                    .filter(shard -> unservedShards.contains(shard)
+                            || outageNanosByShard.getOrDefault(shard, 0L) > graceNanos / 2)
                     .toList();
             if (unreachableShards.isEmpty()) {
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE,
-                        "the ID index of " + table + " is reachable, but did not answer within "
+                        "the ID index of " + table + " is reachable, but did not answer for index chunks "
+                                + missingKeys.keySet() + " within "
                                 + settings.unavailableGrace().toSeconds() + " s; the cluster may be overloaded"
                                 + lastError);
             }
@@ -157,17 +170,20 @@ final class IdLocator {
         private boolean isAwaitedFromReachableWorker(int shard) {
             return awaitedShardsByWorker.entries().stream()
                     .anyMatch(entry -> entry.getValue() == shard
-                            && health.findReachableNode(entry.getKey()).isPresent());
+                            && health.findReachableNode(entry.getKey().id()).equals(Optional.of(entry.getKey())));
         }
 
         /** A retry ignores the hedging budget, and asks replicas again that have failed. */
         private void hedgeRequests(boolean isRetry) {
-            if (isRetry && awaitedShardsByWorker.isEmpty()) {
-                askedWorkersByShard.clear();
+            if (isRetry) {
+                askedWorkersByShard
+                        .entries()
+                        .removeIf(entry -> !awaitedShardsByWorker.containsEntry(entry.getValue(), entry.getKey()));
             }
             Set<Integer> shards = new HashSet<>(isRetry ? missingKeys.keySet() : Set.of());
-            awaitedShardsByWorker.asMap().forEach((workerId, awaitedShards) -> {
-                if (awaitedShards.stream().anyMatch(missingKeys::containsKey) && health.reportSlowRequest(workerId)) {
+            awaitedShardsByWorker.asMap().forEach((worker, awaitedShards) -> {
+                if (awaitedShards.stream().anyMatch(missingKeys::containsKey)
+                        && health.reportSlowRequest(worker.id())) {
                     shards.addAll(awaitedShards);
                 }
             });
@@ -175,14 +191,14 @@ final class IdLocator {
         }
 
         private void handleReply(Reply reply) {
-            awaitedShardsByWorker.get(reply.workerId()).removeAll(reply.shards());
+            awaitedShardsByWorker.get(reply.worker()).removeAll(reply.shards());
             SkyshardException failure = reply.failure();
             if (failure != null) {
                 if (!failure.getCode().isRetryable()) {
                     throw failure;
                 }
                 if (failure.getCode() == ErrorCode.UNAVAILABLE) {
-                    health.reportFailure(reply.workerId());
+                    health.reportFailure(reply.worker().id());
                 }
                 lastError = " (last error: " + failure.getMessage() + ")";
                 askReplicas(reply.shards());
@@ -204,7 +220,7 @@ final class IdLocator {
             for (int shard : shards) {
                 NodeInfo worker = missingKeys.containsKey(shard) ? findReplica(shard) : null;
                 if (worker != null) {
-                    askedWorkersByShard.put(shard, worker.id());
+                    askedWorkersByShard.put(shard, worker);
                     shardsByWorker.computeIfAbsent(worker, _ -> new HashSet<>()).add(shard);
                 }
             }
@@ -214,8 +230,8 @@ final class IdLocator {
         /** Returns the first reachable replica that has not been asked, preferably one that is not silent. */
         private @Nullable NodeInfo findReplica(int shard) {
             return release.getPlacement().getReplicas(shard).stream()
-                    .filter(workerId -> !askedWorkersByShard.containsEntry(shard, workerId))
                     .flatMap(workerId -> health.findReachableNode(workerId).stream())
+                    .filter(worker -> !askedWorkersByShard.containsEntry(shard, worker))
                     .min(Comparator.comparing(worker -> health.isSilent(worker.id(), hedgeDelay.getNanos())))
                     .orElse(null);
         }
@@ -227,7 +243,7 @@ final class IdLocator {
                     .setReturnsKeys(true);
             shards.forEach(shard -> builder.addAllKeys(missingKeys.getOrDefault(shard, List.of())));
             LocateIdsRequest request = builder.build();
-            awaitedShardsByWorker.putAll(worker.id(), shards);
+            awaitedShardsByWorker.putAll(worker, shards);
             long sendNanos = System.nanoTime();
             health.recordRequest();
             Futures.addCallback(
@@ -239,13 +255,13 @@ final class IdLocator {
                         @Override
                         public void onSuccess(@Nullable ChunkRowsList rows) {
                             hedgeDelay.recordLatency(System.nanoTime() - sendNanos);
-                            replies.add(new Reply(request, shards, worker.id(), rows, null));
+                            replies.add(new Reply(request, shards, worker, rows, null));
                         }
 
                         @Override
                         public void onFailure(Throwable failure) {
-                            replies.add(new Reply(
-                                    request, shards, worker.id(), null, RpcErrors.toSkyshardException(failure)));
+                            replies.add(
+                                    new Reply(request, shards, worker, null, RpcErrors.toSkyshardException(failure)));
                         }
                     },
                     MoreExecutors.directExecutor());
