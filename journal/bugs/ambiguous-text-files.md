@@ -16,4 +16,4 @@ No reader can load both, and refusing the bytes would refuse the ordinary table 
 `kind id / King 2 / Berkeley 17` is likewise two columns in `basic` and one in `csv`. Commit 202bcee read two, and so split lists such as `planet name / Kepler-22 b` without notice.
 It is now an error that says how to select either reading. A comparison with 202bcee on 700 random tables in 41 layouts found no other kind of file that it read correctly and that is now refused, apart from [a comment with a quoted phrase](aligned-text-tables-are-misread.md).
 
-**Tests.** The tests of `CsvFormatTest` that are expected to fail with these IDs.
+**Resolution.** Such files are now [errors that name both readings](../text-readings.md), tested in `TextReadOptionsTest`.

@@ -57,6 +57,9 @@ final class EcsvFormat implements TableFormat {
             BitSet jsonIndexes = new BitSet();
             Arrays.stream(ColumnNames.findAll(file, rows.getNames(), header.jsonColumns()))
                     .forEach(jsonIndexes::set);
+            BitSet arrayIndexes = new BitSet();
+            Arrays.stream(ColumnNames.findAll(file, rows.getNames(), header.arrayColumns()))
+                    .forEach(arrayIndexes::set);
             RowCollector collector = new RowCollector(
                     file, split, storedColumns, header.masks().createMaskingConsumer(columns, consumer));
             for (CsvRow row; (row = rows.readRow()) != null; collector.finishRow()) {
@@ -70,7 +73,8 @@ final class EcsvFormat implements TableFormat {
                                     + storedColumns.get(column).name() + ": invalid JSON: " + e.getOriginalMessage());
                         }
                     }
-                    boolean isNull = field.isEmpty() || hasNullWords && isNullWord(row, indexes[column]);
+                    boolean isNull = field.isEmpty()
+                            || (hasNullWords || arrayIndexes.get(indexes[column])) && isNullWord(row, indexes[column]);
                     collector.append(column, isNull ? null : field);
                 }
             }

@@ -2,6 +2,7 @@ package org.skyshard.ingest.reader.column;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import ch.randelshofer.fastdoubleparser.JavaFloatParser;
+import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -70,7 +71,12 @@ public final class TextValues {
 
     /** Removes surrounding white space, and replaces the typographic minus sign. */
     public static String normalizeText(String text) {
-        return text.strip().replace('\u2212', '-');
+        return stripSpaces(text).replace('\u2212', '-');
+    }
+
+    /** Unlike {@link String#strip}, this also removes no-break spaces. */
+    public static String stripSpaces(String text) {
+        return CharMatcher.whitespace().trimFrom(text);
     }
 
     /** Returns whether an unquoted field means NULL in a VARCHAR column. */

@@ -1,131 +1,165 @@
 package org.skyshard.ingest.reader.csv;
 
+import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.ingest.reader.column.TextValues;
+import org.skyshard.ingest.reader.csv.TextSample.Line;
 
-/**
- * Recognizes a table whose columns are aligned by padding, and that splitting at white space would misread because a name or value
- * has a space or is blank. A column is a run of character offsets at which some line has text.
- */
-final class AlignedColumns {
-    private static final int MAXIMUM_LINE_COUNT = 100;
-    private static final Pattern RULE = Pattern.compile("-+|=+");
-    private static final Pattern WORD = Pattern.compile("[^ ]+");
+/** The columns of a fixed-width table: the segments of its rule, or else the runs of character offsets at which some line has text. */
+record AlignedColumns(long firstLineNumber, List<Span> spans, boolean hasRule) {
+    record Span(int start, int end) {
+        String getCell(String line) {
+            return line.substring(Math.min(start, line.length()), Math.min(end, line.length()));
+        }
 
-    private final List<String> lines;
-
-    /** The cells of each line, with their padding. */
-    private final List<List<String>> rows = new ArrayList<>();
-
-    /** Counts the names, units and rule. */
-    private final int headerRowCount;
-
-    /** {@code text} starts after line {@code lineOffset} of the file, and contains the names of {@code header}. */
-    AlignedColumns(String text, long lineOffset, CsvHeader header) {
-        long skippedLineCount = header.names().lineNumber() - lineOffset - 1;
-        lines = selectRows(text.lines().skip(skippedLineCount));
-        headerRowCount = selectRows(
-                        text.lines().limit(header.lastLineNumber() - lineOffset).skip(skippedLineCount))
-                .size();
-        BitSet offsets = new BitSet();
-        lines.stream()
-                // One rule under the whole header would join the columns.
-                .filter(line -> !RULE.matcher(line.strip()).matches() || !hasWideGap(lines.getFirst()))
-                .flatMap(line -> WORD.matcher(line).results())
-                .forEach(word -> offsets.set(word.start(), word.end()));
-        for (String line : lines) {
-            String padded = line + " ".repeat(Math.max(0, offsets.length() - line.length()));
-            List<String> cells = new ArrayList<>();
-            for (int start = offsets.nextSetBit(0), end; start >= 0; start = offsets.nextSetBit(end)) {
-                end = offsets.nextClearBit(start);
-                cells.add(padded.substring(start, end));
-            }
-            rows.add(cells);
+        List<String> getWords(String line) {
+            return WORD_SPLITTER.splitToList(getCell(line));
         }
     }
 
-    /** Returns whether reading the lines as {@code fieldCount} fields, between white space if there are several, contradicts the columns. */
-    boolean contradictsFields(int fieldCount) {
-        if (rows.size() < 2
-                || rows.getFirst().size() < 2
-                || String.join("", lines).contains("\t")) {
-            return false;
+    private static final Splitter WORD_SPLITTER = Splitter.on(' ').omitEmptyStrings();
+
+    /** Returns null unless {@code lines} are aligned under the first of them. */
+    static @Nullable AlignedColumns findColumns(List<Line> lines) {
+        List<String> texts = lines.stream().map(Line::text).toList();
+        if (texts.stream().anyMatch(line -> line.contains("\t")) || isRule(texts.getFirst())) {
+            return null;
         }
-        if (fieldCount == 1) {
-            return hasWideGap(lines.getFirst())
-                    || rows.stream().skip(1).anyMatch(row -> countPopulatedCells(row) > 1) && hasAlignedNames();
+        long lineNumber = lines.getFirst().number();
+        if (texts.stream().skip(1).limit(2).anyMatch(line -> underlinesColumns(line, texts))) {
+            return new AlignedColumns(lineNumber, findSpans(texts), true);
         }
-        // Two unaligned lines often have the same length.
-        boolean hasEnoughRows = rows.size() > 2 || rows.getFirst().getFirst().isBlank();
-        return (hasRule() || hasEnoughRows && hasPaddedNames() && isRightAligned())
-                && rows.getFirst().stream().noneMatch(AlignedColumns::hasWideGap)
-                && rows.getFirst().stream().skip(1).noneMatch(String::isBlank)
-                && lines.stream().noneMatch(line -> line.contains("\""))
-                && IntStream.range(headerRowCount, rows.size())
-                        .filter(index -> mayBePadded(lines.get(index)))
-                        .anyMatch(index -> !countWords(rows.get(index)).equals(countWords(rows.getFirst())));
-    }
-
-    /** Short words with one space between them may all stand under the first name. */
-    private boolean mayBePadded(String line) {
-        return line.startsWith(" ")
-                || line.contains("  ")
-                || line.length() == lines.getFirst().length();
-    }
-
-    /** Returns whether two words are several spaces apart, unlike those of one column name. */
-    static boolean hasWideGap(String text) {
-        return text.strip().contains("  ");
-    }
-
-    private static List<String> selectRows(Stream<String> lines) {
-        return lines.filter(line -> !line.isBlank() && !line.stripLeading().startsWith("#"))
-                .limit(MAXIMUM_LINE_COUNT)
-                .toList();
-    }
-
-    /** Excludes a single column of designations such as NGC 224, whose spaces are also aligned. */
-    private boolean hasAlignedNames() {
-        if (countPopulatedCells(rows.getFirst()) == 1) {
-            return hasPandasIndex();
-        }
-        return hasRule()
-                || isRightAligned() && lines.stream().anyMatch(line -> line.startsWith(" ") || line.contains("  "));
-    }
-
-    private boolean hasPandasIndex() {
-        return lines.getFirst().startsWith("  ")
-                && isRightAligned()
-                && lines.stream().skip(1).allMatch(line -> line.matches("\\d+  .*"));
-    }
-
-    private boolean hasRule() {
-        return IntStream.range(1, Math.min(3, rows.size()))
-                .anyMatch(index -> lines.get(index).strip().contains(" ")
-                        && rows.get(index).stream().allMatch(RULE.asMatchPredicate()));
-    }
-
-    private boolean hasPaddedNames() {
-        return lines.getFirst().startsWith(" ") || lines.getFirst().contains("  ");
-    }
-
-    /** The first column is exempt, because pandas aligns its index to the left. */
-    private boolean isRightAligned() {
-        return lines.stream().map(String::length).distinct().count() == 1
+        List<String> rows = texts.stream().filter(line -> !isRule(line)).toList();
+        if (!rows.getFirst().contains("  ")
                 && rows.stream()
-                        .flatMap(row -> row.stream().skip(1))
-                        .allMatch(cell -> cell.isBlank() || !cell.endsWith(" "));
+                        .skip(1)
+                        .noneMatch(line -> line.startsWith(" ") || line.strip().contains("  "))) {
+            return null;
+        }
+        boolean hasEqualLengths = rows.stream()
+                .allMatch(row -> row.stripTrailing().length() == rows.getFirst().length());
+        return Stream.of(hasEqualLengths, false)
+                .map(isRightAligned -> joinWords(findSpans(rows), rows, isRightAligned))
+                .filter(spans -> spans.size() > 1
+                        && spans.stream().allMatch(span -> isColumn(span, rows))
+                        && spans.stream()
+                                .skip(1)
+                                .noneMatch(
+                                        span -> span.getWords(rows.getFirst()).isEmpty()))
+                .map(spans -> new AlignedColumns(lineNumber, spans, false))
+                .findFirst()
+                .orElse(null);
     }
 
-    private static long countPopulatedCells(List<String> row) {
-        return row.stream().filter(cell -> !cell.isBlank()).count();
+    /** Short words with one space between them may all stand under the first segment, so the rows must be padded. */
+    private static boolean underlinesColumns(String rule, List<String> lines) {
+        List<Span> spans = findSpans(List.of(rule));
+        return isRule(rule)
+                && (spans.size() > 1 || rule.startsWith("="))
+                && spans.equals(findSpans(lines))
+                && spans.stream()
+                        .skip(1)
+                        .noneMatch(span -> span.getWords(lines.getFirst()).isEmpty())
+                && lines.stream()
+                        .skip(2)
+                        .anyMatch(line -> line.contains("  ")
+                                || line.length() > spans.getLast().start());
     }
 
-    private static List<Long> countWords(List<String> row) {
-        return row.stream().map(cell -> WORD.matcher(cell).results().count()).toList();
+    private static boolean isRule(String line) {
+        return line.matches("[-= ]+");
+    }
+
+    private static List<Span> findSpans(List<String> lines) {
+        BitSet offsets = new BitSet();
+        lines.forEach(line -> IntStream.range(0, line.length())
+                .filter(offset -> line.charAt(offset) != ' ')
+                .forEach(offsets::set));
+        List<Span> spans = new ArrayList<>();
+        for (int start = offsets.nextSetBit(0);
+                start >= 0;
+                start = offsets.nextSetBit(spans.getLast().end())) {
+            spans.add(new Span(start, offsets.nextClearBit(start)));
+        }
+        return spans;
+    }
+
+    /** Joins spans that are one space apart if one lacks a name or values, or if their names form a phrase above text. */
+    private static List<Span> joinWords(List<Span> spans, List<String> rows, boolean isRightAligned) {
+        String names = rows.getFirst();
+        List<String> data = rows.subList(1, rows.size());
+
+        List<Span> joined = new ArrayList<>(spans.subList(0, 1));
+        for (Span right : spans.subList(1, spans.size())) {
+            Span left = joined.getLast();
+            Span both = new Span(left.start(), right.end());
+            boolean isNumeric = data.stream()
+                    .allMatch(row -> TextValues.isNumber(left.getCell(row).strip()));
+            boolean isPartial = (right.getWords(names).isEmpty()
+                                    || data.stream()
+                                            .allMatch(row -> right.getWords(row).isEmpty()))
+                            && !(isRightAligned && spans.stream().anyMatch(span -> span.start() == right.end() + 1))
+                    || data.stream().allMatch(row -> left.getWords(row).isEmpty());
+            boolean isIsolated = (both.start() == 0 || spans.stream().noneMatch(span -> span.end() == both.start() - 1))
+                    && spans.stream().noneMatch(span -> span.start() == both.end() + 1);
+            if (right.start() == left.end() + 1
+                    && !data.isEmpty()
+                    && rows.stream().noneMatch(row -> both.getCell(row).strip().contains("  "))
+                    && (isPartial && !(isNumeric && left.getWords(names).isEmpty() && joined.size() == 1)
+                            || !isNumeric
+                                    && (left.getWords(names).isEmpty()
+                                            || isIsolated && HeaderRows.isNounPhrase(both.getWords(names))))) {
+                joined.set(joined.size() - 1, both);
+            } else {
+                joined.add(right);
+            }
+        }
+        return joined;
+    }
+
+    /** The values share an edge and have no wide gap. Several names above several words are more likely several columns. */
+    private static boolean isColumn(Span span, List<String> rows) {
+        List<String> name = span.getWords(rows.getFirst());
+        List<String> cells =
+                rows.stream().map(span::getCell).filter(cell -> !cell.isBlank()).toList();
+        boolean hasOneName = name.size() < 2
+                || (HeaderRows.isNounPhrase(name) && cells.stream().noneMatch(cell -> cell.matches(".*\\d\\.\\d.*")))
+                || rows.stream().skip(1).allMatch(row -> span.getWords(row).size() < 2);
+        return hasOneName
+                && cells.stream()
+                        .noneMatch(cell ->
+                                cell.strip().contains("  ") || cell.strip().startsWith("\""))
+                && (cells.stream().noneMatch(cell -> cell.startsWith(" "))
+                        || cells.stream().allMatch(cell -> cell.stripTrailing().length() == span.end() - span.start())
+                        || cells.stream().skip(1).allMatch(cell -> TextValues.isNumber(cell.strip())));
+    }
+
+    /** Cuts at the longest run of spaces between two columns. A line without one such run stays a single field. */
+    List<String> splitLine(String line) {
+        List<String> fields = new ArrayList<>();
+        int start = 0;
+        for (int column = 1; column < spans.size(); column++) {
+            Span gap = new Span(
+                    /* start= */ spans.get(column - 1).end(),
+                    /* end= */ spans.get(column).start());
+            String cell = gap.getCell(line);
+            int offset = cell.isBlank()
+                    ? 0
+                    : cell.contains("  ")
+                            ? cell.indexOf("  ")
+                            : cell.indexOf(' ') == cell.lastIndexOf(' ') ? cell.indexOf(' ') : -1;
+            if (offset < 0) {
+                return List.of(line);
+            }
+            fields.add(new Span(start, gap.start() + offset).getCell(line).strip());
+            start = gap.start() + offset;
+        }
+        fields.add(new Span(start, Integer.MAX_VALUE).getCell(line).strip());
+        return hasRule || fields.stream().noneMatch(field -> field.contains("  ")) ? fields : List.of(line);
     }
 }

@@ -1,22 +1,23 @@
 package org.skyshard.ingest.reader.csv;
 
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The delimiter of a text file and what precedes its data.
  *
+ * @param names the header as the file has it
  * @param units by column index; may be shorter than the names
  * @param lastLineNumber the last line before the data
- * @param hasLiteralBackslashes whether the file is known not to have the escapes of {@link TsvEscapes}
+ * @param hasTsvEscapes whether quoted values may have the escapes of {@link TsvEscapes}
  */
 public record CsvHeader(
         Delimiter delimiter,
         CsvRow names,
+        List<String> columnNames,
         List<String> units,
         long lastLineNumber,
         SkippedRows skippedRows,
-        boolean hasLiteralBackslashes) {
+        boolean hasTsvEscapes) {
     /** Which rows are not data although they have a field for each column. Each constant includes the previous one. */
     enum SkippedRows {
         NONE,
@@ -28,17 +29,16 @@ public record CsvHeader(
         COMMENTED
     }
 
-    /** A column without a name, such as pandas' index, is named by its position. Trailing empty fields are no columns. */
-    List<String> getColumnNames() {
-        int columnCount = names.fields().size();
-        while (columnCount > 1 && names.getField(columnCount - 1).isEmpty()) {
-            columnCount--;
-        }
-        return IntStream.range(0, columnCount)
-                .mapToObj(column -> names.getField(column).isBlank()
-                        ? "col" + (column + 1)
-                        : names.getField(column).strip())
-                .toList();
+    /** For a format that declares its columns elsewhere, and in which every row is data. */
+    CsvHeader(Delimiter delimiter, CsvRow names) {
+        this(
+                delimiter,
+                names,
+                names.createColumnNames(names.getWidth()),
+                List.of(),
+                names.lineNumber(),
+                SkippedRows.NONE,
+                false);
     }
 
     /** Spreadsheets separate fields by semicolons where the comma is the decimal mark. */

@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader.csv;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CommentStrategy;
@@ -13,6 +14,10 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.skyshard.ingest.reader.column.TextValues;
+import org.skyshard.ingest.reader.csv.Delimiter.Kind;
 
 /** A record of a delimited text file. Unquoted fields have no surrounding white space; lines count from 1. */
 public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
@@ -37,8 +42,10 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
     /** FastCSV accepts either white space around quotes or stray quotes, but not both. */
     private static CsvReader<CsvRow> createReader(Reader text, Delimiter delimiter, boolean isLenient) {
         return CsvReader.builder()
-                .fieldSeparator(delimiter.getCharacter())
-                .commentStrategy(delimiter == Delimiter.WHITESPACE ? CommentStrategy.SKIP : CommentStrategy.NONE)
+                // A fixed-width line is parsed as one unquoted field, which the handler cuts.
+                .fieldSeparator(delimiter.columns() == null ? delimiter.character() : '\0')
+                .quoteCharacter(delimiter.columns() == null ? '"' : DittoMarkReader.DITTO_MARK)
+                .commentStrategy(delimiter.kind() == Kind.WHITESPACE ? CommentStrategy.SKIP : CommentStrategy.NONE)
                 .allowExtraFields(true)
                 .allowMissingFields(true)
                 .allowExtraCharsAfterClosingQuote(isLenient)
@@ -47,10 +54,19 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
     }
 
     private static Reader correctQuotes(Reader text, Delimiter delimiter) {
-        if (delimiter == Delimiter.WHITESPACE) {
-            return new TopcatQuoteReader(text);
+        if (delimiter.kind() == Kind.WHITESPACE || delimiter.hasBackslashQuotes()) {
+            return new BackslashQuoteReader(text, delimiter.hasBackslashQuotes());
         }
-        return delimiter.isSpace() ? text : new DittoMarkReader(text, delimiter.getCharacter());
+        return delimiter.isSpace() ? text : new DittoMarkReader(text, delimiter.character());
+    }
+
+    /** Returns false if text follows a closing quote. */
+    static boolean hasValidQuotes(String line, Delimiter delimiter) {
+        try {
+            return createReader(new StringReader(line), delimiter).stream().count() <= 1;
+        } catch (CsvParseException e) {
+            return false;
+        }
     }
 
     static CsvRow parseLine(long lineNumber, String line, Delimiter delimiter) {
@@ -69,6 +85,45 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
         return (int) fields.stream().filter(field -> !field.isEmpty()).count();
     }
 
+    /** Returns the number of fields without the trailing empty ones. */
+    int getWidth() {
+        return (int) fields.reversed().stream().dropWhile(String::isEmpty).count();
+    }
+
+    long getLastLineNumber() {
+        return lineNumber
+                + String.join("", fields)
+                        .chars()
+                        .filter(character -> character == '\n')
+                        .count();
+    }
+
+    boolean hasUnquotedField(String pattern) {
+        Predicate<String> matches = Pattern.compile(pattern).asMatchPredicate();
+        return IntStream.range(0, fields.size())
+                .anyMatch(column -> !quoted.get(column) && matches.test(fields.get(column)));
+    }
+
+    boolean hasNumber() {
+        return fields.stream().anyMatch(field -> TextValues.isNumber(field.replace(',', '.')));
+    }
+
+    /** A column without a name, such as pandas' index, is named by its position. */
+    List<String> createColumnNames(int columnCount) {
+        return IntStream.range(0, columnCount)
+                .mapToObj(column -> getField(column).isBlank()
+                        ? "col" + (column + 1)
+                        : getField(column).strip())
+                .toList();
+    }
+
+    CsvRow prependEmptyField() {
+        BitSet shifted = new BitSet();
+        quoted.stream().forEach(column -> shifted.set(column + 1));
+        return new CsvRow(
+                lineNumber, Stream.concat(Stream.of(""), fields.stream()).toList(), shifted);
+    }
+
     /** Ignores empty fields. */
     boolean hasDistinctFields() {
         return fields.stream().filter(field -> !field.isEmpty()).distinct().count() == getPopulatedCount();
@@ -79,7 +134,8 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
     }
 
     private static final class Handler extends AbstractBaseCsvCallbackHandler<CsvRow> {
-        private static final Splitter TAB_SPLITTER = Splitter.on('\t').omitEmptyStrings();
+        private static final Splitter TAB_SPLITTER =
+                Splitter.on('\t').trimResults(CharMatcher.is('\u00a0')).omitEmptyStrings();
         /** TOPCAT's ASCII format indents every row. Astropy and pandas neither indent nor escape. */
         private static final Pattern TOPCAT_ESCAPE = Pattern.compile("\\\\(['\\\\])");
 
@@ -102,22 +158,34 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
         @Override
         protected void handleField(int index, char[] buffer, int offset, int length, boolean quoted) {
             String field = length == 0 ? "" : new String(buffer, offset, length);
-            if (quoted) {
+            if (delimiter.columns() != null) {
+                fields.addAll(
+                        field.stripLeading().startsWith("#")
+                                ? List.of(field.strip())
+                                : delimiter.columns().splitLine(field));
+            } else if (quoted) {
                 quotedFields.set(fields.size());
                 fields.add(isIndented ? TOPCAT_ESCAPE.matcher(field).replaceAll("$1") : field);
-            } else if (delimiter == Delimiter.WHITESPACE) {
+            } else if (delimiter.kind() == Kind.WHITESPACE) {
                 isIndented |= index == 0 && length == 0;
                 TAB_SPLITTER.split(field).forEach(fields::add);
-            } else if (delimiter != Delimiter.SPACES || length > 0) {
-                String value = field.strip();
+            } else if (delimiter.kind() != Kind.SPACES || length > 0) {
+                String value = TextValues.stripSpaces(field);
                 fields.add(value.length() == 1 && value.charAt(0) == DittoMarkReader.DITTO_MARK ? "\"" : value);
             }
         }
 
         @Override
         protected CsvRow buildRecord() {
-            if (delimiter == Delimiter.BORDERED_PIPE) {
+            if (delimiter.kind() == Kind.BORDERED) {
                 removeBorders();
+            }
+            if (delimiter.kind() == Kind.BORDERED
+                            && fields.size() == 1
+                            && fields.getFirst().matches("\\+[-=][-=+]*\\+")
+                    || delimiter.kind() == Kind.FIXED_WIDTH && fields.stream().allMatch(field -> field.matches("=+"))) {
+                // A horizontal border, as STILTS and reStructuredText draw it, is an empty row.
+                fields.clear();
             }
             return new CsvRow(getStartingLineNumber(), fields.isEmpty() ? List.of("") : fields, quotedFields);
         }

@@ -29,8 +29,8 @@ public final class CsvRows implements AutoCloseable {
     private final Iterator<CsvRow> rows;
     private final List<String> names;
 
-    /** A writer that quotes every name also quotes every string, and so does not mark escapes by quotes. */
-    private final boolean mayHaveTsvEscapes;
+    /** The line of a VizieR comment that starts another table, or 0. */
+    private long nextTableLineNumber;
 
     public CsvRows(TableFile file, CsvHeader header, FileSplit split) throws IOException {
         this(file, header, file.openRange(split.startByte(), split.endByte()), split.startByte() == 0);
@@ -40,10 +40,7 @@ public final class CsvRows implements AutoCloseable {
     public CsvRows(TableFile file, CsvHeader header, InputStream bytes, boolean isFileStart) throws IOException {
         this.file = file;
         this.header = header;
-        names = header.getColumnNames();
-        mayHaveTsvEscapes = (header.delimiter() == Delimiter.TAB || names.size() == 1 && file.hasExtension("tsv"))
-                && !header.hasLiteralBackslashes()
-                && header.names().quoted().cardinality() < names.size();
+        names = header.columnNames();
         // The lines before the data are skipped as text, because they need not be valid CSV.
         text = new BufferedReader(TableFile.decodeText(bytes));
         for (long line = 1; isFileStart && line <= header.lastLineNumber(); line++) {
@@ -68,14 +65,22 @@ public final class CsvRows implements AutoCloseable {
             CsvRow row = rows.next();
             List<String> fields = row.fields();
             long lineNumber = getLineNumber(row);
+            if (fields.getFirst().equals(END_MARKER) && !rows.hasNext()) {
+                break;
+            }
             if (fields.getLast().endsWith(END_MARKER) && !rows.hasNext()) {
-                if (fields.equals(List.of(END_MARKER))) {
-                    break;
-                }
                 throw file.createError("line " + lineNumber + " has a quote that is never closed");
             }
             if (isSkipped(row)) {
                 continue;
+            }
+            if (nextTableLineNumber > 0) {
+                throw file.createError(
+                        "a second table starts at line " + nextTableLineNumber + "; save each table in its own file");
+            }
+            if (header.delimiter().columns() != null && fields.size() < names.size()) {
+                throw file.createError("line " + lineNumber + " is not aligned with the fixed-width columns of line "
+                        + header.names().lineNumber());
             }
             if (fields.size() != names.size()
                     && (fields.size() < names.size()
@@ -84,7 +89,9 @@ public final class CsvRows implements AutoCloseable {
                 throw file.createError("line " + lineNumber + " has " + fields.size()
                         + " fields, but the header at line " + header.names().lineNumber() + " has " + names.size());
             }
-            return mayHaveTsvEscapes && !row.quoted().isEmpty() ? TsvEscapes.decodeRow(file, lineNumber, row) : row;
+            return header.hasTsvEscapes() && !row.quoted().isEmpty()
+                    ? TsvEscapes.decodeRow(file, lineNumber, row)
+                    : row;
         }
         return null;
     }
@@ -93,7 +100,11 @@ public final class CsvRows implements AutoCloseable {
         List<String> fields = row.fields();
         boolean isComplete = fields.size() == header.names().fields().size();
         if (row.startsWithHash()) {
-            return isComment(row, isComplete);
+            if (nextTableLineNumber == 0
+                    && HeaderRows.startsVizierTable(String.join("\t", fields).substring(1))) {
+                nextTableLineNumber = getLineNumber(row);
+            }
+            return nextTableLineNumber > 0 || isComment(row, isComplete);
         }
         if (header.skippedRows() == SkippedRows.NONE && isComplete && fields.size() > 1) {
             return false;
@@ -101,7 +112,7 @@ public final class CsvRows implements AutoCloseable {
         return fields.getFirst().isEmpty()
                         && row.getPopulatedCount() == 0
                         && row.quoted().isEmpty()
-                || fields.size() > 1 && fields.equals(header.names().fields());
+                || fields.size() > 1 && fields.equals(header.names().fields()) && row.getPopulatedCount() > 0;
     }
 
     /** {@code row} starts with {@code #}, and {@code isComplete} if it has a field for each column. */

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.ingest.reader.column.TextValues;
 
-/** The first rows of a text file, split by one candidate delimiter, without comments and empty rows. */
+/** The first rows of a text file under one delimiter, without comments and empty rows. A typed column has mostly values. */
 final class CsvSample {
     private enum FieldKind {
         EMPTY,
@@ -20,121 +20,123 @@ final class CsvSample {
         TEXT
     }
 
-    private static final int MAXIMUM_ROW_COUNT = 100;
+    static final int MAXIMUM_ROW_COUNT = 200;
     /** Values that are not inferred by themselves: decimal commas, sexagesimal angles and numeric dates. */
-    private static final Pattern COMPOUND_NUMBER = Pattern.compile("[-+]?\\d[-+\\d.,:/ hmsd°'\"]*");
+    private static final Pattern COMPOUND_NUMBER = Pattern.compile("[-+]?\\d[-+\\d.,:/ hmsd°'\"]*([eE][-+]\\d+)?");
 
-    private final List<CsvRow> rows;
-    private final int fieldCount;
-    private final BitSet typedColumns = new BitSet();
+    final Delimiter delimiter;
+    final List<CsvRow> rows;
+    final int fieldCount;
+    final BitSet typedColumns = new BitSet();
 
-    CsvSample(String text, Delimiter delimiter) {
+    CsvSample(TextSample text, Delimiter delimiter) {
+        this.delimiter = delimiter;
+        long lineOffset = text.lines().isEmpty() ? 0 : text.lines().getFirst().number() - 1;
         rows = CsvRow.parseRows(
-                text, delimiter, row -> row.getPopulatedCount() > 0 && !row.startsWithHash(), MAXIMUM_ROW_COUNT);
-        Multiset<Integer> fieldCounts = HashMultiset.create();
-        rows.forEach(row -> fieldCounts.add(row.fields().size()));
-        fieldCount = rows.reversed().stream()
-                .map(row -> row.fields().size())
-                .max(Comparator.comparingInt(fieldCounts::count))
-                .orElse(0);
+                        text.text(),
+                        delimiter,
+                        row -> (row.getPopulatedCount() > 0 || !row.quoted().isEmpty()) && !row.startsWithHash(),
+                        MAXIMUM_ROW_COUNT)
+                .stream()
+                .map(row -> new CsvRow(lineOffset + row.lineNumber(), row.fields(), row.quoted()))
+                .filter(row -> delimiter.columns() == null
+                        || row.lineNumber() >= delimiter.columns().firstLineNumber())
+                .toList();
+        fieldCount = rows.isEmpty() ? 0 : findFieldCount(rows);
         IntStream.range(0, fieldCount).filter(this::hasMostlyValues).forEach(typedColumns::set);
     }
 
-    List<CsvRow> getRows() {
-        return rows;
+    /** Returns the most frequent count. Titles may outnumber the rows, so those above a final header and its numbers do not count. */
+    private static int findFieldCount(List<CsvRow> rows) {
+        int lastCount = rows.getLast().fields().size();
+        List<CsvRow> lastRows = rows.reversed().stream()
+                .takeWhile(row -> row.fields().size() == lastCount)
+                .toList();
+        if (lastCount > 1
+                && (lastRows.size() > 1
+                        || rows.getLast().getField(0).equals("1")
+                                && rows.getLast().quoted().get(0))
+                && (HeaderRows.hasKnownName(lastRows.getLast())
+                        || lastRows.size() == 1
+                        || lastRows.getFirst().hasNumber()
+                                && !lastRows.getLast().hasNumber())) {
+            return lastCount;
+        }
+        Multiset<Integer> counts = HashMultiset.create();
+        rows.forEach(row -> counts.add(row.fields().size()));
+        return rows.reversed().stream()
+                .map(row -> row.fields().size())
+                .max(Comparator.comparingInt(counts::count))
+                .orElseThrow();
     }
 
-    /** Returns the most frequent number of fields. */
-    int getFieldCount() {
-        return fieldCount;
+    List<CsvRow> getRowsAfter(long lineNumber) {
+        return rows.stream().filter(row -> row.lineNumber() > lineNumber).toList();
     }
 
-    long countRows(int rowFieldCount) {
-        return rows.stream().filter(row -> row.fields().size() == rowFieldCount).count();
-    }
-
-    /** Returns whether the column holds numbers, dates, angles or Booleans. */
-    boolean isTyped(int column) {
-        return typedColumns.get(column);
-    }
-
-    int getTypedColumnCount() {
-        return typedColumns.cardinality();
-    }
-
-    /** Counts the row's values and NULL spellings in typed columns, which are evidence of a data row. */
+    /** Counts the row's values and NULL spellings in typed columns. */
     long countValues(CsvRow row) {
         return countFields(row, FieldKind.VALUE) + countFields(row, FieldKind.NULL);
     }
 
-    /** Counts the row's text fields in typed columns, which are evidence of a header. */
+    /** Counts the row's text fields in typed columns. */
     long countLabels(CsvRow row) {
         return countFields(row, FieldKind.TEXT);
     }
 
-    /** Returns whether, in a table of only text, a field such as NGC 224 differs from a later one only in its numbers. */
-    boolean isDesignationRow(CsvRow row) {
-        return typedColumns.isEmpty()
-                && IntStream.range(0, fieldCount).anyMatch(column -> {
-                    String template = maskNumbers(row.getField(column));
-                    return !row.quoted().get(column)
-                            && !template.equals(row.getField(column))
-                            && rows.stream()
+    /** Returns whether the row cannot be a header, because it has values or, in a table of only text, a designation. */
+    boolean isData(CsvRow row) {
+        boolean hasValues = countValues(row) > 0 && countValues(row) >= countLabels(row);
+        // Astropy and STILTS write a NULL as two quotes. In a header, only R's first name is empty.
+        boolean hasQuotedNull = (delimiter.isSpace() || fieldCount == 1)
+                && row.quoted().stream()
+                        .anyMatch(column -> row.getField(column).isEmpty()
+                                && (column > 0
+                                        || fieldCount == 1
+                                        || rows.stream()
+                                                .anyMatch(other -> other.lineNumber() > row.lineNumber()
+                                                        && !other.quoted().get(0))));
+        return (hasValues || hasQuotedNull || typedColumns.isEmpty() && hasDesignation(row))
+                && !row.getField(0).matches("(?i)(.*[_ ])?(id|name)|type|class|band|filter")
+                && !HeaderRows.isPandasRange(row);
+    }
+
+    /** Returns whether a field such as NGC 224 differs from a later one only in its numbers, or has a decimal number as a word. */
+    private boolean hasDesignation(CsvRow row) {
+        return IntStream.range(0, fieldCount).anyMatch(column -> {
+            String field = row.getField(column);
+            String template = maskNumbers(field);
+            return !row.quoted().get(column)
+                    && !template.equals(field)
+                    && (template.matches("(.* )?#\\.#( .*)?")
+                            || rows.stream()
                                     .map(other -> other.getField(column))
-                                    .anyMatch(field -> !field.equals(row.getField(column))
-                                            && maskNumbers(field).equals(template));
-                });
+                                    .anyMatch(other -> !other.equals(field)
+                                            && maskNumbers(other).equals(template)));
+        });
     }
 
-    /** Returns whether most rows after {@code row} have no letter or digit, as in a column of signs. Astropy's NULL {@code --} is no sign. */
-    boolean hasMostlySymbolsAfter(CsvRow row) {
-        List<CsvRow> laterRows = rows.stream()
-                .filter(other -> other.lineNumber() > row.lineNumber())
-                .toList();
-        long symbolRowCount = laterRows.stream()
-                .filter(other -> !other.fields().stream().allMatch("--"::equals))
-                .filter(other -> String.join("", other.fields()).codePoints().noneMatch(Character::isLetterOrDigit))
-                .count();
-        return typedColumns.isEmpty() && 2 * symbolRowCount > laterRows.size();
+    /** Returns whether a field recurs in its column, other than in a repetition of the whole row. Names rarely do. */
+    boolean hasRecurringField(CsvRow row) {
+        return getRowsAfter(row.lineNumber()).stream()
+                .filter(other -> !other.fields().equals(row.fields()))
+                .anyMatch(other -> IntStream.range(0, fieldCount)
+                        .anyMatch(column -> !row.getField(column).isEmpty()
+                                && row.getField(column).equals(other.getField(column))));
     }
 
-    /** Returns whether the first field of {@code row} is as long as its name, and longer than every later value. */
-    boolean isUnderline(CsvRow row, CsvRow names) {
-        int length = row.getField(0).length();
-        return length == names.getField(0).length()
-                && rows.stream()
-                        .filter(other -> other.lineNumber() > row.lineNumber())
-                        .allMatch(other -> other.getField(0).length() < length);
-    }
-
-    /** Returns whether the file has one column of text, in which {@code row} occurs more often than {@code names}. */
-    boolean isRepeatedValue(CsvRow row, CsvRow names) {
-        return fieldCount == 1 && typedColumns.isEmpty() && countEqualRows(row) > countEqualRows(names);
-    }
-
-    long countEqualRows(CsvRow row) {
-        return rows.stream()
-                .filter(other -> other.fields().equals(row.fields()))
-                .count();
+    /** Returns whether the rows have more numbers than a designation such as NGC 224 explains. */
+    boolean hasMeasurements() {
+        return typedColumns.cardinality() > 1
+                || typedColumns.stream()
+                        .anyMatch(column -> rows.stream()
+                                .map(row -> row.getField(column))
+                                .anyMatch(field ->
+                                        field.matches("(?i)[-+]?\\d*[.,]\\d.*|true|false|\\d{4}-\\d\\d-\\d\\d.*")));
     }
 
     private static String maskNumbers(String field) {
         return field.replaceAll("[-+]?\\d+", "#");
-    }
-
-    long countCommonLabels(CsvRow row) {
-        return typedColumns.stream()
-                .mapToObj(row::getField)
-                .filter(HeaderRows::isCommonName)
-                .count();
-    }
-
-    /** Returns whether a typed column has a common name that cannot be a remark on a missing value, such as "no flux". */
-    boolean hasUnambiguousLabel(CsvRow row) {
-        return typedColumns.stream()
-                .mapToObj(row::getField)
-                .anyMatch(field ->
-                        HeaderRows.isCommonName(field) && (!field.contains(" ") || HeaderRows.isTwoWordName(field)));
     }
 
     private long countFields(CsvRow row, FieldKind kind) {
@@ -160,6 +162,7 @@ final class CsvSample {
             return field.isEmpty() ? FieldKind.EMPTY : FieldKind.NULL;
         }
         boolean isQuotedName = row.lineNumber() == rows.getFirst().lineNumber()
+                && TextValues.isNumber(field)
                 && row.quoted().get(column)
                 && !rows.getLast().quoted().get(column);
         return !isQuotedName

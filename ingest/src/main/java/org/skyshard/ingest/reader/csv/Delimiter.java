@@ -1,28 +1,46 @@
 package org.skyshard.ingest.reader.csv;
 
-/** What separates the fields of a text file. */
-enum Delimiter {
-    COMMA(','),
-    TAB('\t'),
-    SEMICOLON(';'),
-    PIPE('|'),
-    /** As {@link #PIPE}, with a further one at both ends of a line, as in Markdown. */
-    BORDERED_PIPE('|'),
-    /** Any run of spaces and tabs. */
-    WHITESPACE(' '),
-    /** Exactly one space, so that two spaces enclose an empty field, as pandas writes it. */
-    SINGLE_SPACE(' '),
-    /** Any run of spaces, as in ECSV, where a tab is part of a value. */
-    SPACES(' ');
+import org.jspecify.annotations.Nullable;
 
-    private final char character;
-
-    Delimiter(char character) {
-        this.character = character;
+/**
+ * What separates the fields of a text file.
+ *
+ * @param options the read options that select it
+ * @param columns the character offsets of a fixed-width table's columns, or null
+ */
+record Delimiter(
+        Kind kind, char character, String options, @Nullable AlignedColumns columns, boolean hasBackslashQuotes) {
+    enum Kind {
+        /** One character, so that two of them enclose an empty field. */
+        CHARACTER,
+        /** As {@link #CHARACTER}, with a further one at both ends of a line, as in Markdown. */
+        BORDERED,
+        /** Any run of spaces and tabs. */
+        WHITESPACE,
+        /** Any run of spaces, as in ECSV, where a tab is part of a value. */
+        SPACES,
+        FIXED_WIDTH
     }
 
-    char getCharacter() {
-        return character;
+    static final Delimiter COMMA = new Delimiter(Kind.CHARACTER, ',', "delimiter=comma");
+    static final Delimiter TAB = new Delimiter(Kind.CHARACTER, '\t', "delimiter=tab");
+    static final Delimiter SEMICOLON = new Delimiter(Kind.CHARACTER, ';', "delimiter=semicolon");
+    static final Delimiter PIPE = new Delimiter(Kind.CHARACTER, '|', "format=csv delimiter=pipe");
+    static final Delimiter BORDERED_PIPE = new Delimiter(Kind.BORDERED, '|', "delimiter=pipe");
+    static final Delimiter WHITESPACE = new Delimiter(Kind.WHITESPACE, ' ', "delimiter=space");
+    static final Delimiter SINGLE_SPACE = new Delimiter(Kind.CHARACTER, ' ', "format=csv delimiter=space");
+    static final Delimiter SPACES = new Delimiter(Kind.SPACES, ' ', "format=ecsv");
+
+    private Delimiter(Kind kind, char character, String options) {
+        this(kind, character, options, null, false);
+    }
+
+    Delimiter withBackslashQuotes() {
+        return new Delimiter(kind, character, options, columns, true);
+    }
+
+    static Delimiter createFixedWidth(AlignedColumns columns) {
+        return new Delimiter(Kind.FIXED_WIDTH, ' ', "format=fixed_width", columns, false);
     }
 
     boolean isSpace() {

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.ingest.reader.column.AstropyMasks;
-import org.skyshard.ingest.reader.csv.CsvHeader.SkippedRows;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
@@ -22,7 +21,8 @@ import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
 
 /** The YAML comments of an ECSV file, and the row of names that follows them. The cells of {@code jsonColumns} are JSON values. */
-public record EcsvHeader(AstropyMasks masks, CsvHeader csvHeader, List<ColumnSchema> jsonColumns) {
+public record EcsvHeader(
+        AstropyMasks masks, CsvHeader csvHeader, List<ColumnSchema> jsonColumns, List<ColumnSchema> arrayColumns) {
     public static EcsvHeader readHeader(TableFile file) throws IOException {
         StringBuilder yaml = new StringBuilder();
         try (BufferedReader text = new BufferedReader(file.openText())) {
@@ -77,17 +77,16 @@ public record EcsvHeader(AstropyMasks masks, CsvHeader csvHeader, List<ColumnSch
                 new AstropyMasks(
                         describeColumns(file, root),
                         findValue(findValue(root, "meta"), "__serialized_columns__") != null),
-                new CsvHeader(
-                        delimiter,
-                        CsvRow.parseLine(lineNumber, names, delimiter),
-                        List.of(),
-                        lineNumber,
-                        SkippedRows.NONE,
-                        true),
-                listColumnNodes(file, root).stream()
-                        .filter(column -> getText(column, "subtype").equals("json"))
-                        .map(EcsvHeader::describeColumn)
-                        .toList());
+                new CsvHeader(delimiter, CsvRow.parseLine(lineNumber, names, delimiter)),
+                listColumnsOfSubtype(file, root, "json"),
+                listColumnsOfSubtype(file, root, ".*]"));
+    }
+
+    private static List<ColumnSchema> listColumnsOfSubtype(TableFile file, @Nullable Node root, String pattern) {
+        return listColumnNodes(file, root).stream()
+                .filter(column -> getText(column, "subtype").matches(pattern))
+                .map(EcsvHeader::describeColumn)
+                .toList();
     }
 
     private static ColumnSchema describeColumn(Node column) {

@@ -1,216 +1,138 @@
 package org.skyshard.ingest.reader.csv;
 
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.skyshard.ingest.reader.column.TextValues;
 
-/** Recognizes the kinds of rows that precede the data of a text file. */
+/** The vocabulary of the rows above the data: names, units and rules. */
 final class HeaderRows {
-    private static final Pattern RULE = Pattern.compile("[-=]*|:?-+:?|-[-+]+-");
-    private static final int MINIMUM_RULE_LENGTH = 3;
-    private static final Pattern UNIT = Pattern.compile(
-            "[\\[(]?(deg(rees?)?|arcsec|mas(/yr)?|mag|[num]?Jy|km/s)[\\])]?|[\\[(](-+|\\p{L}.*/.*|[kM]?pc|[dshK]|days?|yr|rad|[MRL]_?(sun|earth|jup))[\\])]");
+    private static final Predicate<String> RULE = compilePredicate("[-=]*|:?-+:?");
+    private static final Predicate<String> UNIT =
+            compilePredicate("[\\[(]?(deg(rees?)?|arcsec|mas(/yr)?|mag|[num]?Jy|km/s)[\\])]?"
+                    + "|[\\[(](-+|\\p{L}.*/.*|[kM]?pc|[dshK]|days?|yr|rad|[MRL]_?(sun|earth|jup))[\\])]");
 
-    /** The units of a right ascension other than degrees. A capital H is a photometric band. */
-    static final String HOUR_OR_RADIAN = "(?i:rad(ian)?s?|hrs?|hours?|hourangle)|h";
+    /** These are also names or values, so one of them does not make a row of units. */
+    private static final Predicate<String> POSSIBLE_UNIT =
+            compilePredicate("(?i:rad(ian)?s?|hrs?|hours?|hourangle|arcmin|[hd]:?m:?s)|[hsdK]|days?|yr|dex|[kM]?pc");
 
-    /** These are also common column names, so one of them does not make a row of units. */
-    private static final Pattern ANGLE_UNIT = Pattern.compile("[\\[(]?(" + HOUR_OR_RADIAN + "|(?i:arcmin))[\\])]?");
-
-    private static final Pattern PROSE_WORD = Pattern.compile("(?i)in|is|are|and|of|the|to|from|with|for|per");
-
-    /** A remark on a missing value may be written like this too. */
-    private static final Pattern POSSIBLE_UNIT = Pattern.compile("[\\[(](\\p{L}.*|-+)[\\])]");
-
-    /** The name of a single column of designations such as NGC 224. */
-    private static final Pattern TWO_WORD_NAME = Pattern.compile(
-            "(?i)(object|target|source|star|galaxy|common|main) (name|id)s?|(spectral|morphological) (type|class)");
-
-    /** The last word of a column name such as "planet name". */
-    private static final Pattern NAME_SUFFIX = Pattern.compile(
-            "(?i)(name|id|identifier|designation|type|class|classification|star|object|target|source|list)(e?s)?|galax(y|ies)");
-
-    /** A word that names a column more often than it starts a name of two words. */
-    private static final Pattern NAME_OF_ONE_WORD =
-            Pattern.compile("(?i)cat.*|prefix|survey|star|galaxy|field|designation|identifier|.|.*[_\\d].*");
-
-    private static final Pattern CATALOG_PREFIX = Pattern.compile(
+    private static final Predicate<String> BRACKETED_WORD = compilePredicate("[\\[(]\\p{L}.*[\\])]");
+    private static final Predicate<String> PROSE_WORD =
+            compilePredicate("(?i)in|is|are|and|of|the|to|from|with|for|per|by|on|at|.*:( .*)?|.*=.*|\\(\\d+\\)");
+    private static final Predicate<String> CAPTION_NOUN =
+            compilePredicate("(?i)list|table|stars|targets|objects|sources|galaxies");
+    private static final Predicate<String> KNOWN_NAME = compilePredicate("(?i)(.*[_ ])?(id|name)|_?(ra|dec?)([_j].*)?");
+    private static final Predicate<String> ENTITY_NAME = compilePredicate(
+            "(?i)(.*[_ ])?((name|id|identifier|designation)s?|type|class(ification)?|star|object|target|source|galaxy|band|filter)");
+    private static final Predicate<String> CATALOG_PREFIX = compilePredicate(
             "M|NGC|IC|[UP]GC|HD|HIP|HR|SAO|TYC|[TKE]P?IC|TOI|GJ|Gl|BD|ESO|Abell|ACO|Arp|Mrk|[34]C|PKS|PSR|SN|GRB|IRAS|2MASS|SDSS|WISE");
-    private static final Pattern RIGHT_ASCENSION_NAME = Pattern.compile("(?i)ra([_j].*)?");
-    private static final Pattern COMMON_NAME = Pattern.compile(
-            "(?i)(.*[_ ])?(id|name|type|class|band|filter|object|target|source|flux)|(ra|dec?)([_j].*)?");
 
     private HeaderRows() {}
 
-    /** Counts the fields that are common column names. This decides only where the structure of the file does not. */
-    static long countCommonNames(CsvRow row) {
-        return row.fields().stream().filter(HeaderRows::isCommonName).count();
+    private static Predicate<String> compilePredicate(String pattern) {
+        return Pattern.compile(pattern).asMatchPredicate();
     }
 
-    static boolean isCommonName(String field) {
-        return COMMON_NAME.matcher(field).matches();
+    /** Returns whether a field is one of the few names that are almost never values: id, name, ra and dec. */
+    static boolean hasKnownName(CsvRow row) {
+        return row.fields().stream().anyMatch(KNOWN_NAME);
     }
 
-    /** Returns whether the row has a common name that cannot be a value, as "target" or "radio source" can. */
-    static boolean hasDefiniteName(CsvRow row) {
+    /** Returns whether the text may name a column of designations or classes, as "host galaxy" does. */
+    static boolean isEntityName(String text) {
+        return ENTITY_NAME.test(text);
+    }
+
+    /** Returns whether the words may be one name that was split at its spaces, unlike "id ra" or "obj_class note". */
+    static boolean mayBeOneName(List<String> words) {
+        return words.stream().noneMatch(word -> word.contains("_") || word.isEmpty())
+                && words.subList(0, words.size() - 1).stream().noneMatch(KNOWN_NAME);
+    }
+
+    /** As {@link #mayBeOneName}, and the last word is a noun that often ends a name, as in "planet name" or "obs date". */
+    static boolean isNounPhrase(List<String> words) {
+        return mayBeOneName(words)
+                && (isEntityName(words.getLast()) || words.getLast().matches("(?i)date|time"));
+    }
+
+    static boolean isCatalogPrefix(String field) {
+        return CATALOG_PREFIX.test(field);
+    }
+
+    static boolean hasCatalogNumber(CsvRow row) {
         return row.fields().stream()
-                .anyMatch(field -> isCommonName(field)
-                        && (field.contains(" ")
-                                ? field.matches("(?i).* (name|id)") || isTwoWordName(field)
-                                : !field.matches("(?i)object|target|source")));
+                .anyMatch(field -> field.matches(".*\\d\\d") && isCatalogPrefix(field.replaceFirst(" ?\\d+$", "")));
     }
 
-    static boolean isTwoWordName(String field) {
-        return TWO_WORD_NAME.matcher(field).matches();
+    static boolean hasProse(CsvRow row) {
+        List<String> words = row.fields().size() == 1 ? List.of(row.getField(0).split(" ", -1)) : row.fields();
+        return words.stream().anyMatch(PROSE_WORD)
+                || words.size() > 1 && CAPTION_NOUN.test(words.getLast()) && !KNOWN_NAME.test(words.getFirst());
     }
 
-    /** Returns whether the row may be one column name such as "planet name" that was split at its space. */
-    static boolean isSplitName(CsvRow row) {
-        return row.fields().size() == 2
-                && NAME_SUFFIX.matcher(row.getField(1)).matches()
-                && !isCommonName(row.getField(0))
-                && !NAME_OF_ONE_WORD.matcher(row.getField(0)).matches();
+    /** Returns whether the line is a capitalized phrase with a preposition, a clause, a year or a noun such as "list". */
+    static boolean isProse(String line) {
+        return line.matches("\\p{Lu}\\p{Ll}[^\"]*")
+                && !line.contains("  ")
+                && (line.matches(".* \\d{4}[-\\d]*|\\w+, [a-z]+ [a-z]+")
+                        || hasProse(new CsvRow(0, List.of(line), new BitSet())));
     }
 
-    /** Returns whether the row may be one designation such as NGC 224 that was split at its space. */
-    static boolean isSplitDesignation(CsvRow row) {
-        return row.fields().size() == 2
-                && row.quoted().isEmpty()
-                && CATALOG_PREFIX.matcher(row.getField(0)).matches();
+    static boolean startsVizierTable(String comment) {
+        return comment.startsWith("RESOURCE=") || comment.matches("Table\t\\S*:\\s*");
     }
 
     /** Returns whether the row is pandas' header of an index and unnamed columns, such as {@code ,0,1}. */
     static boolean isPandasRange(CsvRow row) {
-        return row.getField(0).isEmpty()
+        return row.fields().size() > 1
+                && row.getField(0).isEmpty()
+                && !row.quoted().get(0)
                 && IntStream.range(1, row.fields().size())
                         .allMatch(column -> row.getField(column).equals(Integer.toString(column - 1)));
     }
 
-    /** Returns whether the row is a horizontal rule. One or two hyphens are a NULL. */
-    static boolean isRule(CsvRow row) {
-        return row.fields().stream().allMatch(RULE.asMatchPredicate())
-                && row.fields().stream().anyMatch(field -> field.length() >= MINIMUM_RULE_LENGTH);
-    }
-
-    /** As {@link #isRule}, but false if the row may be data of {@code sample}. */
-    static boolean isHeaderRule(CsvRow row, CsvRow names, CsvSample sample) {
-        // A plus sign in a rule stands for a delimiter, so that the row lacks a field. A complete rule underlines every
-        // name.
-        return isRule(row)
-                && row.quoted().isEmpty()
-                && (row.fields().size() < sample.getFieldCount()
-                        || IntStream.range(0, row.fields().size())
-                                .noneMatch(column -> row.getField(column).contains("+")
-                                        || row.getField(column).isEmpty()
-                                                && !names.getField(column).isEmpty()))
-                && (!sample.hasMostlySymbolsAfter(row) || sample.isUnderline(row, names))
-                && !sample.isRepeatedValue(row, names);
-    }
-
-    /** Returns whether the row has only hyphens, in fields of different lengths, which no spelling of NULL gives. */
-    static boolean isShortRule(CsvRow row) {
-        return Set.copyOf(row.fields()).equals(Set.of("-", "--"));
-    }
-
-    /** Excludes a single hyphen, which may be a sign, and {@code ---}, which {@link #isHeaderRule} decides. */
-    static boolean isMarkdownRule(CsvRow row) {
+    /** Returns whether the row has only hyphens or equals signs. A plus sign may replace a delimiter. */
+    static boolean isRule(CsvRow row, int fieldCount) {
         return row.quoted().isEmpty()
-                && row.fields().stream().allMatch(field -> field.matches(":?-+:?"))
-                && row.fields().stream().anyMatch(field -> field.contains(":") || field.equals("--"));
+                && (row.fields().stream().allMatch(RULE)
+                        || row.fields().size() < fieldCount && row.getField(0).matches("-[-+]+-"));
     }
 
     static boolean isRdbTypeRow(CsvRow row) {
         return row.fields().stream().allMatch(field -> field.matches("\\d*[NS]"));
     }
 
-    /** A row of units has no number, and a known unit in a typed column, or only bracketed words and hyphens. */
+    /** A row of units has no number. Its typed columns have a certain unit or two possible ones, or it has only bracketed words. */
     static boolean isUnitRow(CsvRow row, CsvSample sample) {
-        if (row.fields().size() > 1 && row.fields().stream().allMatch(field -> field.matches("-?"))) {
-            return true;
-        }
-        if (hasOnlyUnits(row) && countAngleUnits(row, sample) > 1) {
-            return true;
-        }
-        boolean isBracketed =
-                row.fields().stream().allMatch(POSSIBLE_UNIT.asMatchPredicate().or(RULE.asMatchPredicate()));
-        return row.fields().stream().noneMatch(TextValues::isNumber)
-                && IntStream.range(0, row.fields().size())
-                        .anyMatch(column -> sample.isTyped(column)
-                                && (isBracketed ? POSSIBLE_UNIT : UNIT)
-                                        .matcher(row.getField(column))
-                                        .matches());
+        List<String> fields =
+                sample.typedColumns.stream().mapToObj(row::getField).toList();
+        return !row.hasNumber()
+                && !fields.isEmpty()
+                && (fields.stream().anyMatch(UNIT)
+                        || fields.stream().filter(POSSIBLE_UNIT).count() > 1
+                        || row.getPopulatedCount() > 0
+                                && row.fields().size() > 1
+                                && row.fields().stream().allMatch(BRACKETED_WORD.or(field -> field.matches("-?")))
+                                && fields.stream().anyMatch(field -> !field.isEmpty()));
     }
 
-    /** As {@link #isUnitRow}, for a comment after the names, which cannot be data but may be prose. */
-    static boolean isCommentedUnitRow(CsvRow row, CsvRow names, CsvSample sample, boolean hasUnitsPrefix) {
-        // Prose may have one word such as mag. That suffices only where ignoring it could misread a position.
-        boolean hasEnoughUnits = hasUnitsPrefix
-                || countPossibleUnits(row) >= (row.fields().size() > 2 ? 2 : 1)
-                || IntStream.range(0, row.fields().size())
-                        .anyMatch(column -> RIGHT_ASCENSION_NAME
-                                        .matcher(names.getField(column))
-                                        .matches()
-                                && ANGLE_UNIT.matcher(row.getField(column)).matches());
-        return hasEnoughUnits && (isUnitRow(row, sample) || countAngleUnits(row, sample) > 0) && !hasProse(row);
-    }
-
-    /**
-     * Returns the units of {@code names} from a comment whose {@code words} cannot be assigned to the columns. Only the right ascension
-     * gets one: hours or radians, if the comment has them and lacks degrees for two coordinates. Otherwise the list is empty.
-     */
-    static List<String> inferRightAscensionUnit(CsvRow names, CsvRow words) {
-        List<String> units = parseUnits(words);
-        String unit = units.stream()
-                .filter(word -> word.matches(HOUR_OR_RADIAN))
-                .findFirst()
-                .orElse("");
-        if (unit.isEmpty()
-                || hasProse(words)
-                || 2 * countPossibleUnits(words) <= units.size()
-                || units.stream().filter(word -> word.startsWith("deg")).count() > 1
-                || names.fields().stream().noneMatch(RIGHT_ASCENSION_NAME.asMatchPredicate())) {
-            return List.of();
-        }
-        return names.fields().stream()
-                .map(name -> RIGHT_ASCENSION_NAME.matcher(name).matches() ? unit : "")
-                .toList();
-    }
-
-    private static boolean hasProse(CsvRow row) {
-        return row.fields().stream().anyMatch(PROSE_WORD.asMatchPredicate().or(TextValues::isNumber));
-    }
-
-    /** Counts the fields that are known units, bracketed words, hyphens or empty. */
-    private static long countPossibleUnits(CsvRow row) {
+    static long countUnits(CsvRow row) {
         return row.fields().stream()
-                .filter(field ->
-                        isKnownUnit(field) || POSSIBLE_UNIT.matcher(field).matches())
+                .filter(UNIT.or(POSSIBLE_UNIT).or(BRACKETED_WORD).or(RULE))
                 .count();
     }
 
+    /** A lone "mag" is as often a name. */
     static boolean hasOnlyUnits(CsvRow row) {
-        return row.fields().stream().allMatch(HeaderRows::isKnownUnit);
-    }
-
-    private static boolean isKnownUnit(String field) {
-        return UNIT.matcher(field).matches()
-                || ANGLE_UNIT.matcher(field).matches()
-                || RULE.matcher(field).matches();
-    }
-
-    private static long countAngleUnits(CsvRow row, CsvSample sample) {
-        return IntStream.range(0, row.fields().size())
-                .filter(column -> sample.isTyped(column)
-                        && ANGLE_UNIT.matcher(row.getField(column)).matches())
-                .count();
+        return countUnits(row) == row.fields().size()
+                && !String.join("", row.fields()).equals("mag");
     }
 
     static List<String> parseUnits(CsvRow row) {
         return row.fields().stream()
                 .map(unit -> unit.replaceFirst("^[\\[(](.*)[\\])]$", "$1"))
-                .map(unit -> RULE.matcher(unit).matches() ? "" : unit)
+                .map(unit -> RULE.test(unit) ? "" : unit)
                 .toList();
     }
 }

@@ -1,6 +1,7 @@
 package org.skyshard.ingest.reader.csv;
 
 import com.google.common.collect.ImmutableMap;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -23,10 +24,6 @@ final class UnsupportedTextFormats {
             Pattern.compile("(?i)\\A(?:\\s|--.*+)*+(CREATE|DROP|INSERT) (TABLE|INTO) "),
             "a DS9 region file",
             Pattern.compile("(?i)\\A(global .*+\\n)?(fk[45]|icrs|galactic|image|physical)[;\\n] *+[a-z]++\\("),
-            "a reStructuredText table",
-            Pattern.compile("\\A(=[= ]*+)\\n.++\\n\\1\\n(?s:.*)\\n\\1\\n"),
-            "a table with drawn borders",
-            Pattern.compile("\\A(.*+\\n)?\\+-[-+]++\\n\\|"),
             "a Starlink TST table",
             Pattern.compile("(?m)^(\\[EOD]$|# This TST file)"));
 
@@ -50,8 +47,14 @@ final class UnsupportedTextFormats {
             Pattern.compile("typedef (struct|enum)"),
             "SQL",
             Pattern.compile("(?i)(?:\\s|--.*+)*+(BEGIN( TRANSACTION)?;|(SET|PRAGMA) \\w++ ?=.*;\\n)"),
+            "a QDP table",
+            Pattern.compile("(!.*+\\n)*+READ [ST]ERR |(!.*+\\n)*!\\S.*+\\n[-\\d]"),
             "a Git LFS pointer",
             Pattern.compile("version https://git-lfs"));
+
+    /** A command, tag, directive or brace. No header has this form, so it identifies formats that have no signature here. */
+    private static final Pattern MARKUP_LINE = Pattern.compile(
+            "([\\\\@:.]\\p{L}|[{}]|<[/!?]|\\.\\. |\\(\\w+ |=+ \\p{L}).*|<.*>|\\[/?[a-z]+].*\\[/[a-z]+]|\\[/?[a-z]{4,}]|.* \\{|.*\\);");
 
     private UnsupportedTextFormats() {}
 
@@ -67,6 +70,15 @@ final class UnsupportedTextFormats {
                 throw createFormatError(file, format);
             }
         });
+        List<String> lines = text.lines()
+                .map(String::strip)
+                .filter(line -> !line.isEmpty())
+                .limit(CsvSample.MAXIMUM_ROW_COUNT)
+                .toList();
+        long markupCount = lines.stream().filter(MARKUP_LINE.asMatchPredicate()).count();
+        if (markupCount > 1 && MARKUP_LINE.matcher(lines.getFirst()).matches()) {
+            throw createFormatError(file, "markup or source code, unless the option format declares it a table");
+        }
     }
 
     private static SkyshardException createFormatError(TableFile file, String format) {

@@ -34,6 +34,7 @@ public record ReadOptions(
         CSV,
         TSV,
         ASCII,
+        FIXED_WIDTH,
         ECSV,
         IPAC,
         MRT,
@@ -80,6 +81,14 @@ public record ReadOptions(
                 withColumnNames(Splitter.on(',').trimResults().splitToList(value));
             default -> throw createError("the name of a read option", "one of " + String.join(", ", KEYS), key);
         };
+    }
+
+    /** Returns {@code delimiter}, else that of {@code format}, which must be one of delimited text, else null. */
+    public @Nullable Character getDeclaredDelimiter() {
+        if (delimiter != null || format == null) {
+            return delimiter;
+        }
+        return format == Format.CSV ? ',' : format == Format.TSV ? '\t' : ' ';
     }
 
     public ReadOptions withColumnNames(List<String> names) {

@@ -4,15 +4,17 @@ import java.io.IOException;
 import java.io.PushbackReader;
 import java.io.Reader;
 
-/** Replaces {@code \"} by CSV's two quotes in the quoted values of indented rows, which is TOPCAT's ASCII format. */
-final class TopcatQuoteReader extends Reader {
+/** Replaces {@code \"} by CSV's two quotes in the quoted values of indented rows, which is TOPCAT's ASCII format, or everywhere, for R's write.table. */
+final class BackslashQuoteReader extends Reader {
     private final PushbackReader text;
+    private final boolean replacesEverywhere;
     private char previous = '\n';
     private boolean isIndented;
     private boolean isQuoted;
     private boolean isEscaped;
 
-    TopcatQuoteReader(Reader text) {
+    BackslashQuoteReader(Reader text, boolean replacesEverywhere) {
+        this.replacesEverywhere = replacesEverywhere;
         this.text = new PushbackReader(text);
     }
 
@@ -28,8 +30,8 @@ final class TopcatQuoteReader extends Reader {
                 isEscaped = false;
             } else if (character == '"') {
                 isQuoted = !isQuoted && isIndented && (previous == ' ' || previous == '"');
-            } else if (character == '\\' && isQuoted) {
-                isEscaped = true;
+            } else if (character == '\\' && (isQuoted || replacesEverywhere)) {
+                isEscaped = !replacesEverywhere;
                 if ((index + 1 < offset + count ? buffer[index + 1] : peekCharacter()) == '"') {
                     buffer[index] = '"';
                 }

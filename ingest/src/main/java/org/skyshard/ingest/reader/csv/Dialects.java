@@ -1,0 +1,164 @@
+package org.skyshard.ingest.reader.csv;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.skyshard.ingest.reader.csv.Reading.Form;
+import org.skyshard.ingest.reader.csv.TextSample.Line;
+import org.skyshard.ingest.reader.input.ReadOptions;
+import org.skyshard.ingest.reader.input.ReadOptions.Format;
+import org.skyshard.ingest.reader.input.TableFile;
+
+/** The dialects that the read options allow, and the constraints that each puts on a reading. */
+final class Dialects {
+    private static final int MAXIMUM_FIXED_WIDTH_TITLE_COUNT = 10;
+
+    private final TableFile file;
+    private final ReadOptions options;
+    private final TextSample text;
+
+    Dialects(TableFile file, TextSample text) {
+        this.file = file;
+        this.text = text;
+        options = file.options();
+    }
+
+    List<Reading> listConsistentReadings() {
+        return Stream.concat(
+                        listDelimiters().stream().flatMap(delimiter -> listReadings(delimiter).stream()),
+                        listFixedWidthReadings().stream())
+                .toList();
+    }
+
+    private List<Delimiter> listDelimiters() {
+        boolean isCsv = options.format() == Format.CSV;
+        Character declared = options.getDeclaredDelimiter();
+        return Stream.of(
+                        Delimiter.COMMA,
+                        Delimiter.TAB,
+                        Delimiter.SEMICOLON,
+                        !isCsv && hasBorders() ? Delimiter.BORDERED_PIPE : Delimiter.PIPE,
+                        Delimiter.WHITESPACE,
+                        Delimiter.SINGLE_SPACE)
+                .filter(delimiter ->
+                        declared == null ? !text.isVizier() || !delimiter.isSpace() : delimiter.character() == declared)
+                .filter(delimiter ->
+                        options.format() != Format.FIXED_WIDTH && !(isCsv && delimiter.equals(Delimiter.WHITESPACE)))
+                .map(delimiter -> text.hasBackslashQuotes() ? delimiter.withBackslashQuotes() : delimiter)
+                .toList();
+    }
+
+    private boolean hasBorders() {
+        List<String> lines = Stream.concat(text.comments().stream(), text.lines().stream())
+                .map(line -> line.text().strip())
+                .filter(line -> line.contains("|"))
+                .toList();
+        return !lines.isEmpty() && lines.stream().allMatch(line -> line.startsWith("|") && line.endsWith("|"));
+    }
+
+    private List<Reading> listReadings(Delimiter delimiter) {
+        return new HeaderFinder(file, text, delimiter)
+                .listReadings().stream().filter(this::isConsistent).toList();
+    }
+
+    /** The table starts at the first line from which all lines are aligned. */
+    private List<Reading> listFixedWidthReadings() {
+        Character declared = options.getDeclaredDelimiter();
+        List<Line> lines = text.lines()
+                .subList(0, Math.min(CsvSample.MAXIMUM_ROW_COUNT, text.lines().size()));
+        int endIndex = declared == null || declared == ' ' && options.format() != Format.CSV
+                ? Math.min(MAXIMUM_FIXED_WIDTH_TITLE_COUNT + 1, lines.size() - 1)
+                : 0;
+        for (int index = 0; index < endIndex; index++) {
+            AlignedColumns columns = AlignedColumns.findColumns(lines.subList(index, lines.size()));
+            if (columns != null) {
+                List<Reading> readings = new ArrayList<>(listReadings(Delimiter.createFixedWidth(columns)));
+                List<Line> titles = lines.subList(0, index);
+                readings.removeIf(reading -> titles.stream()
+                                .anyMatch(title -> title.number()
+                                                > reading.names().lineNumber()
+                                        || title.text().contains("  ") && !reading.isConfirmed() && !columns.hasRule())
+                        || reading.names().lineNumber() > columns.firstLineNumber()
+                        || reading.form() == Form.NONE && options.format() != Format.FIXED_WIDTH);
+                if (!readings.isEmpty()) {
+                    return readings;
+                }
+            }
+        }
+        return List.of();
+    }
+
+    /** Applies the constraints of the reading's own dialect. */
+    private boolean isConsistent(Reading reading) {
+        Delimiter delimiter = reading.getDelimiter();
+        CsvRow names = reading.form() == Form.NONE ? reading.getRows().getFirst() : reading.names();
+        if (delimiter.isSpace() && delimiter.kind() == Delimiter.Kind.CHARACTER && options.format() != Format.CSV) {
+            // As pandas writes it: only the index lacks a name, and it is never empty.
+            return reading.form() == Form.ROW
+                    && !reading.isSingleColumn()
+                    && reading.isRectangular()
+                    && names.fields().lastIndexOf("") <= 0
+                    && !reading.isUnderlined()
+                    && !HeaderRows.isProse(text.getLine(names.lineNumber()))
+                    && reading.getRows().stream()
+                            .anyMatch(row -> row.getPopulatedCount() > 1
+                                    || row.getWidth()
+                                            != reading.getRows().getFirst().getWidth())
+                    && reading.getRows().stream()
+                            .anyMatch(row -> row.fields().contains("")
+                                            && row.quoted().stream()
+                                                    .noneMatch(column ->
+                                                            row.getField(column).isEmpty())
+                                    || names.getField(0).isEmpty())
+                    && reading.getRows().stream().noneMatch(row -> (names.getField(0) + row.getField(0)).isEmpty())
+                    && !names.hasUnquotedField(".*[,;|\t].*");
+        }
+        if (options.getDeclaredDelimiter() != null) {
+            return true;
+        }
+        String line = text.getLine(names.lineNumber());
+        boolean hasTitle = reading.form() == Form.ROW
+                && names.lineNumber() > reading.sample().rows.getFirst().lineNumber();
+        if (!CsvRow.hasValidQuotes(line, delimiter)
+                || hasTitle && reading.getRows().isEmpty() && !reading.isConfirmed()
+                || delimiter.columns() != null && HeaderRows.isProse(line) && !reading.isUnderlined()) {
+            return false;
+        }
+        if (reading.form() == Form.NUMBERED_COMMENTS) {
+            return delimiter.equals(Delimiter.WHITESPACE) || reading.isRectangular();
+        }
+        if (reading.isSingleColumn()) {
+            return reading.isSelfIdentifying() || isConsistentColumn(reading, names);
+        }
+        if (delimiter.isSpace()) {
+            return delimiter.columns() != null
+                            && (delimiter.columns().hasRule() || !names.hasUnquotedField(".*[,;|](?! ).*"))
+                    || !names.hasUnquotedField(
+                            reading.form() == Form.NONE
+                                    ? ".*[;|].*|.*,(?!\\d).*|.*\\D,.*"
+                                    : "(?!\\|\\w+\\|$).*[,;|].*");
+        }
+        // Units under a title are the second line of a table whose names have another delimiter.
+        return (reading.isConfirmed() || !names.hasUnquotedField(".*  .*"))
+                && !(HeaderRows.hasOnlyUnits(names) && hasTitle);
+    }
+
+    private boolean isConsistentColumn(Reading reading, CsvRow names) {
+        boolean hasCommas = text.lines().stream().anyMatch(line -> line.text().matches("[^\",]*,.*"));
+        Delimiter expected =
+                !file.hasExtension("csv") ? Delimiter.TAB : hasCommas ? Delimiter.SEMICOLON : Delimiter.COMMA;
+        boolean sharesDelimiter = Stream.of(",", ";", "\\|", "\t")
+                .map(delimiter -> ".*" + delimiter + ".*")
+                .anyMatch(pattern -> names.hasUnquotedField(pattern)
+                        && (reading.getRows().isEmpty()
+                                || !file.hasExtension("[ct]sv")
+                                || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField(pattern))));
+        boolean hasSeveralNames = names.hasUnquotedField("(?i).*  .*|(id|name) .*")
+                || names.hasUnquotedField(".* .*")
+                        && reading.getRows().stream().anyMatch(row -> row.hasUnquotedField(".*  .*"));
+        return reading.getDelimiter().character() == expected.character()
+                && !sharesDelimiter
+                && !text.getLine(names.lineNumber()).contains("\t")
+                && (file.hasExtension("[ct]sv") || !hasSeveralNames);
+    }
+}

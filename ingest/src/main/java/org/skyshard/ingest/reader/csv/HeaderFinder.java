@@ -1,0 +1,362 @@
+package org.skyshard.ingest.reader.csv;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.skyshard.ingest.reader.csv.CommentedHeaders.NumberedHeader;
+import org.skyshard.ingest.reader.csv.Reading.Form;
+import org.skyshard.ingest.reader.input.TableFile;
+
+/** Lists every header that is consistent with the rows of one delimiter. */
+final class HeaderFinder {
+    private static final int MAXIMUM_TITLE_COUNT = 50;
+
+    private final TableFile file;
+    private final TextSample text;
+    private final CsvSample sample;
+    private final List<CsvRow> rows;
+    private final boolean isHeaderDeclared;
+
+    HeaderFinder(TableFile file, TextSample text, Delimiter delimiter) {
+        this.file = file;
+        this.text = text;
+        sample = new CsvSample(text, delimiter);
+        rows = sample.rows;
+        isHeaderDeclared = Boolean.TRUE.equals(file.options().header()) || text.isVizier();
+    }
+
+    List<Reading> listReadings() {
+        if (rows.isEmpty()) {
+            return listCommentReadings(
+                    text.comments().isEmpty() ? 0 : text.comments().getLast().number() + 1);
+        }
+        if (Boolean.FALSE.equals(file.options().header())) {
+            return List.of(createHeaderless(rows.getFirst()));
+        }
+        int index = countTitles();
+        return index > 0 && hasRowNames(rows.get(index - 1))
+                ? listRowReadings(rows.get(index - 1).prependEmptyField())
+                : listReadingsFrom(index);
+    }
+
+    /** The names are in the row at {@code index}, in the comments above it, or later if it is a title with a field for each column. */
+    private List<Reading> listReadingsFrom(int index) {
+        CsvRow row = rows.get(index);
+        long labelCount = sample.countLabels(row);
+        List<Reading> comments = listCommentReadings(row.lineNumber()).stream()
+                .filter(comment -> index == 0
+                        || comment.names().lineNumber() > rows.get(index - 1).lineNumber())
+                .toList();
+        if (!comments.isEmpty()
+                && (sample.isData(row) || labelCount == 0 && isCertainComment(comments.getFirst(), row))) {
+            return comments;
+        }
+        List<Reading> readings = new ArrayList<>(listRowReadings(row));
+        if (isHeaderDeclared) {
+            return readings;
+        }
+        Reading first = readings.getFirst();
+        if (first.isUnderlined()) {
+            return readings;
+        }
+        List<Reading> later = listLaterReadings(index);
+        if (!later.isEmpty() && isCertainTitle(row, later.getFirst())) {
+            return later;
+        }
+        if (sample.isData(row)) {
+            return List.of(createHeaderless(row));
+        }
+        comments.stream()
+                .filter(comment -> labelCount == 0
+                        ? !comment.isSingleColumn()
+                                || !comment.names().getField(0).contains(" ")
+                                || comment.names().quoted().get(0)
+                                || HeaderRows.isEntityName(comment.names().getField(0))
+                        : labelCount == 1 && HeaderRows.hasKnownName(comment.names()) && !HeaderRows.hasKnownName(row))
+                .filter(comment -> !comment.names().fields().equals(row.fields()))
+                .forEach(readings::add);
+        if (!file.options().columnNames().isEmpty() && !first.isConfirmed()) {
+            readings.add(createHeaderless(row));
+        }
+        readings.addAll(later);
+        return readings;
+    }
+
+    /** Applies to a row without text in a typed column. TOPCAT indents every row by two spaces. */
+    private boolean isCertainComment(Reading comment, CsvRow row) {
+        boolean isIndented = comment.names().lineNumber() + 1 == row.lineNumber()
+                && text.lines().stream().allMatch(line -> line.text().matches("  \\S.*"));
+        return !isHeaderDeclared
+                && !HeaderRows.hasKnownName(row)
+                && (sample.delimiter.isSpace() && row.getField(0).isEmpty()
+                        || comment.names().getField(0).matches("(?i)(.*[_ ])?(id|name)")
+                        || isIndented
+                        || row.getWidth() < comment.names().getWidth()
+                        || !row.hasDistinctFields()
+                        || HeaderRows.hasCatalogNumber(row));
+    }
+
+    /** Returns the readings in which the row at {@code index} is a title, although it has a field for each column. */
+    private List<Reading> listLaterReadings(int index) {
+        CsvRow row = rows.get(index);
+        int nextIndex = index
+                + 1
+                + (int) rows.stream()
+                        .skip(index + 1L)
+                        .takeWhile(next -> next.fields().size() != sample.fieldCount
+                                || next.getWidth() < sample.typedColumns.length()
+                                        && sample.countValues(next) == 0
+                                        && next.quoted().isEmpty())
+                        .count();
+        if (nextIndex == rows.size() || HeaderRows.hasKnownName(row) && !isProse(row)) {
+            return List.of();
+        }
+        CsvRow next = rows.get(nextIndex);
+        boolean isCaption = isCaption(row);
+        if (!isCaption && sample.countLabels(next) == 0
+                || index > MAXIMUM_TITLE_COUNT
+                || nextIndex > index + 1 && isInsideTable(nextIndex)) {
+            return List.of();
+        }
+        return listReadingsFrom(nextIndex).stream()
+                .filter(later -> later.form() != Form.NONE && later.names().hasDistinctFields())
+                .filter(later -> later.form() == Form.ROW || !HeaderRows.hasOnlyUnits(later.names()))
+                .filter(later -> isCaption
+                        ? later.isConfirmed()
+                                || later.form() != Form.ROW
+                                || isProse(row)
+                                || (isAfterEmptyRow(next) || sample.fieldCount > 1)
+                                        && text.getLine(row.lineNumber()).contains(" ")
+                        : sample.countLabels(later.names()) > 1 || HeaderRows.hasKnownName(later.names()))
+                .toList();
+    }
+
+    private boolean isCertainTitle(CsvRow row, Reading later) {
+        return HeaderRows.hasKnownName(later.names())
+                        && (sample.countLabels(later.names()) > 1 || isCaption(row) && later.hasTypedColumn())
+                || isCaption(row)
+                        && later.isConfirmed()
+                        && (isProse(row) || later.form() == Form.ROW && isAfterEmptyRow(later.names()));
+    }
+
+    /** A caption starts with a capitalized word, and has no other one unless it is prose. */
+    private boolean isCaption(CsvRow row) {
+        String line = getText(row);
+        return isProse(row)
+                || line.matches("\\p{Lu}\\p{Ll}{1,30}(,? [\\p{Ll}\\d][^\\p{Lu}_\"]*)?")
+                        && (isSentence(row) || row.fields().size() == 1)
+                        && !HeaderRows.isEntityName(line)
+                        && !HeaderRows.isEntityName(row.getField(0));
+    }
+
+    private boolean isProse(CsvRow row) {
+        return isSentence(row) && HeaderRows.isProse(getText(row));
+    }
+
+    private String getText(CsvRow row) {
+        return row.getWidth() == 1
+                ? row.getField(0)
+                : text.getLine(row.lineNumber()).strip();
+    }
+
+    /** A title has another number of fields than the rows or, as a spreadsheet pads it, fills at most half of them. */
+    private int countTitles() {
+        int width = rows.stream()
+                .filter(row -> row.fields().size() == sample.fieldCount)
+                .mapToInt(CsvRow::getWidth)
+                .max()
+                .orElseThrow();
+        int firstIndex = (int) rows.stream()
+                .takeWhile(row -> row.fields().size() < width || row.getWidth() > width || isLongRule(row))
+                .count();
+        int index = firstIndex
+                + (int) rows.stream()
+                        .skip(firstIndex)
+                        .takeWhile(row -> row.getWidth() < width && row.getPopulatedCount() <= width / 2)
+                        .count();
+        if (index == 0 || index == rows.size()) {
+            return 0;
+        }
+        CsvRow row = rows.get(index);
+        if (sample.isData(row)) {
+            return isTitle(rows.getFirst()) || firstIndex > 0 && hasRowNames(rows.get(firstIndex - 1)) ? firstIndex : 0;
+        }
+        boolean isConfirmed = sample.countLabels(row) > 0
+                || HeaderRows.hasKnownName(row)
+                        && (isAfterEmptyRow(row)
+                                || rows.subList(0, index).stream().allMatch(this::isTitle))
+                || hasRowNames(rows.get(index - 1));
+        boolean hasOnlyTitles = rows.subList(0, index).stream().allMatch(this::isTitle)
+                && (index == firstIndex
+                        || listCommentReadings(rows.get(firstIndex).lineNumber())
+                                        .isEmpty()
+                                && (index == 1
+                                        || isAfterEmptyRow(row)
+                                        || rows.get(index - 1).getField(0).contains(" "))
+                                && !HeaderRows.isEntityName(rows.getFirst().getField(0)));
+        return (isConfirmed || hasOnlyTitles) && (!isInsideTable(index) || hasRowNames(rows.get(index - 1)))
+                ? index
+                : 0;
+    }
+
+    /** Padded lines above an uncertain header are more likely rows whose cells have spaces. */
+    private boolean isInsideTable(int index) {
+        CsvRow row = rows.get(index);
+        long labelCount = sample.countLabels(row);
+        if (!sample.delimiter.isSpace() || HeaderRows.hasKnownName(row) || (isAfterEmptyRow(row) && labelCount > 0)) {
+            return false;
+        }
+        return row.hasNumber()
+                || (labelCount < 2
+                        && rows.subList(0, index).stream()
+                                .anyMatch(title ->
+                                        text.getLine(title.lineNumber()).contains("  ")));
+    }
+
+    private boolean isTitle(CsvRow row) {
+        return row.getPopulatedCount() <= 1 || isSentence(row);
+    }
+
+    /** Returns whether a space follows each delimiter between the row's fields, as in prose. */
+    private boolean isSentence(CsvRow row) {
+        String line = text.getLine(row.lineNumber());
+        return sample.delimiter.isSpace()
+                || line.contains(" ") && !line.matches(".*D[^ D].*".replace("D", "\\" + sample.delimiter.character()));
+    }
+
+    private boolean isAfterEmptyRow(CsvRow row) {
+        return rows.stream().noneMatch(other -> other.getLastLineNumber() == row.lineNumber() - 1);
+    }
+
+    /** R's write.table gives no name to its first column, which holds quoted row names or the row numbers. */
+    private boolean hasRowNames(CsvRow names) {
+        List<CsvRow> data = sample.getRowsAfter(names.lineNumber());
+        boolean isNumbered = IntStream.range(0, data.size())
+                .allMatch(index -> data.get(index).getField(0).equals(Integer.toString(index + 1)));
+        return names.fields().size() == sample.fieldCount - 1
+                && (names.quoted().cardinality() == names.fields().size()
+                        ? isNumbered
+                                || data.stream().allMatch(row -> row.quoted().get(0)) && sample.isData(data.getFirst())
+                        : isNumbered
+                                && names.fields().size() > 1
+                                && !isCaption(names)
+                                && !names.getField(0).equalsIgnoreCase("id"));
+    }
+
+    private Reading createHeaderless(CsvRow row) {
+        CsvRow names = new CsvRow(row.lineNumber(), Collections.nCopies(sample.fieldCount, ""), new BitSet());
+        return new Reading(sample, Form.NONE, names, List.of(), row.lineNumber() - 1);
+    }
+
+    private List<Reading> listCommentReadings(long dataLineNumber) {
+        CommentedHeaders comments = new CommentedHeaders(text, sample, dataLineNumber);
+        NumberedHeader numbered = comments.findNumberedHeader();
+        if (numbered != null) {
+            return List.of(new Reading(
+                    sample, Form.NUMBERED_COMMENTS, numbered.names(), numbered.units(), dataLineNumber - 1));
+        }
+        return comments.listNames().stream()
+                .map(names -> new Reading(sample, Form.COMMENT, names, comments.findUnits(names), dataLineNumber - 1))
+                .toList();
+    }
+
+    /** Units, a rule, both, or RDB's types may follow the names. Where those rows may be data too, there are two readings. */
+    private List<Reading> listRowReadings(CsvRow names) {
+        List<CsvRow> next = sample.getRowsAfter(names.lineNumber());
+        Reading plain = createRowReading(names, List.of(), names);
+        if (next.isEmpty()) {
+            return List.of(plain);
+        }
+        CsvRow row = next.getFirst();
+        Reading decorated;
+        boolean isCertain = isHeaderDeclared || sample.countLabels(row) > 0;
+        if (mayBeRule(row, names)) {
+            decorated = createRowReading(
+                    names,
+                    List.of(),
+                    next.size() > 1 && !isLongRule(row) && isLongRule(next.get(1)) ? next.get(1) : row);
+            isCertain |= isCertainRule(row);
+        } else if (next.size() > 1
+                && !row.hasNumber()
+                && mayBeRule(next.get(1), names)
+                && (isCertain || isCertainRule(next.get(1)) || HeaderRows.hasOnlyUnits(row))) {
+            decorated = createRowReading(names, HeaderRows.parseUnits(row), next.get(1));
+            if (!isHeaderDeclared && isCaption(names) && !HeaderRows.hasOnlyUnits(row)) {
+                Reading titled = createRowReading(row, List.of(), next.get(1));
+                return HeaderRows.hasKnownName(row) || isProse(names) || isAfterEmptyRow(row)
+                        ? List.of(titled)
+                        : List.of(titled, decorated, plain);
+            }
+            isCertain = text.isVizier()
+                    || sample.countLabels(row) > 0
+                    || HeaderRows.hasOnlyUnits(row) && isCertainRule(next.get(1));
+        } else if (HeaderRows.isRdbTypeRow(row)
+                && sample.delimiter.equals(Delimiter.TAB)
+                && (sample.fieldCount > 1 || file.hasExtension("rdb"))) {
+            decorated = createRowReading(names, List.of(), row);
+            isCertain = sample.countLabels(row) > 0 || file.hasExtension("rdb");
+        } else {
+            boolean hasUnits = HeaderRows.isUnitRow(row, sample)
+                    && !HeaderRows.hasKnownName(row)
+                    && !(isCaption(names) && (isAfterEmptyRow(row) || isProse(names) || !HeaderRows.hasOnlyUnits(row)));
+            // A row such as "star mag" is a header if the line above it is a title.
+            boolean mayBeNames = 2 * HeaderRows.countUnits(row) <= row.fields().size()
+                    && row.fields().contains("mag")
+                    && !HeaderRows.hasKnownName(names);
+            return List.of(hasUnits && !mayBeNames ? createRowReading(names, HeaderRows.parseUnits(row), row) : plain);
+        }
+        return isCertain ? List.of(decorated) : List.of(decorated, plain);
+    }
+
+    private Reading createRowReading(CsvRow names, List<String> units, CsvRow lastRow) {
+        long dataLineNumber = sample.getRowsAfter(lastRow.lineNumber()).stream()
+                .mapToLong(CsvRow::lineNumber)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        return new Reading(
+                sample,
+                Form.ROW,
+                names,
+                units.isEmpty() ? new CommentedHeaders(text, sample, dataLineNumber).findUnits(names) : units,
+                lastRow.getLastLineNumber());
+    }
+
+    private boolean isLongRule(CsvRow row) {
+        return HeaderRows.isRule(row, sample.fieldCount)
+                && row.fields().stream().anyMatch(field -> !field.matches("-{0,3}"));
+    }
+
+    /** One or two hyphens are a NULL, unless they differ in length or underline the whole table. */
+    private boolean mayBeRule(CsvRow row, CsvRow names) {
+        return HeaderRows.isRule(row, sample.fieldCount)
+                && (row.getPopulatedCount() >= names.getPopulatedCount()
+                        || row.fields().size() < sample.fieldCount)
+                && (isCertainRule(row)
+                        || (row.getField(0).length() > 2 || hasEqualLineLengths(row))
+                                && sample.getRowsAfter(row.lineNumber()).stream()
+                                        .noneMatch(other -> other.fields().equals(row.fields())));
+    }
+
+    private boolean isCertainRule(CsvRow row) {
+        boolean isPadded =
+                rows.stream().anyMatch(other -> text.getLine(other.lineNumber()).matches(" .*|.*  .*"));
+        return isLongRule(row)
+                || text.isVizier()
+                || sample.delimiter.equals(Delimiter.BORDERED_PIPE)
+                        && !text.getLine(row.lineNumber()).matches("\\| *-\\s*\\||(\\| +--? +)+\\|")
+                || hasEqualLineLengths(row)
+                        && (isPadded
+                                || !sample.typedColumns.isEmpty()
+                                || Set.copyOf(row.fields()).size() > 1);
+    }
+
+    private boolean hasEqualLineLengths(CsvRow rule) {
+        return (sample.delimiter.isSpace() || sample.fieldCount == 1)
+                && sample.getRowsAfter(rule.lineNumber() - 2).stream()
+                        .allMatch(row -> text.getLine(row.lineNumber()).length()
+                                == text.getLine(rule.lineNumber()).length());
+    }
+}

@@ -1,0 +1,149 @@
+package org.skyshard.ingest.reader.csv;
+
+import java.util.List;
+import org.skyshard.common.DataType;
+import org.skyshard.ingest.reader.column.TextValues;
+import org.skyshard.ingest.reader.csv.Reading.Form;
+
+/**
+ * Any lines are a single column of text. These rules say whether that reading, a reading of several columns, or both are consistent.
+ *
+ * @param isDeclared whether the extension declares the delimiter that gives the single column
+ */
+record SingleColumnRules(TextSample text, boolean isDeclared, Reading single, Reading table) {
+    enum Result {
+        SINGLE_COLUMN,
+        TABLE,
+        BOTH
+    }
+
+    Result compareReadings() {
+        if (table.form() == Form.NUMBERED_COMMENTS) {
+            return Result.TABLE;
+        }
+        if (single.isUnderlined()
+                && !table.isUnderlined()
+                && !(table.isConfirmed()
+                        && table.names().lineNumber() > single.lastLineNumber()
+                        && (!isSpace()
+                                || table.sample().hasMeasurements()
+                                || HeaderRows.hasKnownName(table.names())))) {
+            return Result.SINGLE_COLUMN;
+        }
+        if (table.startsAfter(single)) {
+            return table.form() == Form.NONE ? compareWithHeaderless() : compareWithTitled();
+        }
+        if (!isSpace()) {
+            return table.form() == Form.NONE && table.sample().typedColumns.isEmpty() && isDeclared
+                    ? Result.BOTH
+                    : Result.TABLE;
+        }
+        return compareSplitName();
+    }
+
+    /** The single column's name would be a title above rows without a header. */
+    private Result compareWithHeaderless() {
+        boolean mayBeTable = isSpace()
+                ? table.sample().hasMeasurements() && table.isRectangular()
+                : !isDeclared && !HeaderRows.isEntityName(single.names().getField(0));
+        return mayBeTable && !hasSingleValues() ? Result.BOTH : Result.SINGLE_COLUMN;
+    }
+
+    /** The single column's name would be a title, and its first value the header. */
+    private Result compareWithTitled() {
+        String name = single.names().getField(0);
+        boolean isName = HeaderRows.isEntityName(name) && !name.matches(".* (of|by|for|the|per) .*");
+        boolean isSeparated = single.form() != Form.COMMENT
+                && text.getLine(table.names().lineNumber() - 1).isEmpty()
+                && !text.getLine(table.names().lineNumber() + 1).isEmpty();
+        boolean isConfirmed = HeaderRows.hasKnownName(table.names())
+                || table.isUnderlined()
+                || table.hasTypedColumn() && (!isSpace() || table.sample().hasMeasurements());
+        if (isSpace() && hasQuotes()) {
+            return Result.TABLE;
+        }
+        if (isDeclared && !table.isRectangular() && (isSpace() || !isConfirmed)) {
+            return Result.SINGLE_COLUMN;
+        }
+        boolean isIdentifier = name.matches("\\p{Ll}\\S*") && single.form() == Form.ROW;
+        if (isConfirmed) {
+            return isName || isIdentifier && isSpace() && !HeaderRows.hasKnownName(table.names())
+                    ? Result.BOTH
+                    : Result.TABLE;
+        }
+        if (isSeparated && !isName && !isIdentifier && table.isRectangular()) {
+            return isSpace() && table.names().fields().size() == 2 ? Result.BOTH : Result.TABLE;
+        }
+        boolean isSingle = isName
+                || isIdentifier && (isDeclared || table.sample().hasRecurringField(table.names()))
+                || isSpace() && (isDeclared || !table.isRectangular() && !name.contains(" "));
+        return isSingle ? Result.SINGLE_COLUMN : Result.BOTH;
+    }
+
+    /** The single column's name would be split at its spaces. */
+    private Result compareSplitName() {
+        List<String> words = table.names().fields();
+        boolean isPadded = text.lines().stream().anyMatch(line -> line.text().startsWith(" "));
+        if (hasQuotes()
+                || !single.isUnderlined()
+                        && (table.isUnderlined()
+                                || isPadded && table.isRectangular() && !HeaderRows.isNounPhrase(words))) {
+            return Result.TABLE;
+        }
+        boolean isHeaderless = table.form() == Form.NONE;
+        boolean mayBeOneName = isHeaderless || HeaderRows.mayBeOneName(words);
+        if (table.sample().hasMeasurements() && !(hasSingleValues() && mayBeOneName)) {
+            return hasDesignations() && mayBeOneName ? Result.BOTH : Result.TABLE;
+        }
+        if (isDeclared
+                || isHeaderless
+                        && table.getRows().stream().anyMatch(row -> row.fields().size() == 1)) {
+            return (mayBeOneName || !table.isRectangular()) && table.form() != Form.COMMENT
+                    ? Result.SINGLE_COLUMN
+                    : Result.BOTH;
+        }
+        if (words.size() == 2
+                && HeaderRows.isNounPhrase(words)
+                && (table.getRows().stream().anyMatch(row -> row.fields().size() == 1)
+                        || words.getFirst().matches("(?i)common|main|spectral|morphological")
+                        || hasDesignations()
+                                && HeaderRows.isEntityName(words.getFirst())
+                                && HeaderRows.hasKnownName(table.names()))) {
+            return Result.SINGLE_COLUMN;
+        }
+        boolean isText = table.sample().typedColumns.isEmpty();
+        boolean mayBeSingle = hasSingleValues()
+                || HeaderRows.isNounPhrase(words)
+                || mayBeOneName && (words.size() == 2 && isText || hasDesignations() || !table.isRectangular());
+        return mayBeSingle ? Result.BOTH : Result.TABLE;
+    }
+
+    private boolean isSpace() {
+        return table.getDelimiter().isSpace();
+    }
+
+    /** Returns whether a quoted field is only part of its line. */
+    private boolean hasQuotes() {
+        return table.isRectangular()
+                && table.sample().rows.stream()
+                        .anyMatch(
+                                row -> row.fields().size() > 1 && !row.quoted().isEmpty());
+    }
+
+    private boolean hasDesignations() {
+        return table.names().fields().size() == 2
+                && table.getRows().stream().anyMatch(row -> HeaderRows.isCatalogPrefix(row.getField(0)));
+    }
+
+    /** Returns whether each line is one timestamp, number or sexagesimal angle. */
+    private boolean hasSingleValues() {
+        return !single.getRows().isEmpty()
+                && single.getRows().stream()
+                        .map(row -> row.getField(0))
+                        .allMatch(value -> TextValues.isNullValue(value)
+                                || TextValues.inferType(value) == DataType.TIMESTAMP
+                                || TextValues.isNumber(value.replace(',', '.'))
+                                || value.matches("[-+]?\\d\\d [0-5]\\d [0-5]\\d(\\.\\d*)?")
+                                        && table.form() == Form.NONE);
+    }
+}

@@ -1,0 +1,290 @@
+package org.skyshard.ingest.reader;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Writes a random table in the layout of a real program, and then edits it as people, Windows and spreadsheets do. */
+final class TextTableGenerator {
+    /**
+     * @param cells the names and then the rows; a NULL is empty
+     * @param isOrdinary whether the file must load without options
+     */
+    record GeneratedFile(String name, String text, List<List<String>> cells, boolean isOrdinary) {}
+
+    private enum Layout {
+        PANDAS_CSV(",", "csv"),
+        PANDAS_TSV("\t", "tsv"),
+        PANDAS_PIPE("|", "txt"),
+        PANDAS_SPACE(" ", "txt"),
+        PANDAS_TO_STRING("  ", "txt"),
+        EXCEL_CSV(",", "csv"),
+        EXCEL_SEMICOLON(";", "csv"),
+        EXCEL_TEXT("\t", "txt"),
+        R_CSV(",", "csv"),
+        R_CSV2(";", "csv"),
+        R_TABLE(" ", "txt"),
+        ASTROPY_BASIC(" ", "txt"),
+        ASTROPY_COMMENTED_HEADER(" ", "dat"),
+        ASTROPY_NO_HEADER(" ", "dat"),
+        ASTROPY_RDB("\t", "rdb"),
+        ASTROPY_FIXED_WIDTH(" | ", "txt"),
+        ASTROPY_TWO_LINE(" ", "txt"),
+        ASTROPY_RST(" ", "rst"),
+        STILTS_ASCII(" ", "txt"),
+        STILTS_TEXT(" | ", "txt"),
+        SOURCE_EXTRACTOR(" ", "cat"),
+        VIZIER("\t", "tsv"),
+        LEFT_ALIGNED("  ", "txt");
+
+        final String separator;
+        final String extension;
+
+        Layout(String separator, String extension) {
+            this.separator = separator;
+            this.extension = extension;
+        }
+    }
+
+    private enum ColumnKind {
+        INTEGER("id/source_id/n obs/count/Seq", ""),
+        MEASUREMENT("ra/dec/mag/g mag/flux/z/RA (deg)/teff/x/Vmag/Period", ""),
+        DESIGNATION(
+                "name/obj name/star/host galaxy/Object/main_id",
+                "Vega/Deneb/NGC 224/M31/M 33/Alpha Cen/3C 273/Leo I Dwarf/η Car/Barnard's star"),
+        CATEGORY("kind/type/band/otype/Class/sp type", "star/galaxy/qso/g/r/red giant/A0V"),
+        REMARK("note/refs/bands/comment", "ok/g;r/g;i/Li, X./a,b/very faint source/the \"best\" one");
+
+        final String names;
+        final String values;
+
+        ColumnKind(String names, String values) {
+            this.names = names;
+            this.values = values;
+        }
+    }
+
+    private static final String TITLES =
+            "Targets/My target list/Bright stars/Targets, second run/Table 1: Photometry of the sample/Observed 2024-01-31";
+
+    private final SplittableRandom random;
+    private final Layout layout;
+    private final List<ColumnKind> kinds = new ArrayList<>();
+    private final List<List<String>> cells = new ArrayList<>();
+
+    TextTableGenerator(long seed) {
+        random = new SplittableRandom(seed);
+        layout = Layout.values()[random.nextInt(Layout.values().length)];
+    }
+
+    GeneratedFile generateFile() {
+        generateCells();
+        List<String> lines = formatLines();
+        boolean hasMeasurement = kinds.contains(ColumnKind.MEASUREMENT);
+        boolean isWordList = kinds.size() == 1 && !isNumeric(0);
+        boolean isDeclared = layout.extension.matches("[ct]sv|rdb") && !layout.separator.equals(";");
+        boolean isOrdinary = hasMeasurement
+                || isDeclared
+                || kinds.size() > 1 && !layout.separator.isBlank()
+                || kinds.size() > 1 && layout == Layout.EXCEL_TEXT;
+        String emptyRow = layout.name().startsWith("EXCEL") ? layout.separator.repeat(kinds.size() - 1) : "";
+        if (random.nextInt(4) == 0) {
+            lines.add(lines.size() - random.nextInt(cells.size()), emptyRow);
+        }
+        if (random.nextInt(4) == 0
+                && !isWordList
+                && !isAnyOf(Layout.VIZIER, Layout.SOURCE_EXTRACTOR, Layout.ASTROPY_NO_HEADER)) {
+            String title = chooseItem(TITLES);
+            lines.addAll(0, random.nextBoolean() ? List.of(emptyRow) : List.of());
+            lines.addFirst((layout == Layout.EXCEL_CSV && title.contains(",") ? '"' + title + '"' : title) + emptyRow);
+            // A title with a field for each column may be the header.
+            int titleFieldCount = title.split(layout.separator.equals(",") ? "," : " ", -1).length;
+            isOrdinary &= hasMeasurement
+                    && kinds.size() > 1
+                    && (titleFieldCount != kinds.size() || !layout.separator.matches(",| +"));
+        }
+        String lineEnd = random.nextInt(3) == 0 ? "\r\n" : "\n";
+        String text = (random.nextInt(5) == 0 ? "\uFEFF" : "")
+                + String.join(lineEnd, lines)
+                + lineEnd.repeat(random.nextInt(3));
+        // Alignment alone cannot always show whether a space is inside a cell.
+        isOrdinary &= !isAnyOf(Layout.LEFT_ALIGNED, Layout.PANDAS_TO_STRING)
+                || cells.stream().flatMap(List::stream).allMatch(cell -> cell.matches("\\S+"));
+        boolean hasHeader = layout != Layout.ASTROPY_NO_HEADER;
+        return new GeneratedFile("table." + layout.extension, text, cells, isOrdinary && hasHeader);
+    }
+
+    private void generateCells() {
+        Map<String, ColumnKind> columns = new LinkedHashMap<>();
+        boolean hasIndex = layout.name().matches("(PANDAS|R)_.*") && random.nextBoolean();
+        if (hasIndex) {
+            columns.put("col1", ColumnKind.INTEGER);
+        }
+        for (int count = 1 + random.nextInt(6); count > 0; count--) {
+            boolean isMeasurement = random.nextInt(3) == 0
+                    || layout == Layout.SOURCE_EXTRACTOR
+                    || layout == Layout.ASTROPY_NO_HEADER && count == 1;
+            ColumnKind kind = isMeasurement
+                    ? ColumnKind.MEASUREMENT
+                    : ColumnKind.values()[random.nextInt(ColumnKind.values().length)];
+            String name = chooseItem(kind.names);
+            columns.put(
+                    isAnyOf(Layout.STILTS_ASCII, Layout.SOURCE_EXTRACTOR, Layout.VIZIER)
+                            ? name.replace(' ', '_')
+                            : name,
+                    kind);
+        }
+        kinds.addAll(columns.values());
+        cells.add(List.copyOf(columns.keySet()));
+        boolean hasNulls = random.nextInt(3) == 0 && layout != Layout.SOURCE_EXTRACTOR;
+        int rowCount = random.nextInt(100) == 0 ? 300 : 1 + random.nextInt(8);
+        int completeRowIndex = random.nextInt(Math.min(8, rowCount));
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            List<String> row = new ArrayList<>();
+            int populatedColumn = random.nextInt(kinds.size());
+            for (ColumnKind kind : kinds) {
+                boolean isNull = hasNulls
+                        && rowIndex != completeRowIndex
+                        && row.size() != populatedColumn
+                        && random.nextInt(4) == 0;
+                row.add(isNull ? "" : generateValue(kind));
+            }
+            if (hasIndex) {
+                row.set(0, Integer.toString(isWrittenByR() ? rowIndex + 1 : rowIndex));
+            }
+            cells.add(row);
+        }
+    }
+
+    private String generateValue(ColumnKind kind) {
+        return switch (kind) {
+            case INTEGER -> Integer.toString(random.nextInt(random.nextBoolean() ? 10 : 100_000));
+            case MEASUREMENT ->
+                String.format(
+                        Locale.ROOT,
+                        "%d.%s%d",
+                        random.nextInt(-90, 360),
+                        random.nextBoolean() ? "" : "025",
+                        random.nextInt(1, 10));
+            case DESIGNATION, CATEGORY, REMARK -> chooseItem(kind.values);
+        };
+    }
+
+    private List<String> formatLines() {
+        int[] widths = IntStream.range(0, kinds.size())
+                .map(column -> IntStream.range(0, cells.size())
+                        .map(row -> formatCell(row, column).length())
+                        .max()
+                        .orElseThrow())
+                .toArray();
+        List<String> lines = new ArrayList<>();
+        IntStream.range(0, cells.size())
+                .forEach(row -> lines.add(joinFields(column -> {
+                    String cell = formatCell(row, column);
+                    String padding = " ".repeat(widths[column] - cell.length());
+                    return switch (layout) {
+                        case PANDAS_TO_STRING, ASTROPY_FIXED_WIDTH, ASTROPY_TWO_LINE, ASTROPY_RST, SOURCE_EXTRACTOR ->
+                            padding + cell;
+                        case STILTS_ASCII, STILTS_TEXT, LEFT_ALIGNED, VIZIER -> cell + padding;
+                        default -> cell;
+                    };
+                })));
+        addHeaderLines(lines, joinFields(column -> "-".repeat(widths[column])));
+        return lines;
+    }
+
+    private void addHeaderLines(List<String> lines, String rule) {
+        switch (layout) {
+            case R_TABLE -> lines.set(0, lines.getFirst().replaceFirst("^\"\" ", ""));
+            case ASTROPY_COMMENTED_HEADER -> lines.set(0, "# " + lines.getFirst());
+            case ASTROPY_NO_HEADER -> lines.removeFirst();
+            case ASTROPY_RDB -> lines.add(1, joinFields(column -> isNumeric(column) ? "N" : "S"));
+            case ASTROPY_FIXED_WIDTH -> lines.replaceAll(line -> "| " + line + " |");
+            case ASTROPY_TWO_LINE -> lines.add(1, rule);
+            case ASTROPY_RST -> addBorders(lines, rule.replace('-', '='));
+            case STILTS_ASCII -> {
+                lines.replaceAll(line -> "  " + line);
+                lines.set(0, "#" + lines.getFirst().substring(1));
+            }
+            case STILTS_TEXT -> {
+                lines.replaceAll(line -> "| " + line + " |");
+                addBorders(lines, "+-" + rule.replace(" | ", "-+-") + "-+");
+            }
+            case SOURCE_EXTRACTOR -> {
+                lines.removeFirst();
+                for (int column = 0; column < kinds.size(); column++) {
+                    lines.add(
+                            column,
+                            "#   " + (column + 1) + " " + cells.getFirst().get(column) + "   Measured value");
+                }
+            }
+            case VIZIER -> {
+                lines.addAll(1, List.of(joinFields(column -> isNumeric(column) ? chooseItem("deg/ /ct") : " "), rule));
+                lines.addAll(0, List.of("#RESOURCE=yCat_1", "#Name: X/1", "#Table\tX_1_stars:", ""));
+            }
+            default -> {}
+        }
+    }
+
+    private static void addBorders(List<String> lines, String border) {
+        lines.add(1, border);
+        lines.addFirst(border);
+        lines.add(border);
+    }
+
+    private String formatCell(int row, int column) {
+        String cell = cells.get(row).get(column).replace("col1", "");
+        boolean isRowName = isWrittenByR() && cells.getFirst().get(column).equals("col1");
+        if (row > 0 && isNumeric(column) && !cell.isEmpty() && !isRowName) {
+            return layout.separator.equals(";") ? cell.replace('.', ',') : cell;
+        }
+        if (row > 0 && cell.isEmpty() && (isWrittenByR() || layout == Layout.PANDAS_TO_STRING)) {
+            return isWrittenByR() ? "NA" : "NaN";
+        }
+        boolean isQuoted = switch (layout) {
+            case R_CSV, R_CSV2, R_TABLE -> true;
+            case PANDAS_TO_STRING,
+                    ASTROPY_FIXED_WIDTH,
+                    ASTROPY_TWO_LINE,
+                    ASTROPY_RST,
+                    STILTS_TEXT,
+                    VIZIER,
+                    LEFT_ALIGNED -> false;
+            default ->
+                cell.contains(layout.separator)
+                        || cell.contains("\"")
+                        || cell.isEmpty() && layout.separator.equals(" ") && layout != Layout.PANDAS_SPACE;
+        };
+        return isQuoted
+                ? '"' + cell.replace("\"", isAnyOf(Layout.R_TABLE, Layout.STILTS_ASCII) ? "\\\"" : "\"\"") + '"'
+                : cell;
+    }
+
+    private String joinFields(IntFunction<String> formatField) {
+        return IntStream.range(0, kinds.size()).mapToObj(formatField).collect(Collectors.joining(layout.separator));
+    }
+
+    private boolean isNumeric(int column) {
+        return kinds.get(column).values.isEmpty();
+    }
+
+    private boolean isWrittenByR() {
+        return isAnyOf(Layout.R_CSV, Layout.R_CSV2, Layout.R_TABLE);
+    }
+
+    private boolean isAnyOf(Layout... layouts) {
+        return List.of(layouts).contains(layout);
+    }
+
+    /** Slashes separate {@code items}. */
+    private String chooseItem(String items) {
+        String[] choices = items.split("/", -1);
+        return choices[random.nextInt(choices.length)];
+    }
+}

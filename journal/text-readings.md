@@ -1,0 +1,37 @@
+# Text tables: agreement instead of ranking
+
+**Problem.** The reader scored one header for each delimiter and took the best, so a file with two valid readings was misread without an error, and each patch
+moved the fault to other files (K2, K3, K5, INPUT15 to INPUT18, INPUT21; see [the bytes that two tables share](bugs/ambiguous-text-files.md)).
+
+**Design.** `Dialects` and `HeaderFinder` list every consistent pair of a delimiter and a header. `ExclusionRules` removes a reading only where another shows that
+its delimiter is part of the values. If the remaining readings give different tables, the error lists them with their options. A missing rule therefore causes
+an error; under ranking it caused a misread. Fixed-width tables and R's `write.table` are dialects now, because a layout that has no reading is misread by another.
+Units from names and prose end in `?`, so that no conversion can use them.
+
+## Options
+| option | result |
+| --- | --- |
+| Field counts alone decide consistency. | Not built: all lines are also one column, and every header may be a title, so every file would be ambiguous. |
+| An extension fixes the delimiter. | Not built: Excel and R write semicolons to `.csv`. It decides only between its own delimiter and others. |
+| `id`, `name`, `ra` or `dec` in a later row proves that it is the header. | Built and removed: `param,value / name,foo / ra,1.5` lost its header. It now needs two typed columns, or a caption above it. |
+| A row with a unit is a row of units. | Built and narrowed: under a title, the name `mag` became the title's unit. |
+| Search all prose for each column's name. | 18.6 s for 3,000 columns under 3,000 comments. Searching only sentences with a unit takes 2.4 s, against 2.2 s before, with the JVM's start. |
+
+## Results
+Random tables of 1 to 6 columns were written by astropy (10 formats), pandas (8), R (5) and, for 60 tables, STILTS (2). Values had spaces, quotes and every delimiter.
+Some files got a title as well. These files also guided the rules.
+
+| | files | right | refused | misread |
+| --- | --- | --- | --- | --- |
+| ranking, as written | 10,862 | 8,450 | 2,301 | 111 |
+| agreement, as written | 10,862 | 10,721 | 139 | 2 |
+| ranking, with a title | 2,094 | 1,134 | 479 | 481 |
+| agreement, with a title | 2,094 | 1,984 | 98 | 12 |
+
+Most remaining refusals are astropy's `fixed_width` with an unquoted `|` in a value, and `commented_header` without numbers or with a second comment of as many words.
+
+`TextTablePropertyTest` imitates 23 layouts. Its first run misread 63 of 20,000 files and refused 317 ordinary ones.
+
+## What failed
+The reader was meant to shrink by half, and grew from 2,264 to about 2,800 lines. The ranking was only 30 of them. Most code decides which readings are
+implausible enough to drop, and that is needed for as long as files with titles load without options.
