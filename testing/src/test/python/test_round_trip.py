@@ -80,6 +80,16 @@ def send_request(method, path, body=None):
     return response
 
 
+def load_release(release, tables):
+    manifest = Path(f"{release}.yaml").absolute()
+    manifest.write_text(json.dumps({"release": release, "tables": tables}))
+    send_request("POST", "/admin/loads", {"manifest": str(manifest), "options": {"replication": 1}})
+    while (load := send_request("GET", f"/admin/loads/{release}").json())["state"] == "RUNNING":
+        time.sleep(0.2)
+    assert load["state"] == "STAGED", load
+    send_request("POST", f"/admin/releases/{release}/publish")
+
+
 def write_file(writer, row_count):
     warnings.simplefilter("ignore")
     table = create_table(Random(f"{SEED} {writer.name} {row_count}"), row_count)
@@ -114,13 +124,7 @@ class RoundTripTest(unittest.TestCase):
         release = f"round_trip_{SEED}"
         keys = {"kind": "partitioned", "id_column": "row_id", "ra_column": "ra", "dec_column": "dec"}
         tables = [{"name": path.name, "files": [path.name], **keys} for _, _, path in self.files]
-        manifest = Path("round_trip.yaml").absolute()
-        manifest.write_text(json.dumps({"release": release, "tables": tables}))
-        send_request("POST", "/admin/loads", {"manifest": str(manifest), "options": {"replication": 1}})
-        while (load := send_request("GET", f"/admin/loads/{release}").json())["state"] == "RUNNING":
-            time.sleep(0.2)
-        self.assertEqual(load["state"], "STAGED", load)
-        send_request("POST", f"/admin/releases/{release}/publish")
+        load_release(release, tables)
         for writer, columns, path in self.files:
             with self.subTest(file=path.name, seed=SEED):
                 self.assertEqual(find_differences(writer, columns, f"{release}.{path.name}"), [])

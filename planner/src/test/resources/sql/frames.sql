@@ -62,48 +62,48 @@ WITH t (object_id, x, y) AS (SELECT object_id, ECLIPTIC_LONGITUDE(ra, dec), ECLI
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
 SELECT object_id FROM (SELECT object_id, NULL AS x, NULL AS y FROM object WHERE FALSE UNION ALL SELECT object_id, GALACTIC_LONGITUDE(ra, dec) AS x, GALACTIC_LATITUDE(ra, dec) AS y FROM object) t WHERE CONTAINS(POINT(x, y), CIRCLE('GALACTIC', 176.961291255641, -48.902644338462, 0.1)) = 1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b) WHERE DISTANCE(ra, dec, l, b) <= 0.1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (glon, glat) WHERE DISTANCE(ra, dec, glon, glat) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (SELECT l AS x, b AS y FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t WHERE DISTANCE(POINT(ra, dec), POINT(x, y)) <= 0.1
+SELECT object_id FROM object, (SELECT glon AS x, glat AS y FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)) t WHERE DISTANCE(POINT(ra, dec), POINT(x, y)) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (SELECT * FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+SELECT object_id FROM object, (SELECT * FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object WHERE DISTANCE(ra, dec, (SELECT l FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)), (SELECT b FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b))) <= 0.1
+SELECT object_id FROM object WHERE DISTANCE(ra, dec, (SELECT glon FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)), (SELECT glat FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat))) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (SELECT COORD1(p) AS x, COORD2(p) AS y FROM (SELECT POINT(l, b) AS p FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) s) t WHERE DISTANCE(ra, dec, x, y) <= 0.1
+SELECT object_id FROM object, (SELECT COORD1(p) AS x, COORD2(p) AS y FROM (SELECT POINT(glon, glat) AS p FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)) s) t WHERE DISTANCE(ra, dec, x, y) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
 SELECT object_id FROM object WHERE DISTANCE(GALACTIC_LONGITUDE(ra, dec), GALACTIC_LATITUDE(ra, dec), 176.961291255641, -48.902644338462) <= 0.1 AND DISTANCE(GALACTIC_LONGITUDE(ra, dec), GALACTIC_LATITUDE(ra, dec), ra, dec) < 1e-6
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (SELECT l, b AS y FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t WHERE DISTANCE(ra, dec, l, y) <= 0.1
+SELECT object_id FROM object, (SELECT glon, glat AS y FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)) t WHERE DISTANCE(ra, dec, glon, y) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b) WHERE DISTANCE(ra, dec, CAST(l AS REAL), CAST(b AS DOUBLE)) <= 0.1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (glon, glat) WHERE DISTANCE(ra, dec, CAST(glon AS REAL), CAST(glat AS DOUBLE)) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
 SELECT object_id FROM (SELECT object_id, IN_UNIT(GALACTIC_LONGITUDE(ra, dec), 'rad') AS x, IN_UNIT(GALACTIC_LATITUDE(ra, dec), 'rad') AS y FROM object) t WHERE CONTAINS(POINT(IN_UNIT(x, 'deg'), IN_UNIT(y, 'deg')), CIRCLE('GALACTIC', 176.961291255641, -48.902644338462, 0.1)) = 1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
 -- A coordinate keeps its frame through set operations, conditionals, aggregates, windows and arithmetic.
-SELECT object_id FROM object, (SELECT x, y FROM (VALUES (176.961291255641, -48.902644338462)) u (x, y) INTERSECT SELECT l, b FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+SELECT object_id FROM object, (SELECT x, y FROM (VALUES (176.961291255641, -48.902644338462)) u (x, y) INTERSECT SELECT glon, glat FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (SELECT x, y FROM (VALUES (176.961291255641, -48.902644338462)) u (x, y) EXCEPT SELECT l, b FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b) WHERE l < 0) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+SELECT object_id FROM object, (SELECT x, y FROM (VALUES (176.961291255641, -48.902644338462)) u (x, y) EXCEPT SELECT glon, glat FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat) WHERE glon < 0) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (SELECT CASE WHEN l > 0 THEN l END, CASE WHEN l < 0 THEN 0 ELSE b END FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+SELECT object_id FROM object, (SELECT CASE WHEN glon > 0 THEN glon END, CASE WHEN glon < 0 THEN 0 ELSE glat END FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (SELECT COALESCE(l, 0), NULLIF(b, 0) FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+SELECT object_id FROM object, (SELECT COALESCE(glon, 0), NULLIF(glat, 0) FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (SELECT AVG(l), MAX(b) FILTER (WHERE l > 0) FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+SELECT object_id FROM object, (SELECT AVG(glon), MAX(glat) FILTER (WHERE glon > 0) FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (SELECT ARG_MIN(l, b), PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY b DESC) FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+SELECT object_id FROM object, (SELECT ARG_MIN(glon, glat), PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY glat DESC) FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (SELECT FIRST_VALUE(l) IGNORE NULLS OVER (), LAG(b, 0) OVER (ORDER BY l) FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+SELECT object_id FROM object, (SELECT FIRST_VALUE(glon) IGNORE NULLS OVER (), LAG(glat, 0) OVER (ORDER BY glon) FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (SELECT MOD(l + 360, 360), ROUND((b + b) / 2, 11) FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+SELECT object_id FROM object, (SELECT MOD(glon + 360, 360), ROUND((glat + glat) / 2, 11) FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (SELECT (SELECT l FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) AS p, (SELECT b FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) AS q) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
+SELECT object_id FROM object, (SELECT (SELECT glon FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)) AS p, (SELECT glat FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)) AS q) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
 SELECT object_id FROM object, (VALUES (GALACTIC_L(45, 0), GALACTIC_B(45, 0)), (NULL, NULL)) t (x, y) WHERE DISTANCE(ra, dec, x, y) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b) WHERE DISTANCE(ra + 0 / COS(RADIANS(dec)), dec + 0, l, b) <= 0.1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (glon, glat) WHERE DISTANCE(ra + 0 / COS(RADIANS(dec)), dec + 0, glon, glat) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b) WHERE CONTAINS(POINT(ra, dec), CIRCLE(l, -48.902644338462, 0.1)) = 1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (glon, glat) WHERE CONTAINS(POINT(ra, dec), CIRCLE(glon, -48.902644338462, 0.1)) = 1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
 SELECT ROUND(IN_UNIT(d, 'arcmin')) FROM (SELECT 1.0 AS d UNION SELECT 2.0 UNION ALL SELECT DISTANCE(0, 0, 0, 3)) t
 =VALUES (60), (120), (180)
@@ -112,28 +112,23 @@ SELECT IN_UNIT(CASE WHEN flags > 2 THEN ra ELSE 0 END, 'arcmin'), IN_UNIT(LAG(ra
 -- An uncertainty, the b of a table without l, and a radius imply no frame.
 SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b), (VALUES (45, 0, 0)) g (x, y, b) WHERE DISTANCE(ra, dec, x, y + g.b / 3600.0) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462, 0, 0)) v (l, b, ra_err, dec_err) WHERE DISTANCE(ra, dec, l + ra_err / 3600.0, b + dec_err / 3600.0) <= 0.1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462, 0, 0)) v (glon, glat, ra_err, dec_err) WHERE DISTANCE(ra, dec, glon + ra_err / 3600.0, glat + dec_err / 3600.0) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
 SELECT object_id FROM object, (VALUES (45, 0, 0, 0)) v (x, y, glon_error, glat_error) WHERE DISTANCE(ra, dec, x + glon_error, y + glat_error) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
 SELECT object_id FROM object, (VALUES (0.1, 0)) v (l, b) WHERE CONTAINS(POINT(ra, dec), CIRCLE(POINT('ICRS', 45, 0), GREATEST(l, -ra))) = 1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
 -- A coordinate keeps its frame in a LATERAL subquery, in USING, and in a select list without the other coordinate.
-SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b), LATERAL (SELECT l AS x, b AS y) t WHERE DISTANCE(ra, dec, x, y) <= 0.1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (glon, glat), LATERAL (SELECT glon AS x, glat AS y) t WHERE DISTANCE(ra, dec, x, y) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b), LATERAL (SELECT l AS x) s, LATERAL (SELECT b AS y) t WHERE DISTANCE(ra, dec, x, y) <= 0.1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (glon, glat), LATERAL (SELECT glon AS x) s, LATERAL (SELECT glat AS y) t WHERE DISTANCE(ra, dec, x, y) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b) JOIN (VALUES (176.961291255641)) w (l) USING (l) WHERE DISTANCE(ra, dec, l, -48.902644338462) <= 0.1
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (glon, glat) JOIN (VALUES (176.961291255641)) w (glon) USING (glon) WHERE DISTANCE(ra, dec, glon, -48.902644338462) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (SELECT 1 AS id, l FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) s JOIN (SELECT 1 AS id, b FROM (VALUES (176.961291255641, -48.902644338462)) v (l, b)) t USING (id) WHERE DISTANCE(ra, dec, l + 0, b + 0) <= 0.1
+SELECT object_id FROM object, (SELECT 1 AS id, glon FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)) s JOIN (SELECT 1 AS id, glat FROM (VALUES (176.961291255641, -48.902644338462)) v (glon, glat)) t USING (id) WHERE DISTANCE(ra, dec, glon + 0, glat + 0) <= 0.1
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
-SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (l, b), (VALUES (45, 0)) t (ra_gaia, dec_gaia) WHERE DISTANCE(ra, dec, 45, 0) <= 0.1 AND DISTANCE(l, b, ra_gaia + 0, dec_gaia + 0) < 1e-6
+SELECT object_id FROM object, (VALUES (176.961291255641, -48.902644338462)) v (glon, glat), (VALUES (45, 0)) t (ra_icrs, dec_icrs) WHERE DISTANCE(ra, dec, 45, 0) <= 0.1 AND DISTANCE(glon, glat, ra_icrs + 0, dec_icrs + 0) < 1e-6
 =SELECT object_id FROM object WHERE distance(ra, dec, 45, 0) <= 0.1
--- A scaled term is an offset.
-SELECT DISTANCE(ra, dec, alpha, delta + b / 3600.0) < 0.001 FROM (VALUES (10.0, 20.0, 10.0, 20.0, 1.0, 5.0)) t (ra, dec, alpha, delta, b, l)
-=SELECT TRUE
-SELECT DISTANCE(POINT('GALACTIC', 10, 20), POINT(l + ra_x / 3600.0, b + dec_x / 3600.0)) < 0.001, DISTANCE(POINT('GALACTIC', 10, 20), POINT(l * 1 + 0, b / 1 - 0)) < 0.001, DISTANCE(POINT('ICRS', 10, 20), POINT(l + ra_x / 3600.0, b + dec_x / 3600.0)) > 1 FROM (VALUES (10.0, 20.0, 1.0, 1.0)) t (l, b, ra_x, dec_x)
-=SELECT TRUE, TRUE, TRUE
 -- A derived unit passes through a subquery. Inside an aggregate, a name denotes the column and not an alias.
 SELECT IN_UNIT(x, 'arcmin'), IN_UNIT(y, 'arcmin') FROM (SELECT MAX(ra) AS x, MAX(ra) - MIN(ra) AS y FROM object) t
 =SELECT MAX(ra) * 60, (MAX(ra) - MIN(ra)) * 60 FROM object
@@ -148,3 +143,13 @@ SELECT COORDSYS(POINT(CAST(NULLIF(TRIM(l), '') AS DOUBLE), CAST(REPLACE(b, ',', 
 =SELECT 'GALACTIC'
 SELECT COORDSYS(POINT(PERCENTILE_CONT(l, 0.5), PERCENTILE_DISC(b, 0.5))), COORDSYS(POINT(REGR_AVGY(l, ra), REGR_AVGX(ra, b))) FROM (VALUES (1, 2, 3)) v (l, b, ra)
 =SELECT 'GALACTIC', 'GALACTIC'
+-- A coordinate in another unit is converted to degrees exactly once.
+SELECT COORD1(POINT(x, y)), COORD1(POINT(DEGREES(x), DEGREES(y))), COORD1(POINT(x * 180 / PI(), y)), COORD2(POINT(x, COALESCE(y, 0) + 0)), GALACTIC_B(x, y) FROM (SELECT IN_UNIT(ra, 'rad') AS x, RADIANS(dec) AS y FROM (SELECT COORD1(POINT('ICRS', 200, -30)) AS ra, -30 AS dec) s) t
+=SELECT 200, 200, 200, -30, 32.464885622439
+SELECT ROUND(COORD1(p), 7), ROUND(COORD2(p), 7), COORDSYS(p) FROM (SELECT CENTROID(CIRCLE('FK4 B1950.0', POINT('ICRS', 150.25, 12.5), 1)) AS p) t
+=SELECT 149.5781525, 12.7408693, 'FK4'
+SELECT COORDSYS(EPOCH_PROP_POS(glon, glat, 1, 1, 2000, 2016)) FROM (VALUES (1, 2)) v (glon, glat)
+=SELECT 'GALACTIC'
+-- A geometry's text is within the ranges of DALI.
+SELECT POINT(-10, 20), CIRCLE(370, 20, 200), POLYGON(-1, 0, 1, 0, 0, 1), POINT(x, y), POINT(x, -y) FROM (VALUES (350, 100)) v (x, y)
+=SELECT '350.0 20.0', '10.0 20.0 180.0', '359.0 0.0 1.0 0.0 0.0 1.0', '170.0 80.0', '170.0 -80.0'

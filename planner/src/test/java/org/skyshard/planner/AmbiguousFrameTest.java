@@ -38,6 +38,13 @@ class AmbiguousFrameTest {
         x + ra_x | y + dec_x | POINT(l + dx, b + dy)
         l + ra_x | b + dec_x | POINT(ra, dec)
         ra | b | POINT(ra, dec)
+        l | b | POINT(ra, dec)
+        l | b | POINT('ICRS', 1, 2)
+        l | b + dy | POINT(ra, dec)
+        l + dx / 3600 | b - 0.001 * dy | POINT(ra, dec)
+        TRUNC(l, 2) | TRUNC(b, 2) | POINT(ra, dec)
+        ABS(l) | ABS(b) | POINT(ra, dec)
+        x | y + b * COS(dx) / 3600 | POINT(ra, dec)
         FLOOR(l * 100) / 100 + dx / 2 | FLOOR(b * 100) / 100 + dy / 2 | POINT(ra, dec)
         DEGREES(ATAN2(SIN(RADIANS(l)), COS(RADIANS(l)))) | DEGREES(ASIN(SIN(RADIANS(b)))) | POINT(ra, dec)
         COORD1(POINT(x, y + b)) | COORD2(POINT(x, y + b)) | POINT(ra, dec)
@@ -55,16 +62,12 @@ class AmbiguousFrameTest {
         x | y + b | POINT(1, 2) | ICRS | POINT('ICRS', 1, 2)
         l + dx | b + dy | POINT(l, b) | GALACTIC |
         l + dx | b + dy | POINT(l - dx, b - dy) | GALACTIC | POINT('GALACTIC', l - dx, b - dy)
-        l | b + dy | POINT(ra, dec) | GALACTIC |
-        l + dx / 3600 | b - 0.001 * dy | POINT(ra, dec) | GALACTIC |
-        TRUNC(l, 2) | TRUNC(b, 2) | POINT(ra, dec) | GALACTIC |
-        ABS(l) | ABS(b) | POINT(ra, dec) | GALACTIC |
         ra | dec + b | POINT('GALACTIC', 1, 2) | ICRS |
-        ra | y + b | POINT(l, b) | ICRS |
+        ra | y + b | POINT('GALACTIC', l, b) | ICRS |
+        l | b | POINT('GALACTIC', 1, 2) | GALACTIC |
         ra + dx | dec + b | POINT(ra, dec) | ICRS |
         ra + dx | dec + dy | POINT('GALACTIC', 1, 2) | ICRS |
         x + ra_x | y + dec_x | POINT(ra, dec) | ICRS |
-        x | y + b * COS(dx) / 3600 | POINT(ra, dec) | ICRS |
         GALACTIC_L(ra, dec) + dx | GALACTIC_B(ra, dec) + dy | POINT(ra, dec) | GALACTIC |
         """)
     void answersIfEveryPossibleSystemGivesOneResult(

@@ -370,9 +370,7 @@ class PlanShapeTest implements PlanningContext {
                 .columns();
 
         assertThat(columns).extracting(ColumnSchema::name).containsExactly("l", "b", "l_2", "b_2", "B");
-        assertThat(columns)
-                .extracting(ColumnSchema::ucd)
-                .containsExactly("", "", "pos.galactic.lon", "pos.galactic.lat", "");
+        assertThat(columns).extracting(ColumnSchema::ucd).containsExactly("", "", "pos.galactic", "pos.galactic", "");
     }
 
     @Test

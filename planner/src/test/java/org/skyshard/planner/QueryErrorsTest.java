@@ -132,9 +132,12 @@ class QueryErrorsTest {
             SELECT CONTAINS(ra, CIRCLE(1, 2, 3)) FROM object | line 1, column 17: CONTAINS needs a POINT, CIRCLE, BOX or POLYGON
             SELECT CONTAINS(POINT(ra, dec), CIRCLE(20, 120, 3)) FROM object | line 1, column 33: CIRCLE has declination 120.0
             SELECT POLYGON(1, 2, 3, 4) | POLYGON takes three or more vertices
-            SELECT POINT('FK4', 1, 2) | unsupported coordinate system 'FK4'
-            SELECT CIRCLE('FK5 J1975', 1, 2, 3) | unsupported coordinate system 'FK5 J1975'
-            SELECT REGION('CIRCLE ECLIPTIC B1950.0 1 2 3') | unsupported coordinate system 'ECLIPTIC B1950.0'
+            SELECT POINT(2 * RADIANS(ra), dec) FROM object | POINT cannot convert a coordinate to degrees
+            SELECT POINT(x, 0) FROM (SELECT ra AS x FROM object UNION SELECT RADIANS(ra) FROM object) t | cannot convert the coordinate x to degrees
+            SELECT GALACTIC_L(ra1950, de1950) FROM (VALUES (1, 2)) v (ra1950, de1950) | its columns suggest FK4 but do not declare it
+            SELECT POINT('GCRS', 1, 2) | unsupported coordinate system 'GCRS'
+            SELECT CIRCLE('FK5 1975J', 1, 2, 3) | unsupported coordinate system 'FK5 1975J'
+            SELECT REGION('CIRCLE GALACTIC B1950.0 1 2 3') | unsupported coordinate system 'GALACTIC B1950.0'
             SELECT BOX('ICRS GEOCENTER CARTESIAN2', 1, 2, 3, 4) | unsupported coordinate system
             SELECT POINT(class, ra, dec) FROM object | the coordinate system of POINT must be a constant
             SELECT POINT('GALACTIC', x, dec) FROM (SELECT ra AS x, dec FROM object) t | GALACTIC for the ICRS columns x and dec

@@ -8,6 +8,7 @@ import org.skyshard.common.DataType;
  *
  * @param uploaded true if it comes from an upload, and so need not have the datatype that TAP_SCHEMA publishes for text
  * @param geometryType the shape, if this result column is the text form of a geometry
+ * @param coordinate the attribute, or null if {@code ucd} and {@code unit} give it; see {@link #getCoordinate}
  */
 public record ColumnSchema(
         String name,
@@ -16,9 +17,10 @@ public record ColumnSchema(
         String ucd,
         String description,
         boolean uploaded,
-        @Nullable GeometryType geometryType) {
+        @Nullable GeometryType geometryType,
+        @Nullable Coordinate coordinate) {
     public ColumnSchema(String name, DataType type, String unit, String ucd, String description, boolean uploaded) {
-        this(name, type, unit, ucd, description, uploaded, null);
+        this(name, type, unit, ucd, description, uploaded, null, null);
     }
 
     public ColumnSchema(String name, DataType type, String unit, String ucd, String description) {
@@ -30,10 +32,34 @@ public record ColumnSchema(
     }
 
     public ColumnSchema markUploaded() {
-        return new ColumnSchema(name, type, unit, ucd, description, true);
+        return new ColumnSchema(name, type, unit, ucd, description, true, null, coordinate);
     }
 
     public ColumnSchema withGeometryType(@Nullable GeometryType newType) {
-        return new ColumnSchema(name, type, unit, ucd, description, uploaded, newType);
+        return new ColumnSchema(name, type, unit, ucd, description, uploaded, newType, coordinate);
+    }
+
+    public Coordinate getCoordinate() {
+        return coordinate != null ? coordinate : Coordinate.fromAnnotations(ucd, unit);
+    }
+
+    public ColumnSchema withCoordinate(@Nullable Coordinate newCoordinate) {
+        return new ColumnSchema(name, type, unit, ucd, description, uploaded, geometryType, newCoordinate);
+    }
+
+    public ColumnSchema withName(String newName) {
+        return new ColumnSchema(newName, type, unit, ucd, description, uploaded, geometryType, coordinate);
+    }
+
+    public ColumnSchema withType(DataType newType) {
+        return new ColumnSchema(name, newType, unit, ucd, description, uploaded, geometryType, coordinate);
+    }
+
+    public ColumnSchema withAnnotations(String newUnit, String newUcd, String newDescription) {
+        return new ColumnSchema(name, type, newUnit, newUcd, newDescription, uploaded, geometryType, coordinate);
+    }
+
+    public boolean isPositionSource() {
+        return coordinate != null && coordinate.evidence() == Coordinate.Evidence.POSITION_SOURCE;
     }
 }

@@ -1,5 +1,6 @@
 package org.skyshard.common.schema;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -138,5 +139,15 @@ public record TableSchema(
                 parent,
                 0,
                 List.of());
+    }
+
+    /** Returns the indexes of the longitude and the latitude that the load converted to the position columns; empty if it did not. */
+    public List<Integer> findPositionSources() {
+        return IntStream.range(0, columns.size())
+                .filter(index -> columns.get(index).isPositionSource())
+                .boxed()
+                .sorted(Comparator.comparing(
+                        index -> columns.get(index).getCoordinate().axis()))
+                .toList();
     }
 }

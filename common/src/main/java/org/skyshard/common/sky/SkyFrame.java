@@ -1,51 +1,82 @@
 package org.skyshard.common.sky;
 
-/** A celestial coordinate frame. Its axes are ICRS unit vectors, and equal those of the astropy frame that is named. */
-@SuppressWarnings("ImmutableEnumChecker") // Vector3 is a record of doubles.
-public enum SkyFrame {
-    ICRS(new Vector3(1, 0, 0), new Vector3(0, 1, 0), new Vector3(0, 0, 1)),
-    /** {@code FK5} at the equinox J2000, which is within 32 milliarcseconds of ICRS. */
-    FK5(
-            new Vector3(0.9999999999999928, -1.1102233282139344e-07, -4.4118044877913306e-08),
-            new Vector3(1.1102233723050045e-07, 0.9999999999999891, 9.647792236864428e-08),
-            new Vector3(4.41180342697633e-08, -9.64779275195813e-08, 0.9999999999999943)),
-    /** {@code Galactic}. */
-    GALACTIC(
-            new Vector3(-0.05487565771259163, -0.8734370519556159, -0.48383507361671546),
-            new Vector3(0.4941094371927268, -0.4448297212232952, 0.7469821839866676),
-            new Vector3(-0.8676661375596576, -0.19807633727300053, 0.4559838136873016)),
-    /** {@code BarycentricMeanEcliptic} at the equinox J2000. */
-    ECLIPTIC(
-            new Vector3(0.9999999999999942, -7.078368958079222e-08, 8.056213983565801e-08),
-            new Vector3(3.2897004077419646e-08, 0.9174821299149585, 0.3977769994440478),
-            new Vector3(-1.0207044725484357e-07, -0.39777699944404304, 0.9174821299149556));
+import org.jspecify.annotations.Nullable;
 
-    private final Vector3 xAxis;
-    private final Vector3 yAxis;
-    private final Vector3 zAxis;
+/** A celestial frame that positions can be converted from and to. ECLIPTIC is astropy's {@code BarycentricMeanEcliptic}. */
+public final class SkyFrame {
+    public static final SkyFrame ICRS = valueOf("ICRS");
+    public static final SkyFrame GALACTIC = valueOf("GALACTIC");
+    public static final SkyFrame ECLIPTIC = valueOf("ECLIPTIC");
 
-    SkyFrame(Vector3 xAxis, Vector3 yAxis, Vector3 zAxis) {
-        this.xAxis = xAxis;
-        this.yAxis = yAxis;
-        this.zAxis = zAxis;
+    public static final String SYSTEM_NAMES = "ICRS, FK5, FK4, GALACTIC, SUPERGALACTIC or ECLIPTIC";
+
+    private final FrameName name;
+    private final Matrix3 axes;
+    private final @Nullable Vector3 aberration;
+
+    private SkyFrame(FrameName name, Matrix3 axes) {
+        this.name = name;
+        this.axes = axes;
+        aberration = name.system().equals("FK4") ? FrameAxes.computeEllipticAberration(name.equinox()) : null;
+    }
+
+    /** Returns null if the frame cannot be converted. */
+    public static @Nullable SkyFrame findFrame(FrameName name) {
+        Matrix3 axes = switch (name.system()) {
+            case "ICRS" -> Matrix3.IDENTITY;
+            case "GALACTIC" -> FrameAxes.GALACTIC;
+            case "SUPERGALACTIC" -> FrameAxes.SUPERGALACTIC;
+            case "FK5" -> FrameAxes.computeFk5(name.equinox());
+            case "ECLIPTIC" -> FrameAxes.computeEcliptic(name.equinox());
+            case "FK4", "FK4-NO-E" -> FrameAxes.computeFk4(name.equinox(), name.epoch());
+            default -> null;
+        };
+        return axes == null ? null : new SkyFrame(name, axes);
+    }
+
+    /** Reads the result of {@link #toString}. */
+    public static SkyFrame valueOf(String name) {
+        SkyFrame frame = findFrame(FrameName.parse(name));
+        if (frame == null) {
+            throw new IllegalArgumentException("unsupported frame: " + name);
+        }
+        return frame;
+    }
+
+    public FrameName getName() {
+        return name;
     }
 
     /** Returns this frame's longitude, in [0, 360), of a position in {@code source}; NaN if it is not finite. */
     public double getLongitude(SkyFrame source, double longitude, double latitude) {
-        return rotateFrom(source, longitude, latitude).getLongitude();
+        return convertVector(source, longitude, latitude).getLongitude();
     }
 
     /** Returns this frame's latitude, in [-90, 90], of a position in {@code source}; NaN if it is not finite. */
     public double getLatitude(SkyFrame source, double longitude, double latitude) {
-        return rotateFrom(source, longitude, latitude).getLatitude();
+        return convertVector(source, longitude, latitude).getLatitude();
     }
 
-    private Vector3 rotateFrom(SkyFrame source, double longitude, double latitude) {
+    /** The result is not normalized. The aberration is 1.7e-6 radians, so its second order is below a microarcsecond. */
+    private Vector3 convertVector(SkyFrame source, double longitude, double latitude) {
         Vector3 position = Vector3.fromPosition(longitude, latitude);
-        Vector3 icrs = source.xAxis
-                .scale(position.x())
-                .add(source.yAxis.scale(position.y()))
-                .add(source.zAxis.scale(position.z()));
-        return new Vector3(xAxis.dot(icrs), yAxis.dot(icrs), zAxis.dot(icrs));
+        Vector3 converted = axes.apply(source.axes.applyTransposed(
+                source.aberration == null ? position : position.subtract(source.aberration)));
+        return aberration == null ? converted : converted.add(aberration);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof SkyFrame frame && name.equals(frame.name);
+    }
+
+    @Override
+    public int hashCode() {
+        return name.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return name.toString();
     }
 }

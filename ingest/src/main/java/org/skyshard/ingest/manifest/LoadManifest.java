@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.sky.FrameName;
 import org.skyshard.ingest.reader.input.TableFile;
 
 /**
@@ -66,7 +67,15 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
             @Nullable DataType type,
             @Nullable String unit,
             @Nullable String ucd,
-            @Nullable String description) {}
+            @Nullable String description,
+            @Nullable FrameName frame) {
+        /** Omits an absent frame, for the reason that {@link Table#toString} gives. */
+        @Override
+        public String toString() {
+            return "Column[name=%s, type=%s, unit=%s, ucd=%s, description=%s%s]"
+                    .formatted(name, type, unit, ucd, description, frame == null ? "" : ", frame=" + frame);
+        }
+    }
 
     private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}");
 

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.SkyFrame;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.Yaml;
 
@@ -72,6 +74,10 @@ public final class ManifestFormatter {
         entry.put("type", column.type().name());
         entry.put("unit", column.unit());
         entry.put("ucd", column.ucd());
+        Coordinate coordinate = column.coordinate();
+        if (coordinate != null && coordinate.isDeclared() && SkyFrame.findFrame(coordinate.frame()) != null) {
+            entry.put("frame", coordinate.frame().toString());
+        }
         entry.put("description", column.description());
         entry.values().removeIf(""::equals);
         return entry;

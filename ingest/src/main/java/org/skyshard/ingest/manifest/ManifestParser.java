@@ -50,7 +50,7 @@ public final class ManifestParser {
             "dec_column",
             "order_by",
             "columns");
-    private static final List<String> COLUMN_KEYS = List.of("name", "type", "unit", "ucd", "description");
+    private static final List<String> COLUMN_KEYS = List.of("name", "type", "unit", "ucd", "description", "frame");
     private static final List<TableKind> KINDS = List.of(TableKind.PARTITIONED, TableKind.CHILD, TableKind.REPLICATED);
     private static final List<DataType> TYPES = Arrays.stream(DataType.values())
             .filter(type -> type != DataType.BINARY)
@@ -259,12 +259,14 @@ public final class ManifestParser {
     private LoadManifest.Column parseColumn(Node node) {
         YamlMapping column = new YamlMapping(fileName, node, "a column", COLUMN_KEYS);
         ManifestValue type = column.findScalar("type");
+        ManifestValue frame = column.findScalar("frame");
         return new LoadManifest.Column(
                 column.getScalar("name"),
                 type == null ? null : parseType(type),
                 column.findText("unit"),
                 column.findText("ucd"),
-                column.findText("description"));
+                column.findText("description"),
+                frame == null ? null : PositionColumns.parseFrame(frame));
     }
 
     private static DataType parseType(ManifestValue value) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.AngleUnit;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
@@ -36,6 +37,7 @@ public final class SchemaResolver {
     private final Set<Integer> untypedColumns;
     private final Set<Integer> overriddenColumns = new HashSet<>();
     private final Set<Integer> declaredUnitColumns = new HashSet<>();
+    private final Set<Integer> declaredFrameColumns = new HashSet<>();
 
     /** By column index, the first unit that a file declares. */
     private final Map<Integer, String> fileUnits = new HashMap<>();
@@ -54,6 +56,7 @@ public final class SchemaResolver {
             if (mergedLayouts.add(layouts.get(file))) {
                 mergeFile(table.files().get(file), layouts.get(file));
                 checkUnits(table.files().get(file), layouts.get(file));
+                checkFrames(table.files().get(file), layouts.get(file), layouts.getFirst());
             }
         }
         layouts.forEach(this::checkTypeErrors);
@@ -150,14 +153,15 @@ public final class SchemaResolver {
         if (override.unit() != null) {
             declaredUnitColumns.add(index);
         }
-        columns.set(
-                index,
-                new ColumnSchema(
-                        column.name(),
-                        Objects.requireNonNullElse(override.type(), column.type()),
+        if (override.frame() != null) {
+            declaredFrameColumns.add(index);
+        }
+        ColumnSchema overridden = column.withType(Objects.requireNonNullElse(override.type(), column.type()))
+                .withAnnotations(
                         Objects.requireNonNullElse(override.unit(), column.unit()),
                         Objects.requireNonNullElse(override.ucd(), column.ucd()),
-                        Objects.requireNonNullElse(override.description(), column.description())));
+                        Objects.requireNonNullElse(override.description(), column.description()));
+        columns.set(index, PositionColumns.overrideCoordinate(overridden, override));
     }
 
     private void mergeFile(TableFile file, FileLayout layout) {
@@ -191,18 +195,29 @@ public final class SchemaResolver {
         }
     }
 
+    private void checkFrames(TableFile file, FileLayout layout, FileLayout firstLayout) {
+        for (ColumnSchema column : layout.columns()) {
+            int index = ColumnNames.find(names, column.name());
+            if (!declaredFrameColumns.contains(index)) {
+                PositionColumns.checkSameFrame(
+                        file, column, firstLayout.columns().get(index));
+            }
+        }
+    }
+
     /** Values are never converted between units. A unit in the manifest replaces those of the files. */
     private void checkUnits(TableFile file, FileLayout layout) {
         List<Integer> coordinates = List.of(findColumn(table.raColumn()), findColumn(table.decColumn()));
         for (ColumnSchema column : layout.columns()) {
-            String unit = column.unit();
-            int index = Units.isSpecified(unit) ? ColumnNames.find(names, column.name()) : -1;
-            if (index < 0 || declaredUnitColumns.contains(index)) {
+            int index = ColumnNames.find(names, column.name());
+            String unit =
+                    AngleUnit.isSpecified(column.unit()) ? column.unit() : coordinates.contains(index) ? "deg" : "";
+            if (unit.isEmpty() || declaredUnitColumns.contains(index)) {
                 continue;
             }
-            if (coordinates.contains(index) && !Units.isDegrees(unit)) {
-                throw file.createError(describeCoordinateUnit(column)
-                        + "; convert it or, if the values are degrees, declare its unit as deg in the manifest");
+            if (coordinates.contains(index) && AngleUnit.parse(unit) == AngleUnit.UNKNOWN) {
+                throw file.createError(
+                        describeCoordinateUnit(column) + "; convert it, or declare its unit in the manifest");
             }
             String previous = fileUnits.computeIfAbsent(index, _ -> unit);
             if (!Units.isSameUnit(previous, unit)) {
@@ -214,7 +229,8 @@ public final class SchemaResolver {
     }
 
     private static String describeCoordinateUnit(ColumnSchema column) {
-        return "the coordinate '" + column.name() + "' has the unit " + column.unit() + ", but must be in degrees";
+        return "the coordinate '" + column.name() + "' has the unit " + column.unit()
+                + ", but must be in degrees (deg), rad, hourangle, arcmin, arcsec or mas";
     }
 
     /** Gives this table's ID and its children's parent IDs comparable types: all integers, or all VARCHAR. */
@@ -274,7 +290,7 @@ public final class SchemaResolver {
             }
             setType(column, DataType.DOUBLE);
         }
-        if (Units.isSpecified(schema.unit()) && !Units.isDegrees(schema.unit())) {
+        if (AngleUnit.parse(schema.unit()) == AngleUnit.UNKNOWN) {
             throw name.createError(describeCoordinateUnit(schema));
         }
         return column;
@@ -306,6 +322,11 @@ public final class SchemaResolver {
                 && (raColumn == decColumn || raColumn == idColumn || decColumn == idColumn)) {
             throw table.name()
                     .createError("the ID, ra and dec of table " + table.name().text() + " must be different columns");
+        }
+        if (table.raColumn() != null) {
+            PositionColumns position = PositionColumns.resolvePosition(columns, raColumn, decColumn, table.raColumn());
+            raColumn = position.raColumn();
+            decColumn = position.decColumn();
         }
         applyDefaults(idColumn, "", table.kind() == TableKind.CHILD ? "meta.id.parent" : "meta.id;meta.main");
         applyDefaults(raColumn, "deg", "pos.eq.ra;meta.main");
@@ -343,9 +364,7 @@ public final class SchemaResolver {
             ColumnSchema column = columns.get(index);
             columns.set(
                     index,
-                    new ColumnSchema(
-                            column.name(),
-                            column.type(),
+                    column.withAnnotations(
                             column.unit().isEmpty() ? unit : column.unit(),
                             column.ucd().isEmpty() ? ucd : column.ucd(),
                             column.description()));
@@ -370,6 +389,6 @@ public final class SchemaResolver {
 
     private void setType(int index, DataType type) {
         ColumnSchema column = columns.get(index);
-        columns.set(index, new ColumnSchema(column.name(), type, column.unit(), column.ucd(), column.description()));
+        columns.set(index, column.withType(type));
     }
 }

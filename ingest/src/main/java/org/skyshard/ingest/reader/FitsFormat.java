@@ -14,6 +14,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.ingest.reader.column.AstropyMasks;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.column.RowCollector;
+import org.skyshard.ingest.reader.frame.FitsFrames;
 import org.skyshard.ingest.reader.input.DateOrder;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
@@ -34,7 +35,7 @@ final class FitsFormat implements TableFormat {
 
     static TableFormat detectFormat(TableFile file) throws IOException {
         FitsTable table = FitsExtensions.findFirstTable(file);
-        return table.isBinary() ? new FitsFormat(table) : new FitsAsciiFormat();
+        return table.isBinary() ? new FitsFormat(table) : new FitsAsciiFormat(table);
     }
 
     @Override
@@ -65,7 +66,11 @@ final class FitsFormat implements TableFormat {
             firstRow += table.rowCount();
         }
         return new FileLayout(
-                findMasks(firstTable, firstTable.describeColumns()).getDataColumns(),
+                FitsFrames.annotateColumns(
+                        file,
+                        firstTable.header(),
+                        firstTable.dataOffset(),
+                        findMasks(firstTable, firstTable.describeColumns()).getDataColumns()),
                 Set.of(),
                 file.isCompressed() && splits.size() > 1 ? List.of(createWholeSplit(firstRow)) : splits);
     }

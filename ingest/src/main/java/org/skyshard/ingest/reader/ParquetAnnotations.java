@@ -32,8 +32,7 @@ final class ParquetAnnotations {
         return columns.stream()
                 .map(column -> {
                     ColumnSchema source = annotations.getOrDefault(column.name(), column);
-                    return new ColumnSchema(
-                            column.name(), column.type(), source.unit(), source.ucd(), source.description());
+                    return source.withType(column.type());
                 })
                 .toList();
     }

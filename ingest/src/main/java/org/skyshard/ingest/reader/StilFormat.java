@@ -31,6 +31,9 @@ abstract sealed class StilFormat implements TableFormat permits FitsAsciiFormat,
     /** Passes the file's table to the sink. */
     abstract void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException;
 
+    /** Returns {@code columns} with their frames. It is called when {@link #streamTable} passes the metadata to its sink. */
+    abstract List<ColumnSchema> declareFrames(TableFile file, List<ColumnSchema> columns);
+
     @Override
     public final FileLayout inspect(TableFile file) throws IOException {
         List<ColumnSchema> columns = new ArrayList<>();
@@ -97,9 +100,11 @@ abstract sealed class StilFormat implements TableFormat permits FitsAsciiFormat,
             @Override
             public void acceptMetadata(StarTable table) {
                 expectedRowCount = table.getRowCount();
-                visitor = createVisitor.apply(IntStream.range(0, table.getColumnCount())
-                        .mapToObj(index -> describeColumn(table.getColumnInfo(index), index))
-                        .toList());
+                visitor = createVisitor.apply(declareFrames(
+                        file,
+                        IntStream.range(0, table.getColumnCount())
+                                .mapToObj(index -> describeColumn(table.getColumnInfo(index), index))
+                                .toList()));
             }
 
             @Override

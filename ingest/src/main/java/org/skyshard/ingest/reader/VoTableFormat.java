@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.ingest.reader.frame.VoTableFrames;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.xml.sax.Attributes;
 import org.xml.sax.InputSource;
@@ -40,12 +42,19 @@ final class VoTableFormat extends StilFormat {
         return isTruncatedResult;
     }
 
+    private final VoTableFrames frames = new VoTableFrames();
+
+    @Override
+    List<ColumnSchema> declareFrames(TableFile file, List<ColumnSchema> columns) {
+        return frames.annotateColumns(columns);
+    }
+
     @Override
     void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException {
-        if (!parseDocument(stream, new FirstTableFilter(file, sink, false))) {
+        if (!parseDocument(stream, new FirstTableFilter(file, sink, frames, false))) {
             // Astropy writes a table without rows as a TABLE without DATA.
             try (InputStream secondPass = file.openStream()) {
-                if (!parseDocument(secondPass, new FirstTableFilter(file, sink, true))) {
+                if (!parseDocument(secondPass, new FirstTableFilter(file, sink, frames, true))) {
                     throw file.createError("the XML document has no VOTable TABLE");
                 }
             }
@@ -118,6 +127,7 @@ final class VoTableFormat extends StilFormat {
     private static final class FirstTableFilter extends XMLFilterImpl implements TableHandler {
         private final TableFile file;
         private final TableSink sink;
+        private final VoTableFrames frames;
         private final StringBuilder cell = new StringBuilder();
         private final List<String> cells = new ArrayList<>();
         private final boolean addsEmptyData;
@@ -161,7 +171,8 @@ final class VoTableFormat extends StilFormat {
         private int tableCount;
         private long rowCount;
 
-        FirstTableFilter(TableFile file, TableSink sink, boolean addsEmptyData) {
+        FirstTableFilter(TableFile file, TableSink sink, VoTableFrames frames, boolean addsEmptyData) {
+            this.frames = frames;
             this.addsEmptyData = addsEmptyData;
             this.file = file;
             this.sink = sink;
@@ -177,6 +188,7 @@ final class VoTableFormat extends StilFormat {
             if (localName.equals("STREAM") && attributes.getValue("href") != null) {
                 throw file.createError("a STREAM with an href is not read; put the data in the VOTable");
             }
+            frames.addElement(localName, attributes);
             switch (localName) {
                 case "INFO" -> checkStatus(attributes);
                 case "TABLE" -> declareTable(attributes);
@@ -369,6 +381,7 @@ final class VoTableFormat extends StilFormat {
                 declaredRowCount = table.getRowCount();
                 if (!hasTable) {
                     schemaDeclaration = declaration;
+                    frames.selectFields(declaration.fields());
                     sink.acceptMetadata(table);
                 }
                 hasTable = true;

@@ -1,7 +1,9 @@
 package org.skyshard.ingest.unit;
 
+import java.util.List;
 import java.util.Objects;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
@@ -28,13 +30,18 @@ final class InputReader {
     }
 
     /** {@code table} is the unit's table, or a projection of it. */
-    static void readRows(UnitRequest unit, TableSchema table, ExecutionContext context, RowConsumer consumer) {
+    static void readRows(
+            LoadPhase phase, UnitRequest unit, TableSchema table, ExecutionContext context, RowConsumer consumer) {
+        PositionConverter converter = PositionConverter.findConverter(phase.getTable(unit.getTable()), table);
+        List<ColumnSchema> fileColumns = converter == null ? table.columns() : converter.getFileColumns();
         long unitRow = 0;
         for (InputSplit split : unit.getSplitsList()) {
             InputReader reader = new InputReader(table, split);
             long fileSource = InputSplits.getSource(unit.getUnit(), unitRow) - split.getFirstRow();
-            ColumnGroups.readSplit(split, table.columns(), context, rows -> {
+            ColumnGroups.readSplit(split, fileColumns, context, fileRows -> {
                 context.checkCancelled();
+                Batch rows =
+                        converter == null ? fileRows : converter.convertRows(fileRows, reader.file, reader.fileRow);
                 reader.validateRows(rows);
                 consumer.acceptRows(fileSource + reader.fileRow, rows);
                 reader.fileRow += rows.rowCount();

@@ -48,7 +48,7 @@ final class KeyReader {
         List<DataType> types = List.of(keys.columns().getFirst().type(), DataType.BIGINT, DataType.BIGINT);
         try (RowPartitioner partitioner =
                 phase.createPartitioner(types, InputSplits.countRows(unit), output, context)) {
-            InputReader.readRows(unit, keys, context, (firstSource, rows) -> {
+            InputReader.readRows(phase, unit, keys, context, (firstSource, rows) -> {
                 Batch keyRows = keys.kind() == TableKind.PARTITIONED
                         ? createParentKeys(firstSource, rows)
                         : createChildKeys(firstSource, rows);

@@ -58,7 +58,7 @@ record Positions(@Nullable ColumnVector ras, @Nullable ColumnVector decs) {
         }
     }
 
-    private static double getValue(@Nullable ColumnVector column, int row) {
+    static double getValue(@Nullable ColumnVector column, int row) {
         return column instanceof DoubleColumn(double[] values)
                 ? values[row]
                 : column instanceof FloatColumn(float[] values) ? values[row] : Double.NaN;

@@ -42,11 +42,12 @@ final class RowRouter {
         try (RowPartitioner partitioner = phase.createPartitioner(
                 ColumnTypes.getTypes(table.columns()), InputSplits.countRows(unit), output, context)) {
             if (table.kind() == TableKind.PARTITIONED) {
-                InputReader.readRows(unit, table, context, (_, rows) -> routeParents(rows, partitioner));
+                InputReader.readRows(phase, unit, table, context, (_, rows) -> routeParents(rows, partitioner));
             } else {
                 try (Arena arena = Arena.ofConfined()) {
                     ParentChunks parents = new ParentChunks(phase, unit, context, arena);
                     InputReader.readRows(
+                            phase,
                             unit,
                             table,
                             context,

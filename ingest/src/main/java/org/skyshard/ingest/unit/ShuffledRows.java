@@ -79,7 +79,8 @@ record ShuffledRows(LoadPhase phase, ExecutionContext context) implements RowSou
     public <T> T readReplicatedTable(UnitRequest unit, Function<BatchSource, T> reader) {
         // File readers push rows and the writer pulls them, so the rows pass through a spill file.
         try (SpillFile spill = new SpillFile(context)) {
-            InputReader.readRows(unit, phase.getTable(unit.getTable()), context, (_, rows) -> spill.append(rows));
+            InputReader.readRows(
+                    phase, unit, phase.getTable(unit.getTable()), context, (_, rows) -> spill.append(rows));
             try (BatchSource rows = spill.openReader()) {
                 return reader.apply(rows);
             }

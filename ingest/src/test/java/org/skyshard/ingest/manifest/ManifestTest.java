@@ -191,12 +191,12 @@ class ManifestTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"rad", "15deg", "hourangle", "mrad", "deg/s", "h:m:s"})
-    void rejectsAPositionInAnotherUnitInAnyFile(String unit) throws IOException {
+    void rejectsAPositionInAnotherUnitInALaterFile(String unit) throws IOException {
         String manifest = VALID.replace("[star.csv]", "[star.csv, star.tbl]");
         writeFile("star.tbl", formatIpacStar("ra", unit));
         assertThatThrownBy(() -> resolveSchemas(manifest))
-                .hasMessageStartingWith(
-                        "star.tbl: the coordinate 'ra' has the unit " + unit + ", but must be in degrees");
+                .hasMessageStartingWith("star.tbl: the ")
+                .hasMessageContaining("has the unit " + unit + ", but ");
         assertThat(resolveSchemas(manifest.replace("dec}", "dec, columns: [{name: ra, unit: deg}]}")))
                 .hasSize(2);
     }

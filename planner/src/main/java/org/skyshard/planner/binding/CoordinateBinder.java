@@ -1,154 +1,158 @@
 package org.skyshard.planner.binding;
 
-import java.util.IdentityHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.common.sky.SkyFrame;
+import org.skyshard.common.schema.AngleUnit;
+import org.skyshard.common.schema.Coordinate;
+import org.skyshard.common.schema.Coordinate.Axis;
+import org.skyshard.common.schema.Coordinate.Evidence;
+import org.skyshard.common.sky.FrameName;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.typing.Coordinates;
 
-/** Derives which coordinate of which system an expression is, from the coordinates that it reads. */
+/** Derives the coordinate attribute of a bound expression from those of the columns that it reads. */
 final class CoordinateBinder {
-    /** A term with at most this constant factor converts arcminutes or a smaller unit to degrees, and is an offset. */
-    private static final double MAX_OFFSET_FACTOR = 1.0 / 60;
-
-    /** These can restore a coordinate, as in a circular mean. ACOS is omitted, because it usually gives a distance. */
-    private static final Set<String> TRIGONOMETRIC_FUNCTIONS = Set.of("SIN", "COS", "TAN", "ASIN", "ATAN", "ATAN2");
+    /** The relative error up to which a factor, such as 57.3, converts a unit to degrees. */
+    private static final double FACTOR_TOLERANCE = 1e-3;
 
     private final ExpressionBinder expressions;
-
-    /** Each level of a sum examines all terms below it, which without these caches would take cubic time. */
-    private final IdentityHashMap<SqlNode, Boolean> constantNodes = new IdentityHashMap<>(2);
-
-    private final IdentityHashMap<SqlNode, Boolean> offsetNodes = new IdentityHashMap<>(2);
 
     CoordinateBinder(ExpressionBinder expressions) {
         this.expressions = expressions;
     }
 
-    /** Returns a field with the UCD of {@code value}, which is the bound {@code node}; null if it is no coordinate. */
+    /** Returns a field with the attribute of {@code value}, which is the bound {@code node}; null if it is no coordinate. */
     @Nullable
     Field deriveField(SqlNode node, Scalar value) {
-        String ucd = Types.isNumeric(value.type()) ? deriveUcd(node) : "";
-        if (ucd.isEmpty()) {
-            return null;
-        }
-        return Field.create("", new Column(value.type())).withAnnotations("", ucd, "", Field.Position.OTHER);
+        Coordinate coordinate = Types.isNumeric(value.type()) ? deriveCoordinate(node) : Coordinate.NONE;
+        return coordinate.equals(Coordinate.NONE)
+                ? null
+                : Field.create("", new Column(value.type())).withComputedCoordinate(coordinate);
     }
 
-    private String deriveUcd(SqlNode node) {
+    private Coordinate deriveCoordinate(SqlNode node) {
         if (node instanceof SqlIdentifier identifier) {
-            String aliasedUcd = expressions.mapAlias(identifier, this::deriveUcd);
-            return aliasedUcd != null ? aliasedUcd : findUcd(expressions.findField(identifier));
+            Coordinate aliased = expressions.mapAlias(identifier, this::deriveCoordinate);
+            return aliased != null ? aliased : findCoordinate(expressions.findField(identifier));
         }
         if (node.isA(SqlKind.QUERY)) {
-            return findUcd(new OperatorBinder(expressions).bindScalarSubquery(node));
+            return findCoordinate(new OperatorBinder(expressions).bindScalarSubquery(node));
         }
         return node instanceof SqlCall call
-                ? expressions.getScope().bindInOperands(call, () -> deriveCallUcd(call))
-                : "";
+                ? expressions.getScope().bindInOperands(call, () -> deriveCallCoordinate(call))
+                : Coordinate.NONE;
     }
 
-    private String deriveCallUcd(SqlCall call) {
+    private Coordinate deriveCallCoordinate(SqlCall call) {
         String name = ExpressionBinder.getFunctionName(call);
-        if (isConversion(call)) {
-            SkyFrame frame = name.startsWith("GALACTIC_") ? SkyFrame.GALACTIC : SkyFrame.ECLIPTIC;
-            return CoordinateUcds.getUcd(frame, name.endsWith("_LONGITUDE") || name.endsWith("_L"));
-        }
-        if (name.equals("COORD1") || name.equals("COORD2")) {
-            return findUcd(new GeometryBinder(expressions).findPointCoordinate(call));
+        if (PositionBinder.isConversion(name)) {
+            return new Coordinate(
+                    name.startsWith("GALACTIC_") ? FrameName.GALACTIC : FrameName.ECLIPTIC,
+                    name.endsWith("_LONGITUDE") || name.endsWith("_L") ? Axis.LONGITUDE : Axis.LATITUDE,
+                    AngleUnit.DEGREE,
+                    Evidence.DECLARED);
         }
         List<SqlNode> alternatives = ValueOperands.findOperands(call);
         if (!alternatives.isEmpty()) {
-            return CoordinateUcds.mergeAlternatives(deriveUcds(alternatives));
+            return Coordinates.mergeAlternatives(deriveCoordinates(alternatives));
         }
-        if (isSum(call)) {
-            return deriveSumUcd(call.getOperandList());
+        if (call.getKind() == SqlKind.TIMES || call.getKind() == SqlKind.DIVIDE) {
+            return deriveProductCoordinate(call);
         }
-        if (TRIGONOMETRIC_FUNCTIONS.contains(name)) {
-            return CoordinateUcds.markUncertain(CoordinateUcds.combineOperands(deriveUcds(call.getOperandList())));
-        }
-        // A conversion to another system needs both coordinates, so arithmetic on only one stays in its system.
-        return CoordinateUcds.combineOperands(deriveUcds(findArithmeticOperands(call)));
-    }
-
-    /** Beside a term of unknown kind, a coordinate is uncertain: either could be the position, and the other its offset. */
-    private String deriveSumUcd(List<SqlNode> operands) {
-        List<SqlNode> terms =
-                operands.stream().filter(term -> findConstant(term) == null).toList();
-        List<SqlNode> offsets = terms.stream().filter(this::isOffset).toList();
-        List<SqlNode> positions = offsets.size() == terms.size()
-                ? terms
-                : terms.stream().filter(term -> !offsets.contains(term)).toList();
-        List<String> ucds = deriveUcds(positions);
-        String ucd = CoordinateUcds.combineOperands(ucds);
-        if (ucd.isEmpty() && offsets.size() < terms.size()) {
-            // A scaled term can be a coordinate in a smaller unit, except for l and b, which then are lengths.
-            return CoordinateUcds.markUncertain(CoordinateUcds.combineOperands(deriveUcds(offsets.stream()
-                    .filter(term -> !readsSingleLetterCoordinate(term))
-                    .toList())));
-        }
-        return !ucd.isEmpty() && ucds.contains("") && positions.stream().noneMatch(this::isDefinitePosition)
-                ? CoordinateUcds.markUncertain(ucd)
-                : ucd;
-    }
-
-    private List<String> deriveUcds(List<SqlNode> nodes) {
-        return nodes.stream().map(this::deriveUcd).toList();
-    }
-
-    private String findUcd(@Nullable Field field) {
-        return field == null
-                ? ""
-                : FieldAnnotations.findCoordinateUcd(
-                        field, expressions.getScope().getVisibleFields());
-    }
-
-    private boolean isOffset(SqlNode node) {
-        Boolean isOffset = offsetNodes.get(node);
-        if (isOffset == null) {
-            isOffset = computeIsOffset(node);
-            offsetNodes.put(node, isOffset);
-        }
-        return isOffset;
-    }
-
-    private boolean computeIsOffset(SqlNode node) {
-        if (node instanceof SqlIdentifier identifier) {
-            Field field = expressions.findField(identifier);
-            return field != null && FieldAnnotations.isDeviation(field);
-        }
-        return isSum(node)
-                ? ((SqlCall) node)
-                        .getOperandList().stream().allMatch(term -> findConstant(term) != null || isOffset(term))
-                : computeFactor(node) <= MAX_OFFSET_FACTOR;
-    }
-
-    /** Returns the magnitude of the constant factors and divisors of a product. */
-    private double computeFactor(SqlNode node) {
-        Scalar constant = findConstant(node);
-        if (constant != null) {
-            return Math.abs(Constant.getNumber(Simplifier.simplify(constant)));
-        }
-        if (!(node instanceof SqlCall call)) {
-            return 1;
-        }
-        return switch (call.getKind()) {
-            case TIMES -> computeFactor(call.operand(0)) * computeFactor(call.operand(1));
-            case DIVIDE -> computeFactor(call.operand(0)) / computeFactor(call.operand(1));
-            case PLUS_PREFIX, MINUS_PREFIX -> computeFactor(call.operand(0));
-            default -> 1;
+        return switch (name) {
+            case "COORD1", "COORD2" ->
+                new GeometryBinder(expressions)
+                        .findPointSystem(call)
+                        .toCoordinate(name.equals("COORD1") ? Axis.LONGITUDE : Axis.LATITUDE);
+            case "DEGREES" -> deriveCoordinate(call.operand(0)).withUnit(AngleUnit.DEGREE);
+            case "RADIANS" -> deriveCoordinate(call.operand(0)).withUnit(AngleUnit.RADIAN);
+            case "IN_UNIT" ->
+                deriveCoordinate(call.operand(0))
+                        .withUnit(AngleUnit.parse(new UnitBinder(expressions).getTargetUnit(call)));
+            // These can restore a coordinate, as in a circular mean. ACOS usually gives a distance.
+            case "SIN", "COS", "TAN", "ASIN", "ATAN", "ATAN2" ->
+                Coordinates.markUncertain(Coordinates.combineOperands(deriveCoordinates(call.getOperandList())))
+                        .withUnit(AngleUnit.DEGREE);
+            default -> deriveArithmeticCoordinate(call);
         };
+    }
+
+    /** A conversion to another frame needs both coordinates, so arithmetic on only one stays in its frame. */
+    private Coordinate deriveArithmeticCoordinate(SqlCall call) {
+        List<Coordinate> operands = deriveCoordinates(ValueOperands.findArithmeticOperands(call));
+        Coordinate result = Coordinates.combineOperands(operands);
+        // In delta + b, either term could be the position, and the other its offset.
+        return result.isCertain() || operands.stream().allMatch(Coordinate::hasFrame)
+                ? result
+                : Coordinates.markUncertain(result);
+    }
+
+    /** A product is in degrees, unless it scales a coordinate of another unit by anything but that unit's size in degrees. */
+    private Coordinate deriveProductCoordinate(SqlCall call) {
+        List<SqlNode> factors = new ArrayList<>();
+        double scale = collectFactors(call, factors);
+        Coordinate product = Coordinates.combineOperands(deriveCoordinates(factors));
+        AngleUnit unit = product.unit();
+        if (scale == 1 && unit != AngleUnit.UNKNOWN) {
+            return product;
+        }
+        boolean isDegrees = !product.hasFrame()
+                || unit == AngleUnit.DEGREE
+                || unit == AngleUnit.UNKNOWN
+                || Math.abs(scale / unit.getDegrees() - 1) < FACTOR_TOLERANCE;
+        return product.withUnit(isDegrees ? AngleUnit.DEGREE : AngleUnit.UNKNOWN);
+    }
+
+    /**
+     * Adds the factors of a product's numerator to {@code factors}, and returns the magnitude by which the product scales the first
+     * that is no constant; NaN if that varies by row.
+     */
+    private double collectFactors(SqlNode node, List<SqlNode> factors) {
+        if (node instanceof SqlCall call && call.getKind() == SqlKind.TIMES) {
+            return collectFactors(call.operand(0), factors) * collectFactors(call.operand(1), factors);
+        }
+        if (node instanceof SqlCall call && call.getKind() == SqlKind.DIVIDE) {
+            return collectFactors(call.operand(0), factors) / computeMagnitude(call.operand(1));
+        }
+        boolean isFirstVariable =
+                findConstant(node) == null && factors.stream().allMatch(factor -> findConstant(factor) != null);
+        factors.add(node);
+        return isFirstVariable ? 1 : computeMagnitude(node);
+    }
+
+    private double computeMagnitude(SqlNode node) {
+        Scalar constant = findConstant(node);
+        return constant == null ? Double.NaN : Math.abs(Constant.getNumber(Simplifier.simplify(constant)));
+    }
+
+    /** Omits plain constants, which have the frame and unit of the other nodes. */
+    private List<Coordinate> deriveCoordinates(List<SqlNode> nodes) {
+        List<Coordinate> coordinates = new ArrayList<>();
+        for (SqlNode node : nodes) {
+            Coordinate coordinate = deriveCoordinate(node);
+            if (!coordinate.equals(Coordinate.NONE) || !(node instanceof SqlLiteral || findConstant(node) != null)) {
+                coordinates.add(coordinate);
+            }
+        }
+        return coordinates;
+    }
+
+    private Coordinate findCoordinate(@Nullable Field field) {
+        return field == null
+                ? Coordinate.NONE
+                : FieldAnnotations.findCoordinate(field, expressions.getScope().getVisibleFields());
     }
 
     /** Returns the value of {@code node} if it reads no column, and otherwise null. */
@@ -156,66 +160,6 @@ final class CoordinateBinder {
         Scalar value = node instanceof SqlNumericLiteral
                 ? expressions.bind(node)
                 : expressions.getScope().boundCalls.get(node);
-        return value != null
-                        && constantNodes.computeIfAbsent(node, _ -> !Scalars.contains(value, Column.class::isInstance))
-                ? value
-                : null;
-    }
-
-    /** Returns true if {@code l} or {@code b} itself is a factor of {@code node}. */
-    private boolean readsSingleLetterCoordinate(SqlNode node) {
-        return node instanceof SqlIdentifier identifier
-                ? identifier.names.getLast().length() == 1 && !deriveUcd(node).isEmpty()
-                : node instanceof SqlCall call
-                        && call.isA(Set.of(SqlKind.TIMES, SqlKind.DIVIDE, SqlKind.MINUS_PREFIX))
-                        && findArithmeticOperands(call).stream().anyMatch(this::readsSingleLetterCoordinate);
-    }
-
-    /** Returns true for a table's position column, a converted coordinate, or a sum with such a term. No name implies these. */
-    private boolean isDefinitePosition(SqlNode node) {
-        if (node instanceof SqlIdentifier identifier) {
-            Field field = expressions.findField(identifier);
-            return field != null && field.storedPosition();
-        }
-        return isSum(node)
-                ? ((SqlCall) node).getOperandList().stream().anyMatch(this::isDefinitePosition)
-                : isConversion(node);
-    }
-
-    private static boolean isSum(SqlNode node) {
-        return node.getKind() == SqlKind.PLUS || node.getKind() == SqlKind.MINUS;
-    }
-
-    private static boolean isConversion(SqlNode node) {
-        String name = ExpressionBinder.getFunctionName(node);
-        return name.startsWith("GALACTIC_") || name.startsWith("ECLIPTIC_");
-    }
-
-    private static List<SqlNode> findArithmeticOperands(SqlCall call) {
-        List<SqlNode> operands = call.getOperandList();
-        return switch (call.getKind()) {
-            case PLUS, MINUS, TIMES, PLUS_PREFIX, MINUS_PREFIX -> operands;
-            case TRIM -> operands.subList(2, 3);
-            case DIVIDE, MOD, CAST, FLOOR, CEIL -> operands.subList(0, 1);
-            default ->
-                switch (ExpressionBinder.getFunctionName(call)) {
-                    case "IN_UNIT",
-                            "ABS",
-                            "LTRIM",
-                            "RTRIM",
-                            "REPLACE",
-                            "MOD",
-                            "ROUND",
-                            "TRUNCATE",
-                            "TRUNC",
-                            "FLOOR",
-                            "CEIL",
-                            "CEILING",
-                            "DEGREES",
-                            "RADIANS",
-                            "SUM" -> operands.subList(0, 1);
-                    default -> List.of();
-                };
-        };
+        return value != null && !Scalars.contains(value, Column.class::isInstance) ? value : null;
     }
 }

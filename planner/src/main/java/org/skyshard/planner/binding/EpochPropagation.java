@@ -2,14 +2,16 @@ package org.skyshard.planner.binding;
 
 import static org.skyshard.planner.scalar.Scalars.apply;
 
-import java.util.ArrayList;
 import java.util.List;
+import org.apache.calcite.sql.SqlNode;
 import org.skyshard.common.schema.GeometryType;
+import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.Function;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.CoordinateSystem;
 import org.skyshard.planner.typing.InvalidCallException;
 
 /** Propagates a position to another epoch under uniform space motion, without light-time effects. */
@@ -23,16 +25,19 @@ final class EpochPropagation {
     private EpochPropagation() {}
 
     /** Binds (ra, dec, parallax, pm_ra, pm_dec, radial_velocity, epoch, target_epoch), or these without the third and sixth. */
-    static Geometry bindPosition(String name, List<Scalar> arguments) {
-        List<Scalar> values = new ArrayList<>(arguments);
-        if (values.size() == 6) {
-            values.add(2, ZERO);
-            values.add(5, ZERO);
-        } else if (values.size() != 8) {
+    static Geometry bindPosition(String name, ExpressionBinder expressions, List<SqlNode> arguments) {
+        List<Scalar> values = expressions.bindAll(arguments.stream().skip(2).toList());
+        if (arguments.size() == 6) {
+            values.add(0, ZERO);
+            values.add(3, ZERO);
+        } else if (arguments.size() != 8) {
             throw new InvalidCallException(name + " takes (ra, dec, pm_ra, pm_dec, epoch, target_epoch) or"
-                    + " (ra, dec, parallax, pm_ra, pm_dec, radial_velocity, epoch, target_epoch), not " + values.size()
+                    + " (ra, dec, parallax, pm_ra, pm_dec, radial_velocity, epoch, target_epoch), not "
+                    + arguments.size()
                     + " argument(s)");
         }
+        Geometry start = new PositionBinder(expressions).bindPosition(name, arguments);
+        values.addAll(0, start.components());
         values.replaceAll(value -> Coercions.toDouble(name, value));
         if (name.startsWith("IVO_")) {
             requirePositionAndEpochs(name, values);
@@ -47,7 +52,10 @@ final class EpochPropagation {
                 apply(Function.ADD, computeDisplacement(radialMotion, scale), Constant.of(1.0)),
                 computeDisplacement(values.get(3), scale),
                 computeDisplacement(values.get(4), scale));
-        return new Geometry(GeometryType.POINT, CoordinateSystem.parse("ICRS"), position);
+        return new Geometry(
+                GeometryType.POINT,
+                start.system().frame().equals(SkyFrame.ICRS) ? CoordinateSystem.parse("ICRS") : start.system(),
+                position);
     }
 
     /** A NULL {@code motion} counts as zero. */

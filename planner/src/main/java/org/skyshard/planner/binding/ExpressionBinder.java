@@ -15,6 +15,7 @@ import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.Coordinate;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Relations;
@@ -88,8 +89,9 @@ final class ExpressionBinder {
         if (node instanceof SqlIdentifier || node.isA(SqlKind.QUERY)) {
             queries.getNumericCasts().recordReference(value);
         }
-        if (node instanceof SqlCall) {
+        if (node instanceof SqlCall call) {
             scope.boundCalls.put(node, value);
+            new AngleChecker(this).checkCall(call, value);
         }
         keyReferences.recordValue(node, value);
         return value;
@@ -140,23 +142,19 @@ final class ExpressionBinder {
         if (!(node instanceof SqlCall call)) {
             return null;
         }
-        if (getFunctionName(call).equals("IN_UNIT")
-                || (call.getKind() == SqlKind.CAST
-                        && Types.isFloatingPoint(value.type())
-                        && !isComputedText(call.operand(0)))) {
+        if (call.getKind() == SqlKind.CAST && Types.isFloatingPoint(value.type()) && !isComputedText(call.operand(0))) {
             Scalar operand = scope.boundCalls.get(call.operand(0));
             Field source = findSource(call.operand(0), operand != null ? operand : bind(call.operand(0)));
-            Field coordinate =
-                    source == null ? null : FieldAnnotations.convertCoordinate(source, scope.getVisibleFields());
-            String targetUnit = new UnitBinder(this).getTargetUnit(node);
-            if (coordinate != null && !targetUnit.isEmpty()) {
-                coordinate = coordinate.withAnnotations(
-                        targetUnit, coordinate.schema().ucd(), "", Field.Position.OTHER);
+            Coordinate coordinate = source == null
+                    ? Coordinate.NONE
+                    : FieldAnnotations.findCoordinate(source, scope.getVisibleFields());
+            if (source != null && coordinate.hasFrame()) {
+                return source.withAnnotations(new UnitBinder(this).deriveUnit(call.operand(0)), "", "")
+                        .withComputedCoordinate(coordinate)
+                        .withColumn(new Column(value.type()), null);
             }
-            return coordinate == null ? null : coordinate.withColumn(new Column(value.type()), null);
         }
-        Field computed = geometries.findComputedCoordinate(call, value);
-        return computed != null ? computed : new CoordinateBinder(this).deriveField(call, value);
+        return new CoordinateBinder(this).deriveField(call, value);
     }
 
     private boolean isComputedText(SqlNode node) {
@@ -277,7 +275,7 @@ final class ExpressionBinder {
                             List.of(bind(call.operand(0))), GeometryBinder.getIndexedPosition(name, point)));
         }
         if (ScalarFunctions.isDefined(name)) {
-            return ScalarFunctions.bindCall(name, bindAll(call.getOperandList()));
+            return ScalarFunctions.bindCall(name, new PositionBinder(this).bindArguments(name, call.getOperandList()));
         }
         if (GeometryBinder.isDefined(name)) {
             return geometries.bindCall(name, call);

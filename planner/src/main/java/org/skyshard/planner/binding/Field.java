@@ -4,10 +4,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.Coordinate;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.typing.AngleFacts;
 
 /**
  * A column as a query's text sees it.
@@ -16,7 +18,6 @@ import org.skyshard.planner.scalar.Types;
  * @param schema the name and annotations
  * @param geometry the components, if the column is the text form of a geometry
  * @param qualifiedOnly true for a column that USING or NATURAL merged with another
- * @param position what is known about the column as a coordinate, besides its UCD and name
  */
 public record Field(
         List<String> qualifier,
@@ -24,30 +25,34 @@ public record Field(
         Column column,
         @Nullable Geometry geometry,
         boolean qualifiedOnly,
-        Position position) {
-    public enum Position {
-        OTHER,
-        /** The ra column that a table's manifest names, which is ICRS. */
-        STORED_RA,
-        STORED_DEC
-    }
-
+        AngleFacts angleFacts) {
     static Field create(String name, Column column) {
-        return new Field(List.of(), new ColumnSchema(name, getDataType(column)), column, null, false, Position.OTHER);
+        return new Field(List.of(), new ColumnSchema(name, getDataType(column)), column, null, false, AngleFacts.NONE);
     }
 
     static DataType getDataType(Scalar value) {
         return PlanTypes.toDataType(Types.toPlanType(value.type()));
     }
 
-    boolean storedPosition() {
-        return position == Position.STORED_RA || position == Position.STORED_DEC;
+    Field withAnnotations(String unit, String ucd, String description) {
+        return withSchema(schema.withAnnotations(unit, ucd, description));
     }
 
-    Field withAnnotations(String unit, String ucd, String description, Position newPosition) {
-        ColumnSchema annotated =
-                new ColumnSchema(schema.name(), schema.type(), unit, ucd, description, schema.uploaded());
-        return new Field(qualifier, annotated, column, geometry, qualifiedOnly, newPosition);
+    Field withCoordinate(Coordinate coordinate) {
+        return withSchema(schema.withCoordinate(coordinate));
+    }
+
+    /** Also replaces the UCD by that of {@code coordinate}. */
+    Field withComputedCoordinate(Coordinate coordinate) {
+        return withCoordinate(coordinate).withAnnotations(schema.unit(), coordinate.formatUcd(), schema.description());
+    }
+
+    Field withAngleFacts(AngleFacts newFacts) {
+        return new Field(qualifier, schema, column, geometry, qualifiedOnly, newFacts);
+    }
+
+    private Field withSchema(ColumnSchema newSchema) {
+        return new Field(qualifier, newSchema, column, geometry, qualifiedOnly, angleFacts);
     }
 
     public String getName() {
@@ -55,28 +60,26 @@ public record Field(
     }
 
     public ColumnSchema toResultColumn() {
-        return schema.withGeometryType(geometry == null ? null : geometry.shape());
+        if (geometry != null) {
+            return schema.withGeometryType(geometry.shape())
+                    .withCoordinate(geometry.system().toCoordinate(Coordinate.Axis.UNKNOWN));
+        }
+        Coordinate coordinate = schema.coordinate();
+        return schema.withGeometryType(null)
+                .withCoordinate(coordinate == null ? null : coordinate.limitEvidence(Coordinate.Evidence.DECLARED));
     }
 
     public Field withName(String name) {
-        ColumnSchema renamed = new ColumnSchema(
-                name, schema.type(), schema.unit(), schema.ucd(), schema.description(), schema.uploaded());
-        return new Field(qualifier, renamed, column, geometry, qualifiedOnly, position);
+        return withSchema(schema.withName(name));
     }
 
     Field withQualifier(List<String> newQualifier) {
-        return new Field(newQualifier, schema, column, geometry, qualifiedOnly, position);
+        return new Field(newQualifier, schema, column, geometry, qualifiedOnly, angleFacts);
     }
 
     Field withColumn(Column newColumn, @Nullable Geometry newGeometry) {
-        ColumnSchema retyped = new ColumnSchema(
-                schema.name(),
-                getDataType(newColumn),
-                schema.unit(),
-                schema.ucd(),
-                schema.description(),
-                schema.uploaded());
-        return new Field(qualifier, retyped, newColumn, newGeometry, qualifiedOnly, position);
+        ColumnSchema retyped = schema.withType(getDataType(newColumn));
+        return new Field(qualifier, retyped, newColumn, newGeometry, qualifiedOnly, angleFacts);
     }
 
     /** Returns true if a reference with these leading name parts can denote this field. */

@@ -18,15 +18,15 @@ final class FrameConversion {
 
     /** A position that is itself a conversion is converted from its source, so a round trip leaves stored columns. */
     static List<Scalar> convertPosition(List<Scalar> position, SkyFrame source, SkyFrame target) {
-        if (source == target) {
+        if (source.equals(target)) {
             return position;
         }
-        if (findTargetFrame(position) == source) {
+        if (source.equals(findTargetFrame(position))) {
             Call conversion = (Call) position.getFirst();
             return convertPosition(conversion.arguments().subList(0, 2), getFrame(conversion, 2), target);
         }
-        List<Scalar> arguments =
-                List.of(position.get(0), position.get(1), Constant.of(source.name()), Constant.of(target.name()));
+        List<Scalar> arguments = List.of(
+                position.get(0), position.get(1), Constant.of(source.toString()), Constant.of(target.toString()));
         return List.of(
                 new Call(Function.FRAME_LONGITUDE, ValueType.DOUBLE, arguments),
                 new Call(Function.FRAME_LATITUDE, ValueType.DOUBLE, arguments));
@@ -49,7 +49,11 @@ final class FrameConversion {
         SkyFrame firstFrame = first.system().frame();
         SkyFrame secondFrame = second.system().frame();
         return Collections.min(
-                List.of(firstFrame == secondFrame ? firstFrame : SkyFrame.ICRS, SkyFrame.ICRS, firstFrame, secondFrame),
+                List.of(
+                        firstFrame.equals(secondFrame) ? firstFrame : SkyFrame.ICRS,
+                        SkyFrame.ICRS,
+                        firstFrame,
+                        secondFrame),
                 Comparator.comparingInt(
                         frame -> countRowConversions(first, frame) + countRowConversions(second, frame)));
     }

@@ -214,7 +214,7 @@ final class FromBinder {
                                     field.column(),
                                     field.geometry(),
                                     true,
-                                    field.position())
+                                    field.angleFacts())
                             : field);
         }
         Relation joined = createJoin(type, left.relation(), right.relation(), Scalars.conjoin(conditions), scope);

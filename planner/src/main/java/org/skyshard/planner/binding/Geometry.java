@@ -15,6 +15,9 @@ import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.typing.CoordinateSystem;
+import org.skyshard.planner.typing.DaliRanges;
+import org.skyshard.planner.typing.PolygonCentroid;
 
 /**
  * An ADQL geometry as DOUBLE expressions in degrees. Plans have no geometry type: each function of geometries becomes
@@ -147,7 +150,7 @@ public record Geometry(
 
     /** Returns the DALI text form: the components, separated by spaces. */
     Scalar formatText() {
-        return formatText(components);
+        return formatText(DaliRanges.normalizeComponents(components));
     }
 
     Scalar computeArea() {

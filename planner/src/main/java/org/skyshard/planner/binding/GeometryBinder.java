@@ -1,6 +1,5 @@
 package org.skyshard.planner.binding;
 
-import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -9,7 +8,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlCall;
@@ -33,6 +31,7 @@ import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.CoordinateSystem;
 import org.skyshard.planner.typing.InvalidCallException;
 
 /** Binds ADQL's geometry constructors and the functions of geometries. */
@@ -47,9 +46,11 @@ final class GeometryBinder {
             Pattern.compile("(?is)(POSITION|POINT|CIRCLE|BOX|POLYGON)\\s+((?:[a-z][\\w.]*\\s+){0,4})([-+.\\d].*)");
 
     private final ExpressionBinder expressions;
+    private final PositionBinder positions;
 
     GeometryBinder(ExpressionBinder expressions) {
         this.expressions = expressions;
+        positions = new PositionBinder(expressions);
     }
 
     static boolean isDefined(String name) {
@@ -70,8 +71,8 @@ final class GeometryBinder {
         Geometry first;
         Geometry second;
         if (takesCoordinates) {
-            first = bindPosition(name, call.operand(0), call.operand(1));
-            second = bindPosition(name, call.operand(2), call.operand(3));
+            first = positions.bindPosition(name, call.getOperandList());
+            second = positions.bindPosition(name, call.getOperandList().subList(2, 4));
         } else {
             Coercions.checkArgumentCount(name, call.operandCount(), binary ? 2 : 1, binary ? 2 : 1);
             first = requireGeometry(name, call.operand(0));
@@ -81,13 +82,15 @@ final class GeometryBinder {
         if (binary) {
             first = first.withSystem(first.system().resolveAgainst(second.system()));
             second = second.withSystem(second.system().resolveAgainst(first.system()));
+            first = positions.useStoredPosition(first);
+            second = positions.useStoredPosition(second);
             SkyFrame frame = FrameConversion.chooseCommonFrame(first, second);
             first = first.convertTo(frame);
             second = second.convertTo(frame);
         } else if (name.startsWith("COORD")) {
             checkSingleFrame(name, first.system());
-            if (name.equals("COORDSYS")) {
-                first.system().checkDefaultFrame(SkyFrame.ICRS);
+            if (name.equals("COORDSYS") && first.system().origin() == CoordinateSystem.Origin.UNCERTAIN) {
+                first.system().checkConversion(SkyFrame.ICRS);
             }
             expressions.getScope().pointSystems.put(call, first.system());
         }
@@ -96,65 +99,27 @@ final class GeometryBinder {
             case "INTERSECTS" -> Call.of(Function.CAST, ValueType.INTEGER, first.testIntersects(second));
             case "DISTANCE" -> requirePoint(name, first).computeDistance(requirePoint(name, second));
             case "AREA" -> first.computeArea();
-            case "COORDSYS" -> Constant.of(first.system().frame().name());
+            case "COORDSYS" -> Constant.of(first.system().frame().toString());
             default -> requirePoint(name, first).components().get(name.equals("COORD1") ? 0 : 1);
         };
     }
 
-    /** Returns a field that has the coordinate system of {@code value}, which is the bound {@code call}; null if it is no coordinate. */
-    @Nullable
-    Field findComputedCoordinate(SqlCall call, Scalar value) {
-        String name = ExpressionBinder.getFunctionName(call);
-        if (name.equals("COORD1") || name.equals("COORD2")) {
-            return findPointCoordinate(call);
-        }
-        return value instanceof Call conversion
-                        && (conversion.function() == Function.FRAME_LONGITUDE
-                                || conversion.function() == Function.FRAME_LATITUDE)
-                ? FieldAnnotations.createCoordinate(
-                        FrameConversion.getFrame(conversion, 3), conversion.function() == Function.FRAME_LONGITUDE)
-                : null;
-    }
-
-    /** Returns a field for a call of COORD1 or COORD2; null if nothing names the system of its point. */
-    @Nullable
-    Field findPointCoordinate(SqlCall call) {
-        String name = ExpressionBinder.getFunctionName(call);
-        CoordinateSystem system = Objects.requireNonNullElseGet(
+    /** Returns the system of the point in a call of COORD1 or COORD2. */
+    CoordinateSystem findPointSystem(SqlCall call) {
+        return Objects.requireNonNullElseGet(
                 expressions.getScope().pointSystems.get(call),
-                () -> requireGeometry(name, call.operand(0)).system());
-        if (system.equals(CoordinateSystem.DEFAULT)) {
-            return null;
-        }
-        Field coordinate = FieldAnnotations.createCoordinate(system.frame(), name.equals("COORD1"));
-        return system.origin() == CoordinateSystem.Origin.UNCERTAIN
-                ? coordinate.withAnnotations(
-                        "deg", CoordinateUcds.getUncertainUcd(system.frame()), "", Field.Position.OTHER)
-                : coordinate;
+                () -> requireGeometry(ExpressionBinder.getFunctionName(call), call.operand(0))
+                        .system());
     }
 
-    /** Returns the system of {@code position}, whose coordinates have the sources {@code longitude} and {@code latitude}. */
-    private CoordinateSystem inferSystem(@Nullable Field longitude, @Nullable Field latitude, List<Scalar> position) {
-        return CoordinateSystem.inferFromColumns(
-                longitude,
-                latitude,
-                position.stream().anyMatch(value -> Scalars.getColumns(value).isEmpty()),
-                expressions.getScope().getVisibleFields());
-    }
-
-    /** Returns the point of two coordinates, in the system that they imply. */
-    private Geometry bindPosition(String name, SqlNode longitudeNode, SqlNode latitudeNode) {
-        List<Scalar> position = expressions.bindAll(List.of(longitudeNode, latitudeNode));
-        Field longitude = expressions.findSource(longitudeNode, position.getFirst());
-        Field latitude = expressions.findSource(latitudeNode, position.getLast());
-        position.replaceAll(value -> Coercions.toDouble(name, value));
-        return new Geometry(GeometryType.POINT, inferSystem(longitude, latitude, position), position);
-    }
-
-    /** Returns the coordinates that a HEALPix index is computed from: ICRS, if the query names the point's frame. */
+    /** Returns the coordinates that a HEALPix index is computed from: ICRS, if the point is equatorial or the query names its frame. */
     static List<Scalar> getIndexedPosition(String name, Geometry point) {
-        return requirePoint(name, point.system().isExplicit() ? point.convertTo(SkyFrame.ICRS) : point)
-                .components();
+        CoordinateSystem system = requirePoint(name, point).system();
+        if (!system.isExplicit() && !system.frame().getName().isEquatorial()) {
+            return point.components();
+        }
+        system.checkConversion(SkyFrame.ICRS);
+        return point.convertTo(SkyFrame.ICRS).components();
     }
 
     private static void checkSingleFrame(String name, CoordinateSystem system) {
@@ -223,8 +188,10 @@ final class GeometryBinder {
         List<Geometry> geometries = results.stream().filter(Objects::nonNull).toList();
         CoordinateSystem preferred = findPreferredSystem(geometries);
         CoordinateSystem system = geometries.stream()
-                        .allMatch(result ->
-                                result.system().resolveAgainst(preferred).frame() == preferred.frame())
+                        .allMatch(result -> result.system()
+                                .resolveAgainst(preferred)
+                                .frame()
+                                .equals(preferred.frame()))
                 ? preferred
                 : new CoordinateSystem(SkyFrame.ICRS, CoordinateSystem.Origin.MIXED);
         results.replaceAll(result -> result == null
@@ -279,7 +246,7 @@ final class GeometryBinder {
             return geometry.computeCentroid();
         }
         if (name.endsWith("EPOCH_PROP_POS")) {
-            return EpochPropagation.bindPosition(name, expressions.bindAll(operands));
+            return EpochPropagation.bindPosition(name, expressions, operands);
         }
         if (name.equals("REGION")) {
             Coercions.checkArgumentCount(name, operands.size(), 1, 1);
@@ -287,37 +254,25 @@ final class GeometryBinder {
         }
         CoordinateSystem declared = CoordinateSystem.DEFAULT;
         List<Scalar> numbers = new ArrayList<>();
-        // The system of the position that starts at each index of numbers, for a point and for a pair of columns.
-        // It is inferred on demand, because that can fail for a pair that is no position, such as a latitude and a
-        // radius.
-        List<Supplier<CoordinateSystem>> systems = new ArrayList<>();
-        Field previousField = null;
-        for (SqlNode operand : operands) {
-            Geometry point = findGeometry(operand);
-            Field field = null;
+        // By index in numbers, the source of each coordinate, and the point that starts there.
+        List<@Nullable Field> sources = new ArrayList<>();
+        List<@Nullable Geometry> points = new ArrayList<>();
+        for (SqlNode node : operands) {
+            Geometry point = findGeometry(node);
             if (point != null) {
                 numbers.addAll(requirePoint(name, point).components());
-                systems.addAll(List.of(point::system, () -> CoordinateSystem.DEFAULT));
-            } else {
-                Scalar value = expressions.bind(operand);
-                if (operand == operands.getFirst() && value.type() == ValueType.VARCHAR) {
-                    declared = parseSystem(name, value);
-                    continue;
-                }
-                field = expressions.findSource(operand, value);
-                if (previousField != null && field != null) {
-                    checkStoredPosition(name, declared, previousField, field);
-                }
-                if (!systems.isEmpty() && !declared.isExplicit()) {
-                    Field longitude = previousField;
-                    Field latitude = field;
-                    List<Scalar> position = List.of(numbers.getLast(), value);
-                    systems.set(systems.size() - 1, () -> inferSystem(longitude, latitude, position));
-                }
-                numbers.add(value);
-                systems.add(Suppliers.ofInstance(declared));
+                sources.addAll(Arrays.asList(null, null));
+                points.addAll(Arrays.asList(point, null));
+                continue;
             }
-            previousField = field;
+            PositionBinder.Operand operand = positions.bindOperand(node);
+            if (node == operands.getFirst() && operand.value().type() == ValueType.VARCHAR) {
+                declared = parseSystem(name, operand.value());
+            } else {
+                numbers.add(operand.value());
+                sources.add(operand.source());
+                points.add(null);
+            }
         }
         boolean hasExtraNumber = switch (name) {
             case "POINT" -> numbers.size() == 3;
@@ -327,11 +282,24 @@ final class GeometryBinder {
         if (hasExtraNumber && numbers.getFirst().type() == Types.NULL) {
             // The coordinate system is NULL.
             numbers.removeFirst();
-            systems.removeFirst();
+            sources.removeFirst();
+            points.removeFirst();
         }
         numbers.replaceAll(value -> Coercions.toDouble(name, value));
         checkNumbers(name, numbers);
-        return createInCommonSystem(name, declared, numbers, systems);
+        List<Geometry> vertices = new ArrayList<>();
+        for (int index = 0; index < (name.equals("POLYGON") ? numbers.size() : 2); index += 2) {
+            Geometry point = points.get(index);
+            vertices.add(
+                    point != null
+                            ? point
+                            : positions.createPoint(
+                                    name,
+                                    new PositionBinder.Operand(numbers.get(index), sources.get(index)),
+                                    new PositionBinder.Operand(numbers.get(index + 1), sources.get(index + 1)),
+                                    declared));
+        }
+        return createInCommonSystem(name, declared, numbers, vertices);
     }
 
     private static CoordinateSystem parseSystem(String name, Scalar text) {
@@ -341,41 +309,22 @@ final class GeometryBinder {
         return constant.value() instanceof String system ? CoordinateSystem.parse(system) : CoordinateSystem.DEFAULT;
     }
 
-    private static void checkStoredPosition(String name, CoordinateSystem system, Field longitude, Field latitude) {
-        if (longitude.storedPosition()
-                && latitude.storedPosition()
-                && system.frame() != SkyFrame.ICRS
-                && system.frame() != SkyFrame.FK5) {
-            throw new InvalidCallException(name + " declares the coordinate system " + system.frame()
-                    + " for the ICRS columns " + longitude.getName() + " and " + latitude.getName()
-                    + "; declare ICRS, and functions convert between the systems");
-        }
-    }
-
     /** Converts each position to the declared system or, without one, to the system that the positions have. */
     private static Geometry createInCommonSystem(
-            String name, CoordinateSystem declared, List<Scalar> numbers, List<Supplier<CoordinateSystem>> systems) {
-        List<Geometry> points = new ArrayList<>();
-        for (int index = 0; index < (name.equals("POLYGON") ? numbers.size() : 2); index += 2) {
-            List<Scalar> position = numbers.subList(index, index + 2);
-            SkyFrame computedFrame = FrameConversion.findTargetFrame(position);
-            CoordinateSystem system = systems.get(index).get();
-            if (system.origin() == CoordinateSystem.Origin.UNCERTAIN && declared.isExplicit()) {
-                system.checkDefaultFrame(declared.frame());
-                system = declared;
-            } else if (system.equals(CoordinateSystem.DEFAULT)) {
-                system = computedFrame == null
-                        ? declared
-                        : new CoordinateSystem(computedFrame, CoordinateSystem.Origin.INFERRED);
-            }
-            points.add(new Geometry(GeometryType.POINT, system, position));
-        }
+            String name, CoordinateSystem declared, List<Scalar> numbers, List<Geometry> points) {
         CoordinateSystem common = declared.isExplicit() ? declared : findPreferredSystem(points);
         List<Scalar> converted = new ArrayList<>();
         for (Geometry point : points) {
-            converted.addAll(point.withSystem(point.system().resolveAgainst(common))
-                    .convertTo(common.frame())
-                    .components());
+            boolean adoptsDeclared = declared.isExplicit()
+                    && (point.system().origin() == CoordinateSystem.Origin.DEFAULT
+                            || point.system().origin() == CoordinateSystem.Origin.UNCERTAIN);
+            if (adoptsDeclared) {
+                point.system().checkConversion(declared.frame());
+            }
+            converted.addAll(
+                    point.withSystem(adoptsDeclared ? declared : point.system().resolveAgainst(common))
+                            .convertTo(common.frame())
+                            .components());
         }
         converted.addAll(numbers.subList(converted.size(), numbers.size()));
         return createGeometry(name, common, converted);

@@ -15,6 +15,7 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.parser.SqlParserPos;
+import org.skyshard.common.schema.Coordinate;
 import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Determinism;
@@ -27,7 +28,9 @@ import org.skyshard.planner.syntax.ParsedStatement;
 import org.skyshard.planner.syntax.QueryLimits;
 import org.skyshard.planner.syntax.QueryText;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.typing.AngleFacts;
 import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.Coordinates;
 import org.skyshard.planner.typing.Literals;
 import org.skyshard.planner.typing.NumericCasts;
 
@@ -45,6 +48,7 @@ public final class QueryBinder {
     private final IdentityHashMap<SqlNode, List<Scope>> subqueryScopes = new IdentityHashMap<>(2);
 
     private int depth;
+    private boolean hasIntegerDivision;
 
     public QueryBinder(QueryText text, ParsedStatement statement, PlanningContext context) {
         this.text = text;
@@ -100,6 +104,14 @@ public final class QueryBinder {
                 .getOrDefault(subquery, selectScopes)
                 .forEach(scope -> scope.collectCaseSensitiveNames(caseSensitiveNames));
         return text.createSubqueryKey(subquery, caseSensitiveNames);
+    }
+
+    void recordIntegerDivision() {
+        hasIntegerDivision = true;
+    }
+
+    boolean hasIntegerDivision() {
+        return hasIntegerDivision;
     }
 
     NumericCasts getNumericCasts() {
@@ -190,20 +202,23 @@ public final class QueryBinder {
         List<Field> fields = new ArrayList<>();
         for (int index = 0; index < columnCount; index++) {
             List<Scalar> column = new ArrayList<>();
-            Set<String> ucds = new HashSet<>();
+            List<Coordinate> coordinates = new ArrayList<>();
+            AngleFacts angleFacts = AngleFacts.NONE;
             for (SqlNode row : values.getOperandList()) {
                 SqlNode node = ((SqlCall) row).operand(index);
                 column.add(expressions.bind(Clause.VALUES, node));
+                angleFacts = angleFacts.mergeWith(new AngleChecker(expressions).deriveFacts(node));
                 Field coordinate = new CoordinateBinder(expressions).deriveField(node, column.getLast());
                 if (coordinate != null) {
-                    ucds.add(FieldAnnotations.findCoordinateUcd(coordinate, List.of()));
+                    coordinates.add(coordinate.schema().getCoordinate());
                 }
             }
             valuesByColumn.add(ExpressionBinder.reportAt(values, () -> Coercions.unify("VALUES", column)));
             fields.add(Field.create(
                             "column" + (index + 1),
                             new Column(valuesByColumn.getLast().getFirst().type()))
-                    .withAnnotations("", CoordinateUcds.mergeAlternatives(ucds), "", Field.Position.OTHER));
+                    .withComputedCoordinate(Coordinates.mergeAlternatives(coordinates))
+                    .withAngleFacts(angleFacts));
         }
         List<Column> columns = fields.stream().map(Field::column).toList();
         List<List<Constant>> constantRows = new ArrayList<>();

@@ -23,6 +23,7 @@ import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.typing.CoordinateSystem;
 
 /**
  * The names that one SELECT can see, and the calls found in its expressions that need operators of their own. Such a

@@ -168,7 +168,7 @@ final class SelectBinder {
                     column,
                     geometry == null ? null : geometry.mapComponents(assign),
                     false,
-                    field.position()));
+                    field.angleFacts()));
         }
         List<Column> visibleColumns = List.copyOf(assignments.keySet());
         Map<Column, Ordering> orderings = new LinkedHashMap<>();

@@ -80,11 +80,8 @@ final class SelectList {
                     name,
                     value,
                     source.geometry(),
-                    FieldAnnotations.selectField(
-                            source,
-                            name,
-                            expressions.getScope().getVisibleFields(),
-                            items.stream().map(Item::name)));
+                    FieldAnnotations.renameField(
+                            source, name, expressions.getScope().getVisibleFields()));
         }
         if (source == null && (node instanceof SqlIdentifier || node.isA(SqlKind.QUERY))) {
             Field origin = expressions.findSource(node, value);
@@ -93,28 +90,24 @@ final class SelectList {
                     : FieldAnnotations.renameField(
                             origin, item.name(), expressions.getScope().getVisibleFields());
             if (renamed != null) {
-                return new Output(item.name(), value, expressions.findGeometry(node), renamed);
+                return new Output(
+                        item.name(),
+                        value,
+                        expressions.findGeometry(node),
+                        renamed.withAngleFacts(new AngleChecker(expressions).deriveFacts(node)));
             }
         }
         String unit = new UnitBinder(expressions).deriveUnit(node);
-        if (!unit.isEmpty()) {
-            Field coordinate = expressions.findSource(node, value);
-            return new Output(
-                    item.name(),
-                    value,
-                    null,
-                    Field.create(item.name(), new Column(value.type()))
-                            .withAnnotations(
-                                    unit,
-                                    coordinate == null
-                                            ? ""
-                                            : coordinate.schema().ucd(),
-                                    "",
-                                    Field.Position.OTHER));
-        }
-        return source == null
-                ? new Output(item.name(), value, expressions.findGeometry(node), expressions.findSource(node, value))
-                : new Output(item.name(), value, null, null);
+        Field derived = Objects.requireNonNullElseGet(
+                        expressions.findSource(node, value), () -> Field.create("", new Column(value.type())))
+                .withAngleFacts(new AngleChecker(expressions).deriveFacts(node));
+        return unit.isEmpty()
+                ? new Output(item.name(), value, source == null ? expressions.findGeometry(node) : null, derived)
+                : new Output(
+                        item.name(),
+                        value,
+                        null,
+                        derived.withAnnotations(unit, derived.schema().ucd(), ""));
     }
 
     /** Returns the item whose position an integer literal gives; null for any other node. */

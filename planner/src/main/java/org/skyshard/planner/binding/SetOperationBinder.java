@@ -8,6 +8,7 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSetOperator;
+import org.skyshard.common.schema.Coordinate;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Relation;
@@ -18,6 +19,7 @@ import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.typing.Coordinates;
 
 /** Binds UNION, INTERSECT and EXCEPT. */
 final class SetOperationBinder {
@@ -100,17 +102,14 @@ final class SetOperationBinder {
         }
         // The rows are those of the first input. It is compared with the second, whose coordinate system it can adopt.
         Field first = FieldAnnotations.mergeFields(result, sources.subList(0, 1), tables);
-        String firstUcd = FieldAnnotations.findCoordinateUcd(sources.getFirst(), tables.getFirst());
-        String secondUcd = FieldAnnotations.findCoordinateUcd(sources.getLast(), tables.getLast());
-        boolean keepsSystem =
-                secondUcd.isEmpty() || secondUcd.equals(firstUcd) || (kind == SqlKind.EXCEPT && !firstUcd.isEmpty());
+        Coordinate left = FieldAnnotations.findCoordinate(sources.getFirst(), tables.getFirst());
+        Coordinate right = FieldAnnotations.findCoordinate(sources.getLast(), tables.getLast());
+        boolean keepsSystem = !right.hasFrame()
+                || (left.hasFrame() && (kind == SqlKind.EXCEPT || left.frame().equals(right.frame())));
         return keepsSystem
                 ? first
-                : first.withAnnotations(
-                        first.schema().unit(),
-                        CoordinateUcds.mergeAlternatives(List.of(firstUcd, secondUcd)),
-                        first.schema().description(),
-                        Field.Position.OTHER);
+                : first.withComputedCoordinate(
+                        Coordinates.mergeAlternatives(List.of(left, right)).withUnit(left.unit()));
     }
 
     /** Returns each input's field at {@code index}. A constant without a unit has that of the others, as in a sum. */
@@ -127,7 +126,7 @@ final class SetOperationBinder {
             fields.add(
                     adoptsUnit
                             ? field.withAnnotations(
-                                    unit, field.schema().ucd(), field.schema().description(), field.position())
+                                    unit, field.schema().ucd(), field.schema().description())
                             : field);
         }
         return fields;

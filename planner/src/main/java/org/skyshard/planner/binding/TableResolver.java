@@ -23,11 +23,16 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.AngleUnit;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.Coordinate;
+import org.skyshard.common.schema.Coordinate.Axis;
+import org.skyshard.common.schema.Coordinate.Evidence;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.FrameName;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.planner.api.PlanningContext;
@@ -35,10 +40,16 @@ import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.typing.AngleFacts;
 
 /** Resolves table names, and pins the one release, the external catalogs and the user tables that a statement reads. */
 final class TableResolver {
+    /** The source of a table's position columns, in degrees. */
+    private record SourcePosition(FrameName frame, List<Scalar> coordinates) {}
+
+    private final Map<SourcePosition, List<Scalar>> storedPositions = new HashMap<>();
     private static final Set<String> ATTACHED_SCHEMAS = Set.of(SchemaNames.TAP_SCHEMA, SchemaNames.TAP_UPLOAD);
     private static final Set<String> USER_SCHEMAS = Set.of(SchemaNames.MYDB, SchemaNames.MYJOBS);
 
@@ -219,11 +230,43 @@ final class TableResolver {
         for (ColumnSchema schema : table.columns()) {
             Column column = new Column(PlanTypes.toValueType(schema.type()));
             indexes.put(column, fields.size());
-            Field.Position position = fields.size() == table.raColumn()
-                    ? Field.Position.STORED_RA
-                    : fields.size() == table.decColumn() ? Field.Position.STORED_DEC : Field.Position.OTHER;
-            fields.add(new Field(qualifier, schema, column, null, false, position));
+            ColumnSchema annotated = schema;
+            if (fields.size() == table.raColumn() || fields.size() == table.decColumn()) {
+                // Rows are placed by these values as ICRS degrees, whatever the columns' annotations say.
+                Axis axis = fields.size() == table.raColumn() ? Axis.LONGITUDE : Axis.LATITUDE;
+                annotated = schema.withCoordinate(
+                        new Coordinate(FrameName.ICRS, axis, AngleUnit.DEGREE, Evidence.DECLARED));
+            }
+            fields.add(new Field(qualifier, annotated, column, null, false, AngleFacts.NONE));
         }
+        addStoredPosition(table, fields);
         return new BoundQuery(new Relation.Scan(table, indexes, batches), fields);
+    }
+
+    private void addStoredPosition(TableSchema table, List<Field> fields) {
+        List<Field> sources =
+                table.findPositionSources().stream().map(fields::get).toList();
+        if (!sources.isEmpty()) {
+            List<Scalar> coordinates = sources.stream()
+                    .map(field -> PositionBinder.convertToDegrees(
+                            table.name(),
+                            new PositionBinder.Operand(field.column(), field),
+                            field.schema().getCoordinate().unit()))
+                    .toList();
+            storedPositions.put(
+                    new SourcePosition(
+                            FieldAnnotations.findCoordinate(sources.getFirst(), List.of())
+                                    .frame(),
+                            coordinates),
+                    List.of(
+                            fields.get(table.raColumn()).column(),
+                            fields.get(table.decColumn()).column()));
+        }
+    }
+
+    /** Returns the ICRS columns that a load computed from the center of {@code geometry}, or null. */
+    @Nullable
+    List<Scalar> findStoredPosition(Geometry geometry) {
+        return storedPositions.get(new SourcePosition(geometry.system().frame().getName(), geometry.getCenter()));
     }
 }

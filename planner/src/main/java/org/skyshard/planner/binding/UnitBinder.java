@@ -61,7 +61,9 @@ final class UnitBinder {
     String getTargetUnit(@Nullable SqlNode node) {
         return node instanceof SqlCall call
                         && ExpressionBinder.getFunctionName(call).equals(NAME)
-                ? Literals.requireText("the unit of " + NAME, expressions.bind(call.operand(1)))
+                ? Literals.requireText(
+                        "the unit of " + NAME,
+                        expressions.getKeyReferences().bindOverInput(() -> expressions.bind(call.operand(1))))
                 : "";
     }
 

@@ -54,4 +54,33 @@ final class ValueOperands {
                 };
         };
     }
+
+    /** Returns the operands that a call adds, scales, rounds or parses; empty for any other call. */
+    static List<SqlNode> findArithmeticOperands(SqlCall call) {
+        List<SqlNode> operands = call.getOperandList();
+        return switch (call.getKind()) {
+            case PLUS, MINUS, TIMES, DIVIDE, PLUS_PREFIX, MINUS_PREFIX -> operands;
+            case TRIM -> operands.subList(2, 3);
+            case MOD, CAST, FLOOR, CEIL -> operands.subList(0, 1);
+            default ->
+                switch (ExpressionBinder.getFunctionName(call)) {
+                    case "IN_UNIT",
+                            "ABS",
+                            "LTRIM",
+                            "RTRIM",
+                            "REPLACE",
+                            "MOD",
+                            "ROUND",
+                            "TRUNCATE",
+                            "TRUNC",
+                            "FLOOR",
+                            "CEIL",
+                            "CEILING",
+                            "DEGREES",
+                            "RADIANS",
+                            "SUM" -> operands.subList(0, 1);
+                    default -> List.of();
+                };
+        };
+    }
 }

@@ -59,4 +59,9 @@ public final class NumericCasts {
         usesDouble = hasDecimalCast && hasDecimalDivision;
         return usesDouble;
     }
+
+    /** Returns true if {@code quotient} may be a DOUBLE when the statement is bound again. */
+    public boolean isProvisional(Scalar quotient) {
+        return quotient.type() == ValueType.DECIMAL && hasDecimalCast && !usesDouble;
+    }
 }

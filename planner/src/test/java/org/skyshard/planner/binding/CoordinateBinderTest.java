@@ -20,7 +20,6 @@ import org.skyshard.planner.syntax.QueryText;
 class CoordinateBinderTest {
     private long operandReadCount;
 
-    /** Without the cache of offset terms, each level of the sum reads all levels below it. */
     @Test
     void readsEachTermOfASumAConstantNumberOfTimes() {
         long shortSumReadCount = countOperandReads(50);
@@ -29,7 +28,7 @@ class CoordinateBinderTest {
         assertThat(countOperandReads(200)).isLessThan(5 * shortSumReadCount);
     }
 
-    /** Returns how often the derivation of the sum's UCD reads the operands of an addition. */
+    /** Returns how often the derivation of the sum's attribute reads the operands of an addition. */
     private long countOperandReads(int additionCount) {
         SqlNode sum = new SqlIdentifier("flux", SqlParserPos.ZERO);
         for (int index = 0; index < additionCount; index++) {

@@ -5,6 +5,7 @@ import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ColumnStatistics;
+import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.storage.proto.ColumnEntry;
@@ -33,6 +34,7 @@ public final class TableEntries {
                     .setType(column.type().name())
                     .setUnit(column.unit())
                     .setUcd(column.ucd())
+                    .setCoordinate(Coordinate.encode(column.coordinate()))
                     .setDescription(column.description()));
         }
         if (table.ownIdColumn() != TableSchema.NO_COLUMN) {
@@ -46,11 +48,12 @@ public final class TableEntries {
         List<ColumnStatistics> statistics = new ArrayList<>();
         for (ColumnEntry column : table.getColumnsList()) {
             columns.add(new ColumnSchema(
-                    column.getName(),
-                    DataType.valueOf(column.getType()),
-                    column.getUnit(),
-                    column.getUcd(),
-                    column.getDescription()));
+                            column.getName(),
+                            DataType.valueOf(column.getType()),
+                            column.getUnit(),
+                            column.getUcd(),
+                            column.getDescription())
+                    .withCoordinate(Coordinate.decode(column.getCoordinate())));
             ColumnSummary summary = column.getSummary();
             boolean hasRange = column.hasSummary() && summary.getMinimum() <= summary.getMaximum();
             statistics.add(new ColumnStatistics(

@@ -81,6 +81,7 @@ final class FitsEncoder implements ResultEncoder {
                 .addString("RELEASE", result.getRelease())
                 .addString("QSTATUS", result.isOverflow() ? "OVERFLOW" : "OK");
         Set<String> names = new HashSet<>();
+        ResultFrames frames = new ResultFrames(result.getColumns());
         for (int index = 0; index < columns.length; index++) {
             int number = index + 1;
             ColumnSchema column = result.getColumns().get(index);
@@ -93,6 +94,7 @@ final class FitsEncoder implements ResultEncoder {
                     .addString("TUNIT" + number, column.unit())
                     .addString("TUCD" + number, column.ucd())
                     .addString("TCOMM" + number, column.description());
+            frames.addKeywords(header, column, number);
             if (columns[index].hasNullValue()) {
                 header.addValue("TNULL" + number, columns[index].getNullValue());
             }

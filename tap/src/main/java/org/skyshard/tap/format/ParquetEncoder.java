@@ -23,14 +23,14 @@ final class ParquetEncoder implements ResultEncoder {
     }
 
     static ParquetAssembler createAssembler(QueryResult result, OutputStream output) throws IOException {
-        return new ParquetAssembler(
-                output,
-                result.getColumns(),
-                ImmutableMap.of(
-                        "skyshard.release",
-                        result.getRelease(),
-                        "skyshard.query_status",
-                        result.isOverflow() ? "OVERFLOW" : "OK"));
+        ImmutableMap.Builder<String, String> metadata = ImmutableMap.<String, String>builder()
+                .put("skyshard.release", result.getRelease())
+                .put("skyshard.query_status", result.isOverflow() ? "OVERFLOW" : "OK");
+        if (result.getColumns().stream().anyMatch(ResultFrames::differsFromIcrsDegrees)) {
+            metadata.put("IVOA.VOTable-Parquet.version", "1.0")
+                    .put("IVOA.VOTable-Parquet.content", VoTableDocument.formatMetadata(result.getColumns()));
+        }
+        return new ParquetAssembler(output, result.getColumns(), metadata.buildOrThrow());
     }
 
     @Override

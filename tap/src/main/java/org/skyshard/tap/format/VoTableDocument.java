@@ -24,9 +24,30 @@ public final class VoTableDocument {
         if (!result.getRelease().isEmpty()) {
             xml.addElement("INFO", "", "name", "RELEASE", "value", result.getRelease());
         }
-        xml.openElement("TABLE", "name", "result", "nrows", Long.toString(result.getRowCount()));
+        return openTable(xml, result.getColumns(), outputTypes, Long.toString(result.getRowCount()))
+                .openElement("DATA")
+                .toString();
+    }
+
+    /** Returns a document without DATA that describes {@code columns}. */
+    static String formatMetadata(List<ColumnSchema> columns) {
+        return openTable(
+                                openResource(),
+                                columns,
+                                columns.stream().map(ColumnSchema::type).toList(),
+                                "")
+                        .closeElement("TABLE")
+                + DOCUMENT_END;
+    }
+
+    /** Adds the COOSYS elements, the start tag of TABLE and the FIELDs to {@code xml}. {@code rowCount} may be empty. */
+    private static XmlText openTable(
+            XmlText xml, List<ColumnSchema> columns, List<DataType> outputTypes, String rowCount) {
+        ResultFrames frames = new ResultFrames(columns);
+        frames.addCoordinateSystems(xml);
+        xml.openElement("TABLE", "name", "result", "nrows", rowCount);
         for (int index = 0; index < outputTypes.size(); index++) {
-            ColumnSchema column = result.getColumns().get(index);
+            ColumnSchema column = columns.get(index);
             VoTableType type = column.geometryType() != null
                     ? VoTableType.fromGeometryType(column.geometryType())
                     : VoTableType.fromDataType(outputTypes.get(index));
@@ -43,11 +64,13 @@ public final class VoTableDocument {
                             "unit",
                             column.geometryType() != null ? "deg" : column.unit(),
                             "ucd",
-                            column.ucd())
+                            column.ucd(),
+                            "ref",
+                            frames.getReference(column))
                     .addOptionalElement("DESCRIPTION", column.description())
                     .closeElement("FIELD");
         }
-        return xml.openElement("DATA").toString();
+        return xml;
     }
 
     static String formatTrailer(boolean overflow) {

@@ -14,6 +14,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ColumnStatistics;
+import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
@@ -33,6 +34,7 @@ public final class StoredTables {
                         .setType(column.type().name())
                         .setUnit(column.unit())
                         .setUcd(column.ucd())
+                        .setCoordinate(Coordinate.encode(column.coordinate()))
                         .setDescription(column.description())
                         .setUploaded(column.uploaded())
                         .setGeometryType(Objects.toString(column.geometryType(), ""))
@@ -49,7 +51,8 @@ public final class StoredTables {
                         column.getUcd(),
                         column.getDescription(),
                         column.getUploaded(),
-                        column.getGeometryType().isEmpty() ? null : GeometryType.valueOf(column.getGeometryType())))
+                        column.getGeometryType().isEmpty() ? null : GeometryType.valueOf(column.getGeometryType()),
+                        Coordinate.decode(column.getCoordinate())))
                 .toList();
     }
 

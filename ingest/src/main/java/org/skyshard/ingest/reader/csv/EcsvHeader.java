@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader.csv;
 
+import com.google.common.primitives.Doubles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
@@ -8,6 +9,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.Coordinate;
+import org.skyshard.common.schema.Coordinate.Axis;
+import org.skyshard.common.schema.Coordinate.Evidence;
+import org.skyshard.common.sky.FrameName;
 import org.skyshard.ingest.reader.column.AstropyMasks;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.yaml.snakeyaml.LoaderOptions;
@@ -47,8 +52,51 @@ public record EcsvHeader(
 
     private static List<ColumnSchema> describeColumns(TableFile file, @Nullable Node root) {
         return listColumnNodes(file, root).stream()
-                .map(EcsvHeader::describeColumn)
+                .map(column -> annotateSkyCoordinate(root, describeColumn(column)))
                 .toList();
+    }
+
+    /** Gives the columns of each SkyCoord in astropy's {@code yaml} its frame. */
+    public static List<ColumnSchema> annotateSkyCoordinates(TableFile file, String yaml, List<ColumnSchema> columns) {
+        Node root = yaml.isEmpty() ? null : parseYaml(file, yaml);
+        return columns.stream()
+                .map(column -> annotateSkyCoordinate(root, column))
+                .toList();
+    }
+
+    /** Astropy writes the SkyCoord {@code position} as columns such as {@code position.ra}. */
+    private static ColumnSchema annotateSkyCoordinate(@Nullable Node root, ColumnSchema column) {
+        int separator = column.name().lastIndexOf('.');
+        Axis axis = switch (column.name().substring(separator + 1)) {
+            case "ra", "l", "lon", "sgl", "az", "ha" -> Axis.LONGITUDE;
+            case "dec", "b", "lat", "sgb", "alt" -> Axis.LATITUDE;
+            default -> Axis.UNKNOWN;
+        };
+        Node skyCoordinate = separator < 0
+                ? null
+                : findValue(
+                        findValue(findValue(root, "meta"), "__serialized_columns__"),
+                        column.name().substring(0, separator));
+        String system = getText(skyCoordinate, "frame");
+        if (axis == Axis.UNKNOWN || system.isEmpty()) {
+            return column;
+        }
+        FrameName frame = FrameName.create(
+                system,
+                formatYear(findValue(skyCoordinate, "equinox")),
+                formatYear(findValue(skyCoordinate, "obstime")));
+        return column.withCoordinate(
+                new Coordinate(frame, axis, column.getCoordinate().unit(), Evidence.DECLARED));
+    }
+
+    /** Returns an empty string if {@code time} is absent, and text that is no year if it varies by row. */
+    private static String formatYear(@Nullable Node time) {
+        Double days = Doubles.tryParse(getText(time, "jd1"));
+        Double fraction = Doubles.tryParse(getText(time, "jd2"));
+        if (days == null || fraction == null) {
+            return time instanceof MappingNode ? "varying" : "";
+        }
+        return FrameName.formatModifiedJulianDate(days - 2400000.5 + fraction);
     }
 
     private static List<Node> listColumnNodes(TableFile file, @Nullable Node root) {

@@ -1,4 +1,4 @@
-package org.skyshard.planner.binding;
+package org.skyshard.planner.typing;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +15,7 @@ import org.skyshard.planner.scalar.Simplifier;
  * The center of mass of a spherical polygon, as expressions. By Stokes' theorem, the integral of the position vector
  * over the area is proportional to the sum of the edges' unit normals, each weighted by the length of its edge.
  */
-final class PolygonCentroid {
+public final class PolygonCentroid {
     private static final int DIMENSIONS = 3;
     private static final Constant ZERO = Constant.of(0.0);
 
@@ -26,7 +26,7 @@ final class PolygonCentroid {
     private PolygonCentroid() {}
 
     /** Returns ra and dec, for vertices in either direction. */
-    static List<Scalar> computePosition(List<Scalar> vertices) {
+    public static List<Scalar> computePosition(List<Scalar> vertices) {
         List<List<Scalar>> points = new ArrayList<>();
         for (int index = 0; index < vertices.size(); index += 2) {
             Scalar ra = apply(Function.RADIANS, Simplifier.simplify(vertices.get(index)));

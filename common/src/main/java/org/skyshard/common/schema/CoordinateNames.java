@@ -1,0 +1,93 @@
+package org.skyshard.common.schema;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import org.skyshard.common.schema.Coordinate.Axis;
+import org.skyshard.common.schema.Coordinate.Evidence;
+import org.skyshard.common.sky.FrameName;
+
+/** The conventional names of a longitude and a latitude. A name counts only beside that of the other coordinate. */
+public final class CoordinateNames {
+    /** {@code names} matches the longitude's name, a space and the latitude's name. */
+    private record Convention(Pattern names, FrameName frame, Evidence evidence) {
+        Convention(String names, FrameName frame, Evidence evidence) {
+            this(Pattern.compile(names, Pattern.CASE_INSENSITIVE), frame, evidence);
+        }
+    }
+
+    /** The first match applies. */
+    private static final List<Convention> CONVENTIONS = List.of(
+            new Convention("(_?)ra(|_?j?2000|_?icrs|_?deg) \\1dec?\\2", FrameName.ICRS, Evidence.NAMED),
+            new Convention("(_?)ra(_?(?:b?1950|fk4)\\w*) \\1dec?\\2", FrameName.FK4, Evidence.INFERRED),
+            new Convention("(_?)ra(\\w*) \\1de(c|cl)?\\2", FrameName.ICRS, Evidence.INFERRED),
+            new Convention("(_?g|gal_?|galactic_)lon(g|gitude)? \\1lat(itude)?", FrameName.GALACTIC, Evidence.NAMED),
+            new Convention("(gal_?|galactic_)l \\1b|l_gal b_gal", FrameName.GALACTIC, Evidence.NAMED),
+            new Convention(
+                    "(gal_?|galactic_|)l(ii|) \\1b\\2|(_?g|gal_?|galactic_)lon\\w* \\3lat\\w*",
+                    FrameName.GALACTIC,
+                    Evidence.INFERRED),
+            new Convention("(_?e|ecl_?|ecliptic_)lon(g|gitude)? \\1lat(itude)?", FrameName.ECLIPTIC, Evidence.NAMED),
+            new Convention("(_?e|ecl_?|ecliptic_)lon\\w* \\1lat\\w*", FrameName.ECLIPTIC, Evidence.INFERRED));
+
+    /** Matches every name of a convention, so that few columns search for their other coordinate. */
+    private static final Pattern COORDINATE_NAME =
+            Pattern.compile("(?i)_?(ra|de)\\w*|\\w*(lon|lat)\\w*|(gal\\w*)?[lb](ii|_gal)?");
+    /** Matches the names of a coordinate's uncertainty or offset, such as {@code ra_err}. */
+    private static final Pattern DEVIATION_NAME = Pattern.compile(
+            "(?i)\\w*(err(or)?|sig(ma)?|std(dev)?|_unc|uncertainty|rms|_i?var|offset|diff|resid(ual)?)(_\\w*|\\d*)|\\w*_e");
+    /** Matches the UCDs that do not contradict a coordinate's name: none, or that of a position, also in UCD1. */
+    private static final Pattern COMPATIBLE_UCD = Pattern.compile("(?i)|(meta\\.main;)?pos([._](eq|gal|ec).*|;.*)?");
+
+    private CoordinateNames() {}
+
+    /** Returns the coordinate of {@code column}, completed by what its name means beside one of {@code otherColumns}. */
+    public static Coordinate resolveCoordinate(ColumnSchema column, Iterable<ColumnSchema> otherColumns) {
+        Coordinate annotated = column.getCoordinate();
+        if (annotated.isDeclared() || !hasCoordinateName(column)) {
+            return annotated;
+        }
+        for (ColumnSchema other : otherColumns) {
+            Coordinate named = hasCoordinateName(other) ? matchNames(column.name(), other.name()) : Coordinate.NONE;
+            if (named.hasFrame()) {
+                return reconcileCoordinates(annotated, named.withUnit(annotated.unit()));
+            }
+        }
+        return annotated;
+    }
+
+    private static Coordinate reconcileCoordinates(Coordinate annotated, Coordinate named) {
+        if (!annotated.hasFrame() || annotated.frame().equals(named.frame())) {
+            return annotated.isCertain() ? annotated : named;
+        }
+        if (Coordinate.getFrameUcd(annotated.frame()).equals(Coordinate.getFrameUcd(named.frame()))) {
+            // Neither the UCD pos.eq.ra nor the name ra distinguishes the equatorial frames.
+            return annotated.frame().equals(FrameName.ICRS) ? named : annotated;
+        }
+        if (annotated.evidence() == Evidence.DERIVED && !annotated.isMixed()) {
+            // The arithmetic can be a conversion to the frame that the result's name implies.
+            return annotated.withFrame(Coordinate.MIXED_FRAME, Evidence.INFERRED);
+        }
+        return annotated.isCertain() || annotated.axis() != Axis.UNKNOWN ? annotated : named;
+    }
+
+    private static Coordinate matchNames(String name, String otherName) {
+        for (Convention convention : CONVENTIONS) {
+            boolean isLongitude =
+                    convention.names.matcher(name + " " + otherName).matches();
+            if (isLongitude || convention.names.matcher(otherName + " " + name).matches()) {
+                return new Coordinate(
+                        convention.frame,
+                        isLongitude ? Axis.LONGITUDE : Axis.LATITUDE,
+                        AngleUnit.DEGREE,
+                        convention.evidence);
+            }
+        }
+        return Coordinate.NONE;
+    }
+
+    private static boolean hasCoordinateName(ColumnSchema column) {
+        return COORDINATE_NAME.matcher(column.name()).matches()
+                && !DEVIATION_NAME.matcher(column.name()).matches()
+                && COMPATIBLE_UCD.matcher(column.ucd()).matches();
+    }
+}

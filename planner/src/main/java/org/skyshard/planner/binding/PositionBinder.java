@@ -1,0 +1,150 @@
+package org.skyshard.planner.binding;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.AngleUnit;
+import org.skyshard.common.schema.Coordinate;
+import org.skyshard.common.schema.CoordinateNames;
+import org.skyshard.common.schema.GeometryType;
+import org.skyshard.common.sky.FrameName;
+import org.skyshard.common.sky.SkyFrame;
+import org.skyshard.plan.Function;
+import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.typing.Coercions;
+import org.skyshard.planner.typing.CoordinateSystem;
+import org.skyshard.planner.typing.InvalidCallException;
+
+/** Binds a longitude and a latitude as a point in degrees, in the system that their attributes give. */
+final class PositionBinder {
+    /** A bound coordinate. {@code source} has its name and attribute, if it has any. */
+    record Operand(Scalar value, @Nullable Field source) {
+        String getName() {
+            return source == null ? "" : source.getName();
+        }
+    }
+
+    private final ExpressionBinder expressions;
+
+    PositionBinder(ExpressionBinder expressions) {
+        this.expressions = expressions;
+    }
+
+    static boolean isConversion(String functionName) {
+        return functionName.startsWith("GALACTIC_") || functionName.startsWith("ECLIPTIC_");
+    }
+
+    /** Binds the arguments of a scalar function, of which the last two may be a position. */
+    List<Scalar> bindArguments(String name, List<SqlNode> nodes) {
+        if (isConversion(name) && nodes.size() == 2) {
+            Geometry point = bindPosition(name, nodes);
+            point.system().checkConversion(SkyFrame.ICRS);
+            return point.convertTo(SkyFrame.ICRS).components();
+        }
+        return name.equals("IVO_HEALPIX_INDEX") && nodes.size() == 3
+                ? Relations.concatenate(
+                        List.of(expressions.bind(nodes.getFirst())),
+                        GeometryBinder.getIndexedPosition(name, bindPosition(name, nodes.subList(1, 3))))
+                : expressions.bindAll(nodes);
+    }
+
+    /** Returns the point of the first two {@code nodes}. */
+    Geometry bindPosition(String name, List<SqlNode> nodes) {
+        return createPoint(name, bindOperand(nodes.get(0)), bindOperand(nodes.get(1)), CoordinateSystem.DEFAULT);
+    }
+
+    Operand bindOperand(SqlNode node) {
+        Scalar value = expressions.bind(node);
+        new AngleChecker(expressions).checkAngle(node);
+        return new Operand(value, expressions.findSource(node, value));
+    }
+
+    /** {@code declared} is the system that the call of {@code name} gives. */
+    Geometry createPoint(String name, Operand longitude, Operand latitude, CoordinateSystem declared) {
+        String description = longitude.getName().isEmpty() || latitude.getName().isEmpty()
+                ? "the coordinates of a position"
+                : "the columns " + longitude.getName() + " and " + latitude.getName();
+        Coordinate first = findCoordinate(longitude.source(), latitude.source());
+        Coordinate second = findCoordinate(latitude.source(), longitude.source());
+        List<Scalar> position = List.of(
+                convertToDegrees(name, longitude, first.unit()), convertToDegrees(name, latitude, second.unit()));
+        if (!declared.isExplicit()) {
+            boolean hasConstant = position.stream()
+                    .anyMatch(value -> Scalars.getColumns(value).isEmpty());
+            return new Geometry(
+                    GeometryType.POINT,
+                    CoordinateSystem.fromCoordinates(first, second, hasConstant, description),
+                    position);
+        }
+        FrameName label = declared.frame().getName();
+        SkyFrame frame =
+                first.isDeclared() && second.isDeclared() && first.frame().equals(second.frame())
+                        ? SkyFrame.findFrame(first.frame())
+                        : null;
+        if (frame == null || (label.isAlignedWithIcrs() && first.frame().isAlignedWithIcrs())) {
+            return new Geometry(GeometryType.POINT, declared, position);
+        }
+        if (!label.system().equals(first.frame().system())
+                || label.equinox() != first.frame().equinox()) {
+            throw new InvalidCallException(name + " declares the coordinate system " + label + " for "
+                    + description.replaceFirst(" ", " " + frame + " ") + "; declare " + frame
+                    + " or no system, and functions convert between the systems");
+        }
+        return new Geometry(GeometryType.POINT, new CoordinateSystem(frame, declared.origin()), position);
+    }
+
+    /**
+     * Replaces the source columns of a table's position in a point or circle by its stored ICRS columns, on which a condition can
+     * prune and join. Other clauses may follow a grouping, which removes those columns.
+     */
+    Geometry useStoredPosition(Geometry geometry) {
+        Scope scope = expressions.getScope();
+        if (geometry.shape() == GeometryType.POLYGON || (scope.clause != Clause.WHERE && scope.clause != Clause.JOIN)) {
+            return geometry;
+        }
+        List<Scalar> stored = expressions.getQueries().getTables().findStoredPosition(geometry);
+        if (stored == null || scope.fields.stream().noneMatch(field -> field.column() == stored.getFirst())) {
+            return geometry;
+        }
+        List<Scalar> components = new ArrayList<>(stored);
+        components.addAll(geometry.components().subList(2, geometry.components().size()));
+        return new Geometry(
+                geometry.shape(),
+                new CoordinateSystem(SkyFrame.ICRS, geometry.system().origin()),
+                components);
+    }
+
+    static Scalar convertToDegrees(String name, Operand operand, AngleUnit unit) {
+        Scalar value = Coercions.toDouble(name, operand.value());
+        if (unit == AngleUnit.UNKNOWN) {
+            String text =
+                    operand.source() == null ? "" : operand.source().schema().unit();
+            throw new InvalidCallException(
+                    name + " cannot convert "
+                            + (operand.getName().isEmpty() ? "a coordinate" : "the coordinate " + operand.getName())
+                            + " to degrees: "
+                            + (text.isEmpty() ? "it is computed from values in other units" : "it has the unit " + text)
+                            + "; convert each column first, with IN_UNIT(column, 'deg') or by multiplying it by its unit in degrees");
+        }
+        return switch (unit) {
+            case DEGREE -> value;
+            case RADIAN -> Scalars.apply(Function.DEGREES, value);
+            default -> Scalars.apply(Function.MULTIPLY, value, Constant.of(unit.getDegrees()));
+        };
+    }
+
+    /** The two coordinates of a position form a pair of names even if they are from different tables. */
+    private Coordinate findCoordinate(@Nullable Field field, @Nullable Field other) {
+        if (field == null) {
+            return Coordinate.NONE;
+        }
+        Field paired = other == null
+                ? field
+                : field.withCoordinate(CoordinateNames.resolveCoordinate(field.schema(), List.of(other.schema())));
+        return FieldAnnotations.findCoordinate(paired, expressions.getScope().getVisibleFields());
+    }
+}

@@ -1,0 +1,154 @@
+package org.skyshard.planner.typing;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.skyshard.common.schema.AngleUnit;
+import org.skyshard.common.schema.Coordinate;
+import org.skyshard.common.schema.Coordinate.Axis;
+import org.skyshard.common.schema.Coordinate.Evidence;
+import org.skyshard.common.sky.FrameName;
+import org.skyshard.common.sky.SkyFrame;
+
+/** The frame of a geometry's coordinates, and how it is known. */
+public record CoordinateSystem(SkyFrame frame, Origin origin) {
+    public static final CoordinateSystem DEFAULT = new CoordinateSystem(SkyFrame.ICRS, Origin.DEFAULT);
+
+    /** The STC-S words that do not change a direction: reference positions and the flavor. */
+    private static final Pattern NEUTRAL_WORD =
+            Pattern.compile("(GEO|BARY|HELIO|TOPO)CENTER|LSR[KD]?|RELOCATABLE|UNKNOWNREFPOS|SPHER(ICAL)?2");
+
+    private static final String DECLARATION_HINT =
+            "declare the system, as in POINT('ICRS', x, y) or POINT('GALACTIC', x, y)";
+
+    public enum Origin {
+        /** Nothing names the frame, so it is ICRS unless the context supplies one. */
+        DEFAULT,
+        /** The coordinates are either of this frame or, as for {@link #DEFAULT}, of an unknown one. */
+        UNCERTAIN,
+        /** The names of both coordinates suggest the frame, which does not suffice for a conversion. */
+        INFERRED,
+        /** The columns or functions that give the coordinates state the frame. */
+        IMPLIED,
+        DECLARED,
+        /** The results of a CASE have different frames, and were converted to this one. */
+        MIXED
+    }
+
+    /** Reads an STC-S coordinate system: a frame, then optionally an equinox, a reference position and a flavor. */
+    public static CoordinateSystem parse(String text) {
+        List<String> words = Stream.of(text.strip().toUpperCase(Locale.ROOT).split("\\s+"))
+                .filter(NEUTRAL_WORD.asMatchPredicate().negate())
+                .toList();
+        String name = String.join(" ", words);
+        if (name.matches("|UNKNOWN(FRAME)?( J2000(\\.0*)?)?")) {
+            return DEFAULT;
+        }
+        SkyFrame frame = SkyFrame.findFrame(FrameName.parse(name));
+        if (frame == null
+                || words.size() > (frame.getName().epoch() == 0 ? 2 : 3)
+                || (frame.getName().equinox() == 0 && !name.matches("\\S+( J2000(\\.0*)?)?"))) {
+            throw new InvalidCallException("unsupported coordinate system '" + text.strip() + "'; use "
+                    + SkyFrame.SYSTEM_NAMES + ", with spherical coordinates");
+        }
+        return new CoordinateSystem(frame, Origin.DECLARED);
+    }
+
+    /**
+     * Returns the system of a position whose coordinates have these attributes.
+     *
+     * @param hasConstant true if one of the coordinates is a constant
+     * @param description how an error message refers to the coordinates
+     */
+    public static CoordinateSystem fromCoordinates(
+            Coordinate longitude, Coordinate latitude, boolean hasConstant, String description) {
+        List<Coordinate> coordinates = Stream.of(
+                        useAsAxis(longitude, Axis.LONGITUDE), useAsAxis(latitude, Axis.LATITUDE))
+                .filter(Coordinate::hasFrame)
+                .toList();
+        if (coordinates.isEmpty()) {
+            return DEFAULT;
+        }
+        if (coordinates.stream().anyMatch(coordinate -> coordinate.isMixed() && coordinate.isCertain())) {
+            throw new InvalidCallException(
+                    description
+                            + " combine rows of different coordinate systems; convert them to one system before they are combined");
+        }
+        // One coordinate decides if it is unchanged, or if the other confirms its frame.
+        List<Coordinate> axes = coordinates.stream()
+                .filter(coordinate -> coordinate.isCertain() || coordinate.axis() != Axis.UNKNOWN)
+                .toList();
+        boolean isUnchanged = axes.size() == 1 && axes.getFirst().evidence() != Evidence.DERIVED;
+        List<FrameName> frames = (isUnchanged ? axes : coordinates)
+                .stream()
+                        .filter(coordinate -> !coordinate.isMixed())
+                        .map(Coordinate::frame)
+                        .distinct()
+                        .toList();
+        if (frames.size() != 1) {
+            throw new InvalidCallException(
+                    description + " are derived from different coordinate systems; " + DECLARATION_HINT);
+        }
+        SkyFrame frame = SkyFrame.findFrame(frames.getFirst());
+        if (frame == null) {
+            throw new InvalidCallException(description + " are in the frame " + frames.getFirst()
+                    + ", which cannot be converted; use " + SkyFrame.SYSTEM_NAMES);
+        }
+        boolean isComplete =
+                coordinates.size() == 1 ? isUnchanged && (hasConstant || longitude.isCertain()) : !axes.isEmpty();
+        if (!isComplete) {
+            return new CoordinateSystem(frame, Origin.UNCERTAIN);
+        }
+        return new CoordinateSystem(
+                frame, axes.stream().anyMatch(Coordinate::isCertain) ? Origin.IMPLIED : Origin.INFERRED);
+    }
+
+    private static Coordinate useAsAxis(Coordinate coordinate, Axis axis) {
+        return coordinate.axis() == axis || coordinate.axis() == Axis.UNKNOWN
+                ? coordinate
+                : Coordinates.markUncertain(coordinate);
+    }
+
+    /** Returns the attribute of a coordinate of a geometry in this system. */
+    public Coordinate toCoordinate(Axis axis) {
+        Coordinate coordinate = new Coordinate(frame.getName(), axis, AngleUnit.DEGREE, Evidence.DECLARED);
+        return switch (origin) {
+            case DEFAULT -> Coordinate.NONE;
+            case UNCERTAIN -> Coordinates.markUncertain(coordinate);
+            case INFERRED -> coordinate.limitEvidence(Evidence.INFERRED);
+            case IMPLIED -> coordinate.limitEvidence(Evidence.NAMED);
+            case DECLARED, MIXED -> coordinate;
+        };
+    }
+
+    /** Returns true if the query's text names the frame. */
+    public boolean isExplicit() {
+        return origin == Origin.DECLARED || origin == Origin.MIXED;
+    }
+
+    /**
+     * Returns this system in a function that also has a geometry in {@code other}: a default adopts an implied frame.
+     *
+     * @throws InvalidCallException if the result depends on a frame that is not certain
+     */
+    public CoordinateSystem resolveAgainst(CoordinateSystem other) {
+        if (other.origin == Origin.DEFAULT) {
+            return this;
+        }
+        if (origin != Origin.INFERRED || !frame.equals(other.frame)) {
+            checkConversion(other.isExplicit() ? SkyFrame.ICRS : other.frame);
+        }
+        return origin == Origin.DEFAULT && !other.isExplicit() ? other : this;
+    }
+
+    /** Rejects an uncertain or inferred system unless its frame is {@code target}. */
+    public void checkConversion(SkyFrame target) {
+        if ((origin == Origin.UNCERTAIN || origin == Origin.INFERRED) && !frame.equals(target)) {
+            SkyFrame example = frame.equals(SkyFrame.ICRS) ? target : frame;
+            throw new InvalidCallException("the coordinate system of a position is ambiguous: its columns suggest "
+                    + frame + " but do not declare it, and it could be " + target
+                    + "; declare the system, as in POINT('ICRS', x, y) or POINT('" + example + "', x, y)");
+        }
+    }
+}
