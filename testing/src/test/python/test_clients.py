@@ -111,6 +111,12 @@ class ClientTest(unittest.TestCase):
             self.assertEqual([field.datatype for field in result.fielddescs], ["char", "unicodeChar", "unicodeChar"])
             self.assertEqual([tuple(row) for row in result.to_table()], [("", "c", "β"), ("a", "α", "a"), ("bc", "b", "bc")])
 
+    def test_upload_options_declare_a_list_without_a_header(self):
+        for run_query in (service.run_sync, service.run_async):
+            result = run_query("SELECT name FROM TAP_UPLOAD.t ORDER BY 1", uploads={"t": io.BytesIO(b"Vega\nDeneb\n")},
+                               UPLOAD_OPTION=["t,header=false", "t,column_names=name"])
+            self.assertEqual(list(result["name"]), ["Deneb", "Vega"])
+
     def test_upload_by_url_is_refused(self):
         job = service.submit_job("SELECT TOP 1 object_id FROM object").run().wait()
         with self.assertRaisesRegex(Exception, "does not fetch URLs"):

@@ -7,6 +7,7 @@ import static org.skyshard.testing.ProcessCluster.runCommand;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -17,8 +18,12 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.common.client.Credentials;
 import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.coordinator.release.LoadOptions;
+import org.skyshard.coordinator.release.LoadRequest;
 import org.skyshard.tap.http.Json;
 import org.skyshard.testing.ProcessCluster;
 
@@ -165,6 +170,52 @@ class TapClientsTest {
                 .getSuccessfulOutput();
         assertThat(link).isSymbolicLink();
         assertThat(target).hasContent("n\n20000\n");
+    }
+
+    /** Without the options, the file has the header {@code id;ra;dec} and two rows. */
+    @Test
+    void appliesReadOptionsInManifestsTheCommandAndTheConsole() throws Exception {
+        Path file = Files.writeString(directory.resolve("options.txt"), "id;ra;dec\n1;2;3\n40;50;60\n");
+        Path manifest = Files.writeString(directory.resolve("options.yaml"), """
+                catalog: declared
+                tables:
+                  - {name: star, kind: partitioned, files: [options.txt], id_column: n, ra_column: x, dec_column: y,
+                     format: csv, delimiter: ";", header: false, skip_lines: 2, column_names: [n, x, y]}
+                """);
+        ReleaseClient releases = new ReleaseClient(client);
+        releases.loadRelease(new LoadRequest(manifest.toString(), LoadOptions.DEFAULT), _ -> {});
+        releases.publishRelease("declared");
+        assertThat(client.executeQuery(new TapQuery("SELECT n + x + y FROM declared.star", "csv"))
+                        .readCsvRows())
+                .containsExactly(List.of("150.0"));
+        var _ = releases.dropRelease("declared");
+
+        String sql = "SELECT * FROM TAP_UPLOAD.upload";
+        assertThat(runCommand(
+                                "query",
+                                "--url",
+                                url,
+                                "--async",
+                                "--upload=upload=" + file,
+                                "--upload-option=upload,header=false",
+                                "--upload-option=skip_lines=2",
+                                "--upload-option=column_names=n,x,y",
+                                sql)
+                        .getSuccessfulOutput()
+                        .lines())
+                .containsExactly("n,x,y", "40,50,60");
+
+        try (Browser browser = new Browser(url, directory)) {
+            browser.waitForText("#cluster-summary", "workers");
+            browser.findElement("#upload-file").sendKeys(file.toString());
+            browser.findElement("[name=header]").sendKeys("false");
+            browser.typeText("[name=skip_lines]", "2");
+            browser.typeText("[name=column_names]", "n, x, y");
+            browser.typeText("#sql", sql);
+            browser.clickElement("#run");
+            browser.waitForText("#result-status", "1 row");
+            assertThat(browser.findElement("#table").getText()).isEqualToNormalizingWhitespace("n x y 40 50 60");
+        }
     }
 
     @Test
