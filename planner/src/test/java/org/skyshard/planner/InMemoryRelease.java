@@ -26,6 +26,8 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.executor.sort.RowSorter;
+import org.skyshard.plan.SortKey;
 import org.skyshard.planner.api.PlanningContext;
 
 /** A release held as Java rows, divided into chunks as storage would, with overlaps and orphans. Thread-safe. */
@@ -177,6 +179,11 @@ public final class InMemoryRelease {
             }
 
             @Override
+            public List<Integer> getOrderColumns(String childTable) {
+                return tables.get(childTable).schema().orderColumns();
+            }
+
+            @Override
             public <T> T getShared(Object key, Class<T> type, Supplier<T> supplier) {
                 if (!sharedValues.containsKey(key)) {
                     sharedValues.put(key, supplier.get());
@@ -217,7 +224,7 @@ public final class InMemoryRelease {
                 new TreeMap<>(Comparator.nullsLast(Comparator.comparing(id -> id instanceof Number number
                         ? "%020d".formatted(number.longValue() - Long.MIN_VALUE / 2)
                         : (String) id)));
-        table.rows()
+        sortByOrderColumns(table)
                 .forEach(row -> rowsByParent
                         .computeIfAbsent(row.get(idColumn), _ -> new ArrayList<>())
                         .add(row));
@@ -243,6 +250,21 @@ public final class InMemoryRelease {
         });
     }
 
+    private static List<List<Object>> sortByOrderColumns(Table table) {
+        List<SortKey> keys = table.schema().orderColumns().stream()
+                .map(column -> SortKey.newBuilder().setColumn(column).build())
+                .toList();
+        if (keys.isEmpty()) {
+            return table.rows();
+        }
+        return Arrays.stream(
+                        RowSorter.sortRows(Batches.fromRows(table.getTypes(), table.rows()), keys),
+                        0,
+                        table.rows().size())
+                .mapToObj(table.rows()::get)
+                .toList();
+    }
+
     private static TableSchema addStatistics(Table table) {
         TableSchema source = table.schema();
         List<ColumnStatistics> statistics = new ArrayList<>();
@@ -264,15 +286,16 @@ public final class InMemoryRelease {
                     8L * values.size()));
         }
         return new TableSchema(
-                source.name(),
-                source.kind(),
-                source.description(),
-                source.columns(),
-                source.idColumn(),
-                source.raColumn(),
-                source.decColumn(),
-                source.parent(),
-                table.rows().size(),
-                statistics);
+                        source.name(),
+                        source.kind(),
+                        source.description(),
+                        source.columns(),
+                        source.idColumn(),
+                        source.raColumn(),
+                        source.decColumn(),
+                        source.parent(),
+                        table.rows().size(),
+                        statistics)
+                .withOrderColumns(source.orderColumns());
     }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,7 +52,7 @@ public final class PlanRunner implements FragmentContext {
 
     private List<Integer> taskChunks = List.of();
 
-    private PlanRunner(InMemoryRelease release, QueryPlan plan, long seed, long memoryBytes) {
+    PlanRunner(InMemoryRelease release, QueryPlan plan, long seed, long memoryBytes) {
         this.release = release;
         this.plan = plan;
         this.random = new SplittableRandom(seed);
@@ -71,32 +72,55 @@ public final class PlanRunner implements FragmentContext {
     public static List<List<Object>> execute(InMemoryRelease release, QueryPlan plan, long seed, long memoryBytes) {
         PlanRunner runner = new PlanRunner(release, plan, seed, memoryBytes);
         plan.getStagesList().forEach(runner::executeStage);
-        return runner.outputs.getLast().getFirst().stream()
+        return runner.getResultRows();
+    }
+
+    List<List<Object>> getResultRows() {
+        return outputs.getLast().getFirst().stream()
                 .flatMap(batch -> Batches.toRows(batch).stream())
                 .limit(plan.hasResultLimit() ? plan.getResultLimit() : Long.MAX_VALUE)
                 .toList();
     }
 
-    private void executeStage(Stage stage) {
-        checkPlacement(stage);
+    /** Executes the stages before the next one that can share a pass over all chunks, and returns that one. */
+    Optional<Stage> advanceToScan() {
+        while (outputs.size() < plan.getStagesCount()) {
+            Stage stage = plan.getStages(outputs.size());
+            if (stage.getKind() == Stage.Kind.CHUNKS && !isRouted(stage)) {
+                return Optional.of(stage);
+            }
+            executeStage(stage);
+        }
+        return Optional.empty();
+    }
+
+    /** Makes {@code stage} the current one, and returns the sink of its output. */
+    OutputSink addOutput(Stage stage) {
         List<List<Batch>> partitions = Stream.<List<Batch>>generate(ArrayList::new)
                 .limit(
                         Stages.hasChunkOutput(stage)
                                 ? release.getChunks().size()
                                 : stage.getOutput().getPartitionCount())
                 .toList();
-        OutputSink sink = (partition, batch) -> partitions.get(partition).add(Batches.copy(batch));
+        outputs.add(partitions);
+        return (partition, batch) -> partitions.get(partition).add(Batches.copy(batch));
+    }
+
+    private boolean isRouted(Stage stage) {
+        return Stages.getInputStages(stage).stream().anyMatch(input -> Stages.hasChunkOutput(plan.getStages(input)));
+    }
+
+    private void executeStage(Stage stage) {
+        checkPlacement(stage);
+        OutputSink sink = addOutput(stage);
         List<Integer> chunks = new ArrayList<>(
                 IntStream.range(0, release.getChunks().size()).boxed().toList());
         Collections.shuffle(chunks, random);
-        boolean isRouted =
-                Stages.getInputStages(stage).stream().anyMatch(input -> Stages.hasChunkOutput(plan.getStages(input)));
         for (List<Integer> task :
-                Lists.partition(chunks, isRouted ? 1 + random.nextInt(chunks.size()) : chunks.size())) {
+                Lists.partition(chunks, isRouted(stage) ? 1 + random.nextInt(chunks.size()) : chunks.size())) {
             taskChunks = task;
             executeTask(stage, sink);
         }
-        outputs.add(partitions);
     }
 
     private void executeTask(Stage stage, OutputSink sink) {
@@ -236,7 +260,7 @@ public final class PlanRunner implements FragmentContext {
 
     @Override
     public BatchSource openResultRows(int unit) {
-        InMemoryRelease.Table table = release.getTable(Stages.findResultScan(plan.getStages(outputs.size()))
+        InMemoryRelease.Table table = release.getTable(Stages.findResultScan(plan.getStages(outputs.size() - 1))
                 .orElseThrow()
                 .getTable());
         List<List<Object>> rows =
@@ -247,7 +271,7 @@ public final class PlanRunner implements FragmentContext {
 
     @Override
     public long getFirstResultRow(int unit) {
-        Stage stage = plan.getStages(outputs.size());
+        Stage stage = plan.getStages(outputs.size() - 1);
         return Stages.getFirstRow(Stages.findResultScan(stage).orElseThrow(), unit, stage.getUnitCount());
     }
 

@@ -282,7 +282,7 @@ final class AggregateGenerator {
                         .collect(Collectors.joining()) + ")");
     }
 
-    private static Term createRank(String sql) {
+    static Term createRank(String sql) {
         return new Term(Kind.INTEGER, sql, ROW_COUNT_BOUND, true, FuzzCatalog.RANK_DOMAIN, "");
     }
 

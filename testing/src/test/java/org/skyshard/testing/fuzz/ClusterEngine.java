@@ -106,6 +106,8 @@ final class ClusterEngine implements FuzzEngine {
                 case CHILD -> "kind: child, parent: object, parent_id_column: object_id";
                 case REPLICATED, ATTACHED, RESULT -> "kind: replicated";
             };
+            List<String> orderColumns = catalog.getOrderColumns(table);
+            role += orderColumns.isEmpty() ? "" : ", order_by: " + orderColumns;
             boolean hasPosition = table.findColumn("ra") >= 0 && table.kind() != TableKind.REPLICATED;
             manifest.append("  - {name: %1$s, files: [%1$s.parquet], %2$s%3$s}\n"
                     .formatted(table.name(), role, hasPosition ? ", ra_column: ra, dec_column: dec" : ""));

@@ -11,12 +11,19 @@ class ClusterFuzzTest {
 
     @Test
     void answersGeneratedQueriesLikeOneDatabase() throws Exception {
-        FuzzOptions options = FuzzOptions.readProperties(1, 200);
-        new Fuzzer(
-                        options,
-                        ClusterEngine.createFactory(
-                                directory, options.queriesPerRound() > 500, Integer.getInteger("fuzz.coordinators", 1)),
-                        System.out)
-                .verifyRounds();
+        createFuzzer(FuzzOptions.readProperties(1, 200)).verifyRounds();
+    }
+
+    @Test
+    void answersLightCurveQueriesInSharedPasses() throws Exception {
+        createFuzzer(FuzzOptions.readProperties(1, 160)).verifyLightCurveRounds();
+    }
+
+    private Fuzzer createFuzzer(FuzzOptions options) {
+        return new Fuzzer(
+                options,
+                ClusterEngine.createFactory(
+                        directory, options.queriesPerRound() > 500, Integer.getInteger("fuzz.coordinators", 1)),
+                System.out);
     }
 }

@@ -20,7 +20,8 @@ record ClusterShape(
     /** The settings cycle with different periods, so successive seeds give different combinations. */
     static ClusterShape pick(long seed, FuzzCatalog catalog) {
         int workerCount = pickSetting(seed, List.of(4, 3, 1, 3, 2, 4, 3));
-        int objectCount = catalog.getTables().getFirst().rows().size();
+        // A catalog of light curves counts as an ordinary one with as many detections.
+        int objectCount = catalog.getTable("detection").rows().size() / 3;
         return new ClusterShape(
                 workerCount,
                 Math.max(1024, objectCount * pickSetting(seed, List.of(40, 10, 150, 6, 2000))),

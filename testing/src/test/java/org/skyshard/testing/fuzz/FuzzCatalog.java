@@ -3,6 +3,7 @@ package org.skyshard.testing.fuzz;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,22 @@ public final class FuzzCatalog {
     private static final List<String> NAME_PARTS = List.of(
             "NGC ", "ngc", "M", "é", "É", "_", "%", " ", "a,b", "o'k", "\"", "7", "星", "\uFF5A", "\uD83D\uDE00");
 
+    private static final List<String> DETECTION_ORDERS = List.of(
+            "mjd",
+            "band mjd",
+            "band mjd",
+            "",
+            "band mjd",
+            "visit_id",
+            "band",
+            "band mjd",
+            "detector band flux",
+            "",
+            "band mjd detection_id");
+    private static final List<String> SPECTRUM_ORDERS = List.of("", "color ratio", "object_class visit_id");
+    private static final int DEEP_VISIT_COUNT = 350;
+
+    private final long seed;
     private final Random random;
     private final double overlapArcsec;
     private final DataType objectIdType;
@@ -70,6 +87,12 @@ public final class FuzzCatalog {
     private final List<SkyPosition> positions = new ArrayList<>();
 
     public FuzzCatalog(long seed, int objectCount) {
+        this(seed, objectCount, 0);
+    }
+
+    /** With a positive {@code longestCurveRowCount}, the detections are long light curves from shared visits. */
+    FuzzCatalog(long seed, int objectCount, int longestCurveRowCount) {
+        this.seed = seed;
         random = new Random(new SplittableRandom(seed).nextLong());
         overlapArcsec = List.of(5.0, 60.0, 60.0, 600.0).get(random.nextInt(4));
         objectIdType = seed % 7 == 2 ? DataType.VARCHAR : seed % 7 == 5 ? DataType.INTEGER : DataType.BIGINT;
@@ -81,18 +104,12 @@ public final class FuzzCatalog {
                 "object_id ra dec healpix flux flux_err color ratio radius object_class name flags is_primary detector tract created",
                 objectCount,
                 _ -> createRow("object_id", convertObjectId(createId()), createPosition()));
-        addTable(
-                "detection",
-                TableKind.CHILD,
-                "detection_id object_id ra dec healpix visit_id band mjd flux flux_err flags detector",
-                objectCount * 3,
-                _ -> createRelatedRow("detection_id", objects));
-        addTable(
-                "visit",
-                TableKind.REPLICATED,
-                "visit_id band mjd ra dec color is_primary created",
-                30,
-                index -> createRow("visit_id", index, createPosition()));
+        if (longestCurveRowCount == 0) {
+            addDetections(objectCount * 3, _ -> createRelatedRow("detection_id", objects));
+            addVisits(30);
+        } else {
+            addLightCurves(objects, longestCurveRowCount);
+        }
         addTable(
                 "source",
                 TableKind.PARTITIONED,
@@ -114,6 +131,20 @@ public final class FuzzCatalog {
 
     public List<Table> getTables() {
         return tables;
+    }
+
+    Table getTable(String name) {
+        return tables.stream()
+                .filter(table -> table.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns the column names of the table's {@code order_by}. */
+    List<String> getOrderColumns(Table table) {
+        List<String> orders = table.name().equals("detection") ? DETECTION_ORDERS : SPECTRUM_ORDERS;
+        String order = orders.get(Math.floorMod(seed, orders.size()));
+        return table.kind() != TableKind.CHILD || order.isEmpty() ? List.of() : List.of(order.split(" "));
     }
 
     public double getOverlapArcsec() {
@@ -217,6 +248,65 @@ public final class FuzzCatalog {
         definitions.put(name, new ColumnDefinition(type, random.nextInt(5) == 0 ? 0 : nullPercent, generator));
     }
 
+    private void addDetections(int rowCount, IntFunction<Map<String, Object>> fixedValues) {
+        addTable(
+                "detection",
+                TableKind.CHILD,
+                "detection_id object_id ra dec healpix visit_id band mjd flux flux_err flags detector",
+                rowCount,
+                fixedValues);
+    }
+
+    private void addVisits(int rowCount) {
+        addTable(
+                "visit",
+                TableKind.REPLICATED,
+                "visit_id band mjd ra dec color is_primary created",
+                rowCount,
+                index -> createRow("visit_id", index, createPosition()));
+    }
+
+    /**
+     * Adds visits in time order, and detections that copy their band and time. The first object's curve repeats visits.
+     * An odd seed adds tied and NULL times, and detections that disagree with their visit.
+     */
+    private void addLightCurves(Table objects, int longestCurveRowCount) {
+        boolean isIrregular = seed % 2 != 0;
+        double[] time = {60_800};
+        define(
+                "mjd",
+                DataType.DOUBLE,
+                isIrregular ? 3 : 0,
+                () -> time[0] += random.nextInt(isIrregular ? 0 : 1, 4) * 4.5625);
+        addVisits(DEEP_VISIT_COUNT);
+        define("mjd", DataType.DOUBLE, 0, () -> 60_800 + random.nextInt(400) * 9.125);
+        List<List<Object>> visits = tables.getLast().rows();
+        List<Map<String, Object>> rows = new ArrayList<>();
+        for (int index = 0; index < objects.rows().size(); index++) {
+            List<Object> parent = objects.rows().get(index);
+            Object parentId = index == 1 ? null : index == 2 ? convertObjectId((1L << 53) - 1) : parent.getFirst();
+            int percent = index < 3 ? 100 : List.of(0, 1, 10, 60, 90, 100).get(random.nextInt(6));
+            int epochCount = index == 0 ? longestCurveRowCount : DEEP_VISIT_COUNT * (index % 16 == 3 ? 4 : 1);
+            for (int epoch = 0; epoch < epochCount; epoch++) {
+                if (random.nextInt(100) >= percent) {
+                    continue;
+                }
+                Map<String, Object> row = createRow("detection_id", createId(), createNearbyPosition(parent));
+                row.put("object_id", parentId);
+                if (!isIrregular || random.nextInt(200) > 0) {
+                    List<Object> visit = visits.get(epoch * DEEP_VISIT_COUNT / epochCount);
+                    row.put("visit_id", visit.get(0));
+                    row.put("band", visit.get(1));
+                    row.put("mjd", visit.get(2));
+                }
+                rows.add(row);
+            }
+        }
+        define("visit_id", DataType.INTEGER, 20, () -> DEEP_VISIT_COUNT + random.nextInt(-10, 10));
+        addDetections(rows.size(), rows::get);
+        Collections.swap(tables, 1, 2);
+    }
+
     private Table addTable(
             String name,
             TableKind kind,
@@ -266,10 +356,7 @@ public final class FuzzCatalog {
     /** Returns a row near an object, chosen with a heavy tail, and with that object's ID, an unknown ID or NULL. */
     private Map<String, Object> createRelatedRow(String idColumn, Table objects) {
         List<Object> parent = objects.rows().get((int) (objects.rows().size() * Math.pow(random.nextDouble(), 3)));
-        double distance =
-                Math.pow(10, random.nextInt(30) == 0 ? random.nextDouble(-2, 1.5) : random.nextDouble(-7, -3));
-        SkyPosition position = movePosition(
-                new SkyPosition((double) parent.get(1), (double) parent.get(2)), distance, random.nextDouble(360));
+        SkyPosition position = createNearbyPosition(parent);
         Map<String, Object> row = createRow(idColumn, createId(), position);
         row.put(
                 "object_id",
@@ -279,6 +366,13 @@ public final class FuzzCatalog {
                     default -> parent.getFirst();
                 });
         return row;
+    }
+
+    private SkyPosition createNearbyPosition(List<Object> parent) {
+        double distance =
+                Math.pow(10, random.nextInt(30) == 0 ? random.nextDouble(-2, 1.5) : random.nextDouble(-7, -3));
+        return movePosition(
+                new SkyPosition((double) parent.get(1), (double) parent.get(2)), distance, random.nextDouble(360));
     }
 
     private Object convertObjectId(long id) {

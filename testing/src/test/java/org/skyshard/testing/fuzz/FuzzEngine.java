@@ -7,6 +7,11 @@ public interface FuzzEngine extends AutoCloseable {
     /** Returns Java values or CSV text, and throws if the query fails. */
     List<? extends List<?>> executeQuery(String sql);
 
+    /** As {@link #executeQuery}. An engine whose clients share no passes also runs {@code concurrentSql} in the query's passes. */
+    default List<? extends List<?>> executeSharedQuery(String sql, List<String> concurrentSql) {
+        return executeQuery(sql);
+    }
+
     /** Returns how many queries to keep in progress, given the threads that the reference database uses. */
     default int getClientCount(int threadCount) {
         return threadCount;

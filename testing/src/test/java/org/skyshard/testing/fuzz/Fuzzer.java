@@ -25,6 +25,12 @@ import java.util.stream.IntStream;
 /** Compares an engine with a reference database on generated queries, and prints each failure in minimized form. */
 final class Fuzzer {
     private static final List<Integer> OBJECT_COUNTS = List.of(300, 500, 40, 300, 3000, 150, 500, 20_000, 150);
+    private static final List<Integer> LONGEST_CURVE_ROW_COUNTS = List.of(5000, 18_000, 2000, 5000, 70_000, 350, 9000);
+    private static final int CURVE_COUNT = 60;
+    /** This many consecutive queries of light curves differ only in their constants. */
+    private static final int VARIANT_COUNT = 3;
+
+    private static final int SHARED_QUERY_COUNT = 2 * VARIANT_COUNT;
     private static final int MAXIMUM_REPORTS_PER_SIGNATURE = 2;
     private static final int MAXIMUM_REPORTED_WRONG_ANSWERS = 40;
     private static final int MAXIMUM_ROW_COUNT = 100_000;
@@ -74,14 +80,42 @@ final class Fuzzer {
 
     /** Runs all rounds, and fails on a wrong answer, a refusal, or too few answers that the reference could check. */
     void verifyRounds() throws Exception {
+        runRounds(false);
+        assertThat(counts.get(Outcome.PASSED))
+                .isGreaterThan(options.roundCount()
+                        * (options.queriesPerRound() + getExtendedQueryCount() + getGroupingQueryCount())
+                        / 2);
+        assertThat(counts.get(Outcome.PASSED_CONSISTENT))
+                .isGreaterThan(options.roundCount() * getConsistencyQueryCount() / 2);
+    }
+
+    /** As {@link #verifyRounds}, with long light curves and the queries of {@link LightCurveGenerator}. */
+    void verifyLightCurveRounds() throws Exception {
+        runRounds(true);
+        assertThat(counts.get(Outcome.PASSED)).isGreaterThan(options.roundCount() * options.queriesPerRound() * 3 / 4);
+    }
+
+    private void runRounds(boolean hasLightCurves) throws Exception {
         for (long seed = options.firstSeed(); seed < options.firstSeed() + options.roundCount(); seed++) {
-            FuzzCatalog catalog = new FuzzCatalog(seed, OBJECT_COUNTS.get(Math.floorMod(seed, OBJECT_COUNTS.size())));
+            FuzzCatalog catalog = hasLightCurves
+                    ? new FuzzCatalog(
+                            seed,
+                            CURVE_COUNT,
+                            LONGEST_CURVE_ROW_COUNTS.get(Math.floorMod(seed, LONGEST_CURVE_ROW_COUNTS.size())))
+                    : new FuzzCatalog(seed, OBJECT_COUNTS.get(Math.floorMod(seed, OBJECT_COUNTS.size())));
             try (ReferenceDatabase duckDb = ReferenceDatabase.openDuckDb(catalog, true);
                     ReferenceDatabase other = options.postgresUrl().isEmpty()
                             ? ReferenceDatabase.openDuckDb(catalog, false)
                             : ReferenceDatabase.openPostgres(catalog, options.postgresUrl(), "skyshard_fuzz");
                     FuzzEngine engine = engineFactory.open(catalog, duckDb, seed)) {
-                new Round(seed, catalog, engine, options.postgresUrl().isEmpty() ? duckDb : other, other).runQueries();
+                new Round(
+                                seed,
+                                hasLightCurves,
+                                catalog,
+                                engine,
+                                options.postgresUrl().isEmpty() ? duckDb : other,
+                                other)
+                        .runQueries();
             }
             log.println("after seed " + seed + ": " + counts);
         }
@@ -89,12 +123,6 @@ final class Fuzzer {
         assertThat(counts)
                 .as("outcomes; the output has the minimized queries")
                 .doesNotContainKeys(Outcome.WRONG_ANSWER, Outcome.ENGINE_FAILED);
-        assertThat(counts.get(Outcome.PASSED))
-                .isGreaterThan(options.roundCount()
-                        * (options.queriesPerRound() + getExtendedQueryCount() + getGroupingQueryCount())
-                        / 2);
-        assertThat(counts.get(Outcome.PASSED_CONSISTENT))
-                .isGreaterThan(options.roundCount() * getConsistencyQueryCount() / 2);
     }
 
     /** Returns the number of queries of {@link ConsistencyGenerator} that follow the others in each round. */
@@ -114,6 +142,7 @@ final class Fuzzer {
 
     private final class Round {
         private final long seed;
+        private final boolean hasLightCurves;
         private final FuzzCatalog catalog;
         private final FuzzEngine engine;
         private final ReferenceDatabase reference;
@@ -121,11 +150,13 @@ final class Fuzzer {
 
         Round(
                 long seed,
+                boolean hasLightCurves,
                 FuzzCatalog catalog,
                 FuzzEngine engine,
                 ReferenceDatabase reference,
                 ReferenceDatabase secondReference) {
             this.seed = seed;
+            this.hasLightCurves = hasLightCurves;
             this.catalog = catalog;
             this.engine = engine;
             this.reference = reference;
@@ -143,6 +174,7 @@ final class Fuzzer {
                                         .map(index -> 4 * options.queriesPerRound() + index),
                                 IntStream.range(0, getGroupingQueryCount())
                                         .map(index -> 6 * options.queriesPerRound() + index))
+                        .filter(index -> !hasLightCurves || index < options.queriesPerRound())
                         .mapToObj(index -> Executors.callable(() -> runQuery(index)))
                         .toList();
                 for (Future<Object> result : executor.invokeAll(tasks)) {
@@ -154,12 +186,12 @@ final class Fuzzer {
         private void runQuery(int firstIndex) {
             int index = firstIndex;
             GeneratedQuery query = generateQuery(index, Set.of(), new ArrayList<>());
-            Verdict verdict = checkQuery(query, true);
+            Verdict verdict = checkQuery(index, query, true);
             // An empty answer proves little, so a query that has one, or none, is replaced once.
             if (verdict.outcome() == Outcome.SKIPPED) {
                 index += options.queriesPerRound();
                 query = generateQuery(index, Set.of(), new ArrayList<>());
-                verdict = checkQuery(query, false);
+                verdict = checkQuery(index, query, false);
             }
             boolean isConsistent = isConsistencyQuery(index) && verdict.outcome() == Outcome.PASSED;
             counts.merge(isConsistent ? Outcome.PASSED_CONSISTENT : verdict.outcome(), 1, Integer::sum);
@@ -189,12 +221,25 @@ final class Fuzzer {
 
         private GeneratedQuery generateQuery(int index, Set<Long> simplifiedIds, List<Long> visitedIds) {
             Choices choices = new Choices(seed << 32 | index, simplifiedIds, visitedIds);
+            if (hasLightCurves) {
+                Choices structure = new Choices(~(seed << 32 | index / VARIANT_COUNT), simplifiedIds, visitedIds);
+                return LightCurveGenerator.generateQuery(catalog, structure, choices);
+            }
             if (index >= 6 * options.queriesPerRound()) {
                 return GroupingSetsGenerator.generate(catalog, choices);
             }
             return isConsistencyQuery(index)
                     ? ConsistencyGenerator.generate(catalog, choices)
                     : QueryGenerator.generate(catalog, choices, isExtendedQuery(index));
+        }
+
+        private List<String> generateConcurrentSql(int index) {
+            int firstIndex = index - index % SHARED_QUERY_COUNT;
+            return IntStream.range(firstIndex, firstIndex + SHARED_QUERY_COUNT)
+                    .filter(other -> other != index)
+                    .mapToObj(other ->
+                            generateQuery(other, Set.of(), new ArrayList<>()).sql())
+                    .toList();
         }
 
         /** The lower indexes are those of the other queries and their replacements. */
@@ -219,7 +264,7 @@ final class Fuzzer {
                 simplifiedIds.add(id);
                 GeneratedQuery candidate = generateQuery(index, simplifiedIds, candidateIds);
                 Verdict candidateVerdict =
-                        candidate.sql().length() < query.sql().length() ? checkQuery(candidate, false) : null;
+                        candidate.sql().length() < query.sql().length() ? checkQuery(index, candidate, false) : null;
                 step += candidateVerdict == null ? 0 : 1;
                 if (candidateVerdict != null && candidateVerdict.getSignature().equals(verdict.getSignature())) {
                     query = candidate;
@@ -235,7 +280,7 @@ final class Fuzzer {
                     verdict.outcome(), seed, index, verdict.detail(), query.sql(), query.referenceSql());
         }
 
-        private Verdict checkQuery(GeneratedQuery query, boolean skipsEmptyAnswer) {
+        private Verdict checkQuery(int index, GeneratedQuery query, boolean skipsEmptyAnswer) {
             List<List<Object>> expected;
             try {
                 expected = executeReference(reference, query);
@@ -249,7 +294,8 @@ final class Fuzzer {
             }
             List<? extends List<?>> actual;
             try {
-                actual = engine.executeQuery(query.sql());
+                actual = engine.executeSharedQuery(
+                        query.sql(), hasLightCurves ? generateConcurrentSql(index) : List.of());
             } catch (RuntimeException | AssertionError | StackOverflowError failure) {
 
                 List<StackTraceElement> frames = Arrays.stream(

@@ -9,6 +9,7 @@ import org.skyshard.plan.QueryPlan;
 import org.skyshard.planner.InMemoryRelease;
 import org.skyshard.planner.PlanRunner;
 import org.skyshard.planner.Planner;
+import org.skyshard.planner.SharedPlanRunner;
 import org.skyshard.planner.api.PlannerOptions;
 
 /** The planner and executor without a cluster. Each query gets its own thresholds, slices, flushes and memory limit. */
@@ -23,25 +24,42 @@ final class InProcessEngine implements FuzzEngine {
     InProcessEngine(FuzzCatalog catalog, long seed, PlanFeatures features) {
         this.features = features;
         uploadsTargets = seed % 3 == 0;
-        List<InMemoryRelease.Table> tables =
-                catalog.getTables().stream().map(this::convertTable).toList();
+        List<InMemoryRelease.Table> tables = catalog.getTables().stream()
+                .map(table -> convertTable(table, catalog.getOrderColumns(table)))
+                .toList();
         release = new InMemoryRelease("dr1", tables, catalog.getOverlapArcsec() / 3600, Math.floorMod(seed, 5) / 2);
     }
 
     @Override
     public List<? extends List<?>> executeQuery(String sql) {
+        return executeSharedQuery(sql, List.of());
+    }
+
+    @Override
+    public List<? extends List<?>> executeSharedQuery(String sql, List<String> concurrentSql) {
         SplittableRandom random = new SplittableRandom(sql.hashCode());
+        QueryPlan plan = planQuery(sql, random);
+        features.addPlan(plan);
+        long seed = random.nextLong();
+        long memoryBytes = random.nextInt(5) == 0 ? 100_000 : 1 << 28;
+        List<QueryPlan> concurrentPlans = concurrentSql.stream()
+                .map(other -> planQuery(other, new SplittableRandom(sql.hashCode())))
+                .toList();
+        return concurrentPlans.isEmpty()
+                ? PlanRunner.execute(release, plan, seed, memoryBytes)
+                : new SharedPlanRunner(release, seed).executePlan(plan, concurrentPlans, memoryBytes);
+    }
+
+    private QueryPlan planQuery(String sql, SplittableRandom random) {
         Planner planner =
                 new Planner(PlannerOptions.scaleTo(EXCHANGE_BYTES.get(random.nextInt(EXCHANGE_BYTES.size()))));
-        QueryPlan plan = planner.plan(
+        return planner.plan(
                         uploadsTargets ? FuzzCatalog.referToUploadedTargets(sql) : sql,
                         release.createPlanningContext(1 + random.nextInt(3), sql.hashCode() % 2 == 0))
                 .plan();
-        features.addPlan(plan);
-        return PlanRunner.execute(release, plan, random.nextLong(), random.nextInt(5) == 0 ? 100_000 : 1 << 28);
     }
 
-    private InMemoryRelease.Table convertTable(FuzzCatalog.Table table) {
+    private InMemoryRelease.Table convertTable(FuzzCatalog.Table table, List<String> orderColumns) {
         boolean uploaded = uploadsTargets && table.name().equals("target");
         TableSchema schema = new TableSchema(
                 uploaded ? "TAP_UPLOAD.target" : table.name(),
@@ -61,6 +79,9 @@ final class InProcessEngine implements FuzzEngine {
                                 : value)
                         .toList())
                 .toList();
-        return new InMemoryRelease.Table(schema, rows);
+        return new InMemoryRelease.Table(
+                schema.withOrderColumns(
+                        orderColumns.stream().map(table::findColumn).toList()),
+                rows);
     }
 }

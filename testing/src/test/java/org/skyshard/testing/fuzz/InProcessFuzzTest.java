@@ -19,4 +19,13 @@ class InProcessFuzzTest {
         System.out.println("plans by strategy: " + features.getCounts());
         assertThat(features.getCounts()).doesNotContainValue(0);
     }
+
+    @Test
+    void answersLightCurveQueriesInSharedPasses() throws Exception {
+        new Fuzzer(
+                        FuzzOptions.readProperties(3, 108),
+                        (catalog, _, seed) -> new InProcessEngine(catalog, seed, new PlanFeatures()),
+                        System.out)
+                .verifyLightCurveRounds();
+    }
 }

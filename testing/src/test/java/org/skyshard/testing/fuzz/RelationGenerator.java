@@ -140,7 +140,7 @@ final class RelationGenerator {
                 new Scope(terms, joined.scope().uniqueKey(), joined.scope().rowCount(), true));
     }
 
-    private Source generateTable(Choices choices, FuzzCatalog.Table table) {
+    Source generateTable(Choices choices, FuzzCatalog.Table table) {
         String alias = generator.createAlias();
         List<Term> terms = table.columns().stream()
                 .map(column -> createColumnTerm(column, alias))
