@@ -43,7 +43,7 @@ record JobSubmitter(
     JobRecord submitJob(JobSubmission submission) {
         JobRecord.Builder builder = JobRecord.newBuilder();
         Supplier<JobRecord> creator =
-                () -> policy.get().createJobWithinQuota(submission, () -> createJob(submission, builder));
+                () -> policy.get().createJobWithinQuota(submission, () -> createJob(submission, builder.clone()));
         if (submission.idempotencyKey().isEmpty()) {
             return creator.get();
         }
@@ -63,14 +63,23 @@ record JobSubmitter(
     }
 
     private JobRecord findOrCreateJob(String keyHash, Supplier<JobRecord> creator) {
-        try {
-            return store.findKeyRecord(keyHash).orElseGet(creator);
-        } catch (SkyshardException failure) {
-            if (failure.getCode() == ErrorCode.UNAVAILABLE || failure.getCode() == ErrorCode.CANCELLED) {
-                throw failure;
+        while (true) {
+            try {
+                return store.findKeyRecord(keyHash).orElseGet(creator);
+            } catch (SkyshardException failure) {
+                if (failure.getCode() == ErrorCode.UNAVAILABLE || failure.getCode() == ErrorCode.CANCELLED) {
+                    throw failure;
+                }
+                // A concurrent repeat may have committed the key, or exhausted a quota with its job.
+                JobRecord concurrent = store.findCurrentKeyRecord(keyHash).orElse(null);
+                if (concurrent != null) {
+                    return concurrent;
+                }
+                // After a key conflict, the other job has been deleted since, so the key is free.
+                if (!(failure instanceof IdempotencyKeys.KeyConflictException)) {
+                    throw failure;
+                }
             }
-            // A concurrent repeat may have committed the key, or exhausted a quota with its job.
-            return store.findCurrentKeyRecord(keyHash).orElseThrow(() -> failure);
         }
     }
 

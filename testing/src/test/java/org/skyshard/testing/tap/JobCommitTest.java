@@ -61,6 +61,9 @@ class JobCommitTest {
 
     private static final AtomicReference<CommitFault> FAULT = new AtomicReference<>();
 
+    /** Runs once, before the next write barrier. */
+    private static final AtomicReference<Runnable> BARRIER_HOOK = new AtomicReference<>(() -> {});
+
     @TempDir
     static Path directory;
 
@@ -117,6 +120,9 @@ class JobCommitTest {
 
     private static MetadataStore interceptCommits(MetadataStore store) {
         return Reflection.newProxy(MetadataStore.class, (_, method, arguments) -> {
+            if (method.getName().equals("awaitWriteBarrier")) {
+                BARRIER_HOOK.getAndSet(() -> {}).run();
+            }
             CommitFault fault = FAULT.get();
             if (fault != null && method.getName().equals("commit") && arguments[0] instanceof List<?> list) {
                 List<MetadataOperation> operations =
@@ -379,6 +385,19 @@ class JobCommitTest {
         sender.interrupt();
         assertThat(peer.executeQuery(creation, "resent").readCsvRows()).hasSize(1);
         assertTableHolds("resent", 3);
+    }
+
+    @Test
+    void createsAJobIfAConcurrentRepeatTakesAndFreesItsKey() throws IOException {
+        TapQuery query = attachUpload("SELECT * FROM TAP_UPLOAD.t", "x\n" + "1\n".repeat(100_000));
+        FAULT.set(new CommitFault(record -> record.getUnlisted() && !record.getDeleted(), placeholderCommit -> {
+            placeholderCommit.run();
+            String concurrentJobId = peer.submitJob(query, "freed");
+            BARRIER_HOOK.set(() -> peer.deleteJob(concurrentJobId));
+        }));
+        String jobId = client.submitJob(query, "freed");
+        waitForJob(jobId).checkCompleted();
+        assertThat(peer.submitJob(query, "freed")).isEqualTo(jobId);
     }
 
     @Test

@@ -31,6 +31,15 @@ public final class IdempotencyKeys {
 
     private static final int HASH_BYTES = 16;
 
+    /** A commit was refused because another record has its key. */
+    public static final class KeyConflictException extends SkyshardException {
+        private static final long serialVersionUID = 1;
+
+        private KeyConflictException() {
+            super(ErrorCode.CONFLICT, "a concurrent request has the same Idempotency-Key");
+        }
+    }
+
     /** {@code record} is absent if the job was deleted without its entry, which leaves the key free. */
     private record KeyEntry(int version, Optional<JobRecord> record) {}
 
@@ -76,7 +85,7 @@ public final class IdempotencyKeys {
         return findEntry(keyHash).flatMap(KeyEntry::record);
     }
 
-    /** Returns the operations that accompany a change of a record. Throws CONFLICT if it sets the key of another record. */
+    /** Returns the operations that accompany a change of a record. Throws KeyConflictException if it sets the key of another record. */
     List<MetadataOperation> createOperations(JobRecord before, JobRecord after) {
         if (holdsKey(before) == holdsKey(after)) {
             return List.of();
@@ -102,7 +111,7 @@ public final class IdempotencyKeys {
             return new MetadataOperation.Create(path, data);
         }
         if (entry.record().isPresent()) {
-            throw new SkyshardException(ErrorCode.CONFLICT, "a concurrent request has the same Idempotency-Key");
+            throw new KeyConflictException();
         }
         return new MetadataOperation.Update(path, data, entry.version());
     }
