@@ -18,6 +18,10 @@ public enum AngleUnit {
     private static final Pattern UNSPECIFIED =
             Pattern.compile("(?i)[-? ]*|none|null|n/?a|unknown|[(\\[]?(j2000(\\.0)?|icrs|fk5)[)\\]]?");
 
+    /** Matches angle units that have no constant here, and a unit that a reader marked as unconfirmed, such as {@code h?}. */
+    private static final Pattern OTHER_ANGLE = Pattern.compile(
+            "(?i)[\\W\\de]*([mun]?(rad(ian)?|deg|arcsec|arcmin)s?|[uµ]as|[hd]+:?m+(:?s+)?|h|hours?)\\W*|.*\\?");
+
     private final double degrees;
     private final Pattern spellings;
 
@@ -37,6 +41,12 @@ public enum AngleUnit {
             }
         }
         return UNKNOWN;
+    }
+
+    /** As {@link #parse}, but a quantity that is no angle is used unchanged, as in a polygon on a color-magnitude diagram. */
+    static AngleUnit parseForGeometry(String unit) {
+        AngleUnit parsed = parse(unit);
+        return parsed == UNKNOWN && !OTHER_ANGLE.matcher(unit).matches() ? DEGREE : parsed;
     }
 
     /** Returns false if {@code unit} is empty or a placeholder. */

@@ -41,7 +41,7 @@ public record Coordinate(FrameName frame, Axis axis, AngleUnit unit, Evidence ev
 
     /** Returns the coordinate that a column's {@code ucd} and {@code unit} describe. */
     public static Coordinate fromAnnotations(String ucd, String unit) {
-        AngleUnit angleUnit = AngleUnit.parse(unit);
+        AngleUnit angleUnit = AngleUnit.parseForGeometry(unit);
         if (ucd.equals(MIXED_UCD) || ucd.equals("pos;arith")) {
             return new Coordinate(
                     MIXED_FRAME,

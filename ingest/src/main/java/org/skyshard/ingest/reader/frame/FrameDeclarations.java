@@ -71,7 +71,7 @@ record FrameDeclarations(
             ColumnSchema column = columns.get(index);
             Coordinate coordinate = column.getCoordinate();
             if ((column.type() == DataType.DOUBLE || column.type() == DataType.REAL)
-                    && coordinate.unit() != AngleUnit.UNKNOWN
+                    && AngleUnit.parse(column.unit()) != AngleUnit.UNKNOWN
                     && (column.ucd().isEmpty() || column.ucd().equals("pos") || coordinate.hasFrame())) {
                 Evidence evidence = indexes.size() == 2 ? Evidence.DECLARED : Evidence.INFERRED;
                 columns.set(index, column.withCoordinate(coordinate.withFrame(frame, evidence)));
