@@ -24,14 +24,21 @@ Some files got a title as well. These files also guided the rules.
 | | files | right | refused | misread |
 | --- | --- | --- | --- | --- |
 | ranking, as written | 10,862 | 8,450 | 2,301 | 111 |
-| agreement, as written | 10,862 | 10,721 | 139 | 2 |
+| agreement, as written | 10,862 | 10,724 | 136 | 2 |
 | ranking, with a title | 2,094 | 1,134 | 479 | 481 |
-| agreement, with a title | 2,094 | 1,984 | 98 | 12 |
+| agreement, with a title | 2,094 | 1,983 | 100 | 11 |
 
 Most remaining refusals are astropy's `fixed_width` with an unquoted `|` in a value, and `commented_header` without numbers or with a second comment of as many words.
 
-`TextTablePropertyTest` imitates 23 layouts. Its first run misread 63 of 20,000 files and refused 317 ordinary ones.
+`TextTablePropertyTest` imitates 23 layouts. Its first run misread 63 of 20,000 files and refused 317 ordinary ones. Later runs of 100,000
+unseen seeds misread 4, 2 (in 200,000), 4, 0 and 1. Each of those was corrected, so unseen seeds probably still give about one. About 94.8% of the files load without options,
+4.5% with options that the error suggests, and 0.7% are refused without a suggestion that works.
+
+## Known limits
+- A single column named `RA, deg`, with decimal commas, has the bytes of two columns and loads as two.
+- STILTS's `# RA,_deg refs`, above rows that all have one quoted comma, is split at the commas.
+- pandas' `sep=' '` is refused if its first NULL follows row 200.
 
 ## What failed
-The reader was meant to shrink by half, and grew from 2,264 to about 2,800 lines. The ranking was only 30 of them. Most code decides which readings are
+The reader was meant to shrink by half, and grew from 2,264 to about 2,900 lines. The ranking itself was a small part. Most code decides which readings are
 implausible enough to drop, and that is needed for as long as files with titles load without options.

@@ -89,6 +89,13 @@ class TextReadOptionsTest {
             t.cat => #   1 NUMBER Index~#   2 FLAGS Bits => [NUMBER, FLAGS] []
             t.csv => id,\u00a0ra~1,\u00a010.5\u00a0 => [id, ra] [[1, 10.5]]
             t.csv => name ra bands~Vega 1.5 g;r~Deneb 2.5 g;i => [name, ra, bands] [[Vega, 1.5, g;r], [Deneb, 2.5, g;i]]
+            t.txt => id\tra~1\t7\t1.5~2\t9\t2.5 => [col1, id, ra] [[1, 7, 1.5], [2, 9, 2.5]]
+            t.txt => "size" "v"~"3\\"" 8.9~"x" 0.5 => [size, v] [[3", 8.9], [x, 0.5]]
+            t.dat => source_id~N~12~13 => [source_id] [[12], [13]]
+            t.dat => # band survey~g sdss~r des => [band, survey] [[g, sdss], [r, des]]
+            t.txt => band survey~g sdss~r des => [band, survey] [[g, sdss], [r, des]]
+            t.txt => | mag |~| 1.5 |~|     |~| 2.5 | => [mag] [[1.5], [null], [2.5]]
+            t.rst => Stars~===== ====~  Seq note~===== ====~        ok~    7  bad~===== ==== => [Seq, note] [[null, ok], [7, bad]]
             t.txt => bands~g;r~g;i => [bands] [[g;r], [g;i]]
             t.tsv => #RESOURCE=yCat_1~Sp\tn~MK\t ~---\t-~G2V\ta~#Table\tempty: => [Sp, n] [[G2V, a]]
             """)
@@ -101,6 +108,7 @@ class TextReadOptionsTest {
             t.tsv => #Table\ta:~x\ty~---\t---~1\t2~#Table\tb:~x\tz~---\t---~3\t4 => a second table starts at line 5
             t.txt => id\u00a0ra~1\u00a010.5 => U+00A0
             t.txt => :table.~:row.Vega~:etable. => markup
+            t.txt => n object mag~1 NGC 224 3.4~2 NGC 598 5.7 => header=false
             t.txt => !id ra~1 10.5 => QDP
             """)
     void namesWhatItCannotRead(String name, String text, String message) {

@@ -59,7 +59,9 @@ record AlignedColumns(long firstLineNumber, List<Span> spans, boolean hasRule) {
     /** Short words with one space between them may all stand under the first segment, so the rows must be padded. */
     private static boolean underlinesColumns(String rule, List<String> lines) {
         List<Span> spans = findSpans(List.of(rule));
+        // The first of the three borders of reStructuredText is above the names.
         return isRule(rule)
+                && !(rule.startsWith("=") && lines.size() > 4 && rule.equals(lines.get(1)) && rule.equals(lines.get(3)))
                 && (spans.size() > 1 || rule.startsWith("="))
                 && spans.equals(findSpans(lines))
                 && spans.stream()

@@ -197,8 +197,12 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
             if (fields.size() > 1 && fields.getFirst().isEmpty() && !quotedFields.get(0)) {
                 quotedFields = quotedFields.get(1, fields.size());
                 fields.removeFirst();
-                // As after a quote, # after the border starts no comment.
-                quotedFields.set(0, quotedFields.get(0) || fields.getFirst().startsWith("#"));
+                // As after a quote, # after the border starts no comment, and empty cells are a row.
+                quotedFields.set(
+                        0,
+                        quotedFields.get(0)
+                                || fields.getFirst().startsWith("#")
+                                || fields.stream().allMatch(String::isEmpty));
             }
         }
     }

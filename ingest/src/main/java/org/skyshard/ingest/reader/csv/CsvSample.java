@@ -97,7 +97,7 @@ final class CsvSample {
                                                 .anyMatch(other -> other.lineNumber() > row.lineNumber()
                                                         && !other.quoted().get(0))));
         return (hasValues || hasQuotedNull || typedColumns.isEmpty() && hasDesignation(row))
-                && !row.getField(0).matches("(?i)(.*[_ ])?(id|name)|type|class|band|filter")
+                && !row.getField(0).matches(HeaderRows.FIRST_NAME)
                 && !HeaderRows.isPandasRange(row);
     }
 

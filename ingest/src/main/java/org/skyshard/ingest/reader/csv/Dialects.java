@@ -99,6 +99,7 @@ final class Dialects {
                     && reading.isRectangular()
                     && names.fields().lastIndexOf("") <= 0
                     && !reading.isUnderlined()
+                    && reading.getRows().stream().noneMatch(row -> row.hasUnquotedField(".*,"))
                     && !HeaderRows.isProse(text.getLine(names.lineNumber()))
                     && reading.getRows().stream()
                             .anyMatch(row -> row.getPopulatedCount() > 1
@@ -139,7 +140,7 @@ final class Dialects {
                                     : "(?!\\|\\w+\\|$).*[,;|].*");
         }
         // Units under a title are the second line of a table whose names have another delimiter.
-        return (reading.isConfirmed() || !names.hasUnquotedField(".*  .*"))
+        return (reading.isConfirmed() || !names.hasUnquotedField(".* ( |\"\").*"))
                 && !(HeaderRows.hasOnlyUnits(names) && hasTitle);
     }
 

@@ -59,7 +59,7 @@ final class HeaderFinder {
             return readings;
         }
         Reading first = readings.getFirst();
-        if (first.isUnderlined()) {
+        if (first.isUnderlined() || sample.delimiter.columns() != null && first.isSelfIdentifying()) {
             return readings;
         }
         List<Reading> later = listLaterReadings(index);
@@ -92,7 +92,7 @@ final class HeaderFinder {
         return !isHeaderDeclared
                 && !HeaderRows.hasKnownName(row)
                 && (sample.delimiter.isSpace() && row.getField(0).isEmpty()
-                        || comment.names().getField(0).matches("(?i)(.*[_ ])?(id|name)")
+                        || comment.names().getField(0).matches(HeaderRows.FIRST_NAME)
                         || isIndented
                         || row.getWidth() < comment.names().getWidth()
                         || !row.hasDistinctFields()
@@ -139,7 +139,10 @@ final class HeaderFinder {
                         && (sample.countLabels(later.names()) > 1 || isCaption(row) && later.hasTypedColumn())
                 || isCaption(row)
                         && later.isConfirmed()
-                        && (isProse(row) || later.form() == Form.ROW && isAfterEmptyRow(later.names()));
+                        && (isProse(row)
+                                || later.form() == Form.ROW
+                                        && sample.countLabels(later.names()) > 0
+                                        && isAfterEmptyRow(later.names()));
     }
 
     /** A caption starts with a capitalized word, and has no other one unless it is prose. */
@@ -236,14 +239,15 @@ final class HeaderFinder {
         List<CsvRow> data = sample.getRowsAfter(names.lineNumber());
         boolean isNumbered = IntStream.range(0, data.size())
                 .allMatch(index -> data.get(index).getField(0).equals(Integer.toString(index + 1)));
+        // The numbers may instead be the column id, or a value with a space may add the field.
+        boolean mayLackOtherName = names.getField(0).equalsIgnoreCase("id")
+                        && !data.stream().allMatch(row -> row.getField(1).matches("\\d+"))
+                || sample.delimiter.isSpace() && sample.typedColumns.cardinality() < sample.fieldCount;
         return names.fields().size() == sample.fieldCount - 1
                 && (names.quoted().cardinality() == names.fields().size()
-                        ? isNumbered
-                                || data.stream().allMatch(row -> row.quoted().get(0)) && sample.isData(data.getFirst())
-                        : isNumbered
-                                && names.fields().size() > 1
-                                && !isCaption(names)
-                                && !names.getField(0).equalsIgnoreCase("id"));
+                        ? data.stream().allMatch(row -> row.quoted().get(0))
+                                && (isNumbered || sample.isData(data.getFirst()))
+                        : isNumbered && names.fields().size() > 1 && !isCaption(names) && !mayLackOtherName);
     }
 
     private Reading createHeaderless(CsvRow row) {
@@ -295,7 +299,9 @@ final class HeaderFinder {
                     || HeaderRows.hasOnlyUnits(row) && isCertainRule(next.get(1));
         } else if (HeaderRows.isRdbTypeRow(row)
                 && sample.delimiter.equals(Delimiter.TAB)
-                && (sample.fieldCount > 1 || file.hasExtension("rdb"))) {
+                && (sample.fieldCount > 1
+                        || file.hasExtension("rdb")
+                        || sample.countLabels(row) > 0 && !isCaption(names))) {
             decorated = createRowReading(names, List.of(), row);
             isCertain = sample.countLabels(row) > 0 || file.hasExtension("rdb");
         } else {

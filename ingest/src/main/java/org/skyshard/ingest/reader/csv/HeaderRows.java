@@ -8,6 +8,9 @@ import java.util.stream.IntStream;
 
 /** The vocabulary of the rows above the data: names, units and rules. */
 final class HeaderRows {
+    /** A name with which a header starts far more often than a row or a sentence does. */
+    static final String FIRST_NAME = "(?i)(.*[_ ])?(id|name)|type|class|band|filter";
+
     private static final Predicate<String> RULE = compilePredicate("[-=]*|:?-+:?");
     private static final Predicate<String> UNIT =
             compilePredicate("[\\[(]?(deg(rees?)?|arcsec|mas(/yr)?|mag|[num]?Jy|km/s)[\\])]?"

@@ -114,7 +114,10 @@ record SingleColumnRules(TextSample text, boolean isDeclared, Reading single, Re
         boolean isText = table.sample().typedColumns.isEmpty();
         boolean mayBeSingle = hasSingleValues()
                 || HeaderRows.isNounPhrase(words)
-                || mayBeOneName && (words.size() == 2 && isText || hasDesignations() || !table.isRectangular());
+                || mayBeOneName
+                        && (words.size() == 2 && isText && !words.getFirst().matches(HeaderRows.FIRST_NAME)
+                                || hasDesignations()
+                                || !table.isRectangular());
         return mayBeSingle ? Result.BOTH : Result.TABLE;
     }
 

@@ -19,7 +19,7 @@ import org.skyshard.ingest.reader.input.TableFile;
 record TextSample(String text, List<Line> lines, List<Line> comments) {
     record Line(long number, String text) {}
 
-    private static final Pattern ESCAPED_QUOTE = Pattern.compile("\\\\\"[\\p{L}\\d]");
+    private static final Pattern ESCAPED_QUOTE = Pattern.compile("\\\\\"[\\p{L}\\d]|\\d\\\\\"\"\\s");
     private static final int MAXIMUM_CHARACTERS = 1 << 20;
     private static final int MAXIMUM_COMMENT_COUNT = 10_000;
 
@@ -57,7 +57,7 @@ record TextSample(String text, List<Line> lines, List<Line> comments) {
                 .orElse("");
     }
 
-    /** R's write.table quotes its names and escapes a quote by a backslash. In CSV, no letter or digit can follow such a quote. */
+    /** R's write.table quotes its names and escapes a quote by a backslash. In CSV, no letter or digit can follow such a quote, and no field ends like 3\"". */
     boolean hasBackslashQuotes() {
         return lines.stream().limit(10).anyMatch(line -> line.text().matches("\"[^\\\\]*\""))
                 && ESCAPED_QUOTE.matcher(text).find();
