@@ -31,3 +31,6 @@ serves no query, like one that is down, and `cluster health` names it.
 processes of both versions. That run gave wrong answers when the former rounding was left out, or a hash or range boundary was changed.
 
 An independent model-run test of this fix found that a coordinator took a starting worker at a fixed port for one of 0.1.0, and exited. The check now requires a method that 0.1.0 has (`VersionCheckTest`).
+
+**Removed in 0.4.0.** Rolling upgrades now start from 0.3.0, which has all of the above. A worker fails a plan of version 2 with an error that is not retried, so that its
+message reaches the user (`TaskExecutorTest`).

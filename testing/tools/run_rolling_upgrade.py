@@ -3,10 +3,8 @@
 
 import argparse
 import itertools
-import json
 import os
 import shutil
-import signal
 import subprocess
 import sys
 import tempfile
@@ -23,7 +21,7 @@ CHECKOUT = Path(__file__).resolve().parents[2]
 WORKER_COUNT = 4
 COORDINATOR_COUNT = 2
 TIMEOUT_SECONDS = 600
-# The bits of these functions differ between versions. A count of distinct values shows whether all workers of a query agree.
+# The last bit of these functions can change between versions. A count of distinct values shows whether all workers of a query agree.
 ROUNDED_KEYS = (
     "POWER(1.1 + detector / 7.0 + MOD(visit_id, 50) / 911.0, 3)",
     "POWER(0.3 + detector + MOD(visit_id, 50) / 911.0, -2)",
@@ -144,18 +142,16 @@ def normalize_rows(sql: str, text: str) -> list[str]:
 
 
 class Workload:
-    """Repeats lookups, queries, jobs and, if has_tables, personal tables, and compares them with the answers at its creation."""
+    """Repeats lookups, queries, jobs and personal tables, and compares them with the answers at its creation."""
 
-    def __init__(self, client: Client, has_tables: bool) -> None:
+    def __init__(self, client: Client) -> None:
         self.client = client
         targets = client.run_query("SELECT object_id AS id, ra, dec FROM object WHERE MOD(tract, 11) = 0")
         client.upload = targets
         object_ids = [row.split(",")[0] for row in targets.splitlines()[1:20]]
         lookups = [f"SELECT * FROM {table} WHERE object_id = {key}" for key in object_ids for table in ("object", "detection")]
-        queries = list(QUERIES)
-        if has_tables:
-            client.run_job(f"CREATE TABLE mydb.kept AS {TABLE_SOURCE}")
-            queries += [sql.format(table="mydb.kept") for sql in TABLE_QUERIES]
+        client.run_job(f"CREATE TABLE mydb.kept AS {TABLE_SOURCE}")
+        queries = [*QUERIES, *(sql.format(table="mydb.kept") for sql in TABLE_QUERIES)]
         self.expected_rows = {sql: normalize_rows(sql, client.run_query(sql)) for sql in lookups + queries}
         self.results: list[tuple[str, str]] = []
         self.failures: list[str] = []
@@ -167,9 +163,8 @@ class Workload:
             "queries": (self.check_query, queries),
             "jobs": (self.check_job, queries),
             "reversed jobs": (self.check_job, queries[::-1]),
+            "tables": (self.check_table, list(TABLE_QUERIES)),
         }
-        if has_tables:
-            self.loops["tables"] = (self.check_table, list(TABLE_QUERIES))
         self.threads = [threading.Thread(target=self.run_loop, args=(name,), daemon=True) for name in self.loops]
 
     def compare_rows(self, sql: str, text: str) -> None:
@@ -212,25 +207,12 @@ class Workload:
         wait_until(lambda: all(self.counts[name] > count for name, count in targets.items()), "the workload did not finish a cycle")
 
 
-def check_early_coordinator(launcher: Path, directory: Path) -> None:
-    """A new coordinator must refuse to start while workers of 0.1.0 remain."""
-    addresses = json.loads((directory / "cluster.json").read_text())["metadata_addresses"]
-    options = f"--dir={directory / 'early'}", f"--metadata={addresses}", "--memory=600m"
-    process = run_command(launcher, "node", "coordinator", *options, check=False)
-    if "upgrade or stop them first: worker-1, worker-2, worker-3" not in process.stdout + process.stderr:
-        raise RuntimeError(f"an early coordinator was not refused: {process.stdout}{process.stderr}")
-
-
-def upgrade_nodes(launcher: Path, directory: Path, workload: Workload, is_first_release: bool) -> None:
+def upgrade_nodes(launcher: Path, directory: Path, workload: Workload) -> None:
     location = f"--dir={directory}"
     node_ids = [f"metadata-{index}" for index in range(3)] + [f"worker-{index}" for index in range(WORKER_COUNT)]
     coordinator_urls = {f"coordinator-{index}": url for index, url in enumerate(workload.client.urls)}
     for node_id in [*node_ids, *coordinator_urls]:
-        if is_first_release and node_id == "worker-1":
-            check_early_coordinator(launcher, directory)
         workload.client.stopped_url = coordinator_urls.get(node_id, "")
-        if is_first_release and node_id.startswith("worker"):
-            os.kill(int((directory / "run" / f"{node_id}.pid").read_text().split()[0]), signal.SIGKILL)
         run_command(launcher, "cluster", "stop", location, f"--node={node_id}")
         run_command(launcher, "cluster", "start", location, f"--node={node_id}")
         if node_id.startswith("worker"):
@@ -245,7 +227,7 @@ def upgrade_nodes(launcher: Path, directory: Path, workload: Workload, is_first_
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("version", help="a released commit, or the path of its bin/skyshard")
+    parser.add_argument("version", help="a released commit (295433e3 or later), or the path of its bin/skyshard")
     parser.add_argument("--launcher", type=Path, default=CHECKOUT / "bin" / "skyshard", help="the new version")
     parser.add_argument("--port", type=int, default=18080, help="the first coordinator's HTTP port")
     parser.add_argument("--objects", type=int, default=10_000)
@@ -262,11 +244,10 @@ def main() -> None:
         sizes = "--worker-cores=2 --worker-memory=800m --coordinator-memory=1g --set=planner.exchange_bytes=256k"
         run_command(old_launcher, "cluster", "start", f"--dir={directory}", *layout.split(), *sizes.split())
         run_command(old_launcher, "release", "generate", "dr1", f"--objects={arguments.objects}", "--chunk-size=1m", "--publish")
-        is_first_release = not supports_tables(client)
-        workload = Workload(client, has_tables=not is_first_release)
+        workload = Workload(client)
         for thread in workload.threads:
             thread.start()
-        upgrade_nodes(arguments.launcher, directory, workload, is_first_release)
+        upgrade_nodes(arguments.launcher, directory, workload)
         workload.stop_event.set()
         for thread in workload.threads:
             thread.join()
@@ -278,16 +259,6 @@ def main() -> None:
     if workload.failures:
         sys.exit(1)
     shutil.rmtree(directory)
-
-
-def supports_tables(client: Client) -> bool:
-    try:
-        client.run_query("CREATE TABLE mydb.probe AS SELECT TOP 1 ra FROM object")
-    except RuntimeError as failure:
-        if "a query starts with SELECT" not in str(failure):
-            raise
-        return False
-    return True
 
 
 if __name__ == "__main__":

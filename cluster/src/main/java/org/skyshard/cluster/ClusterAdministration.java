@@ -1,12 +1,10 @@
 package org.skyshard.cluster;
 
 import com.google.common.collect.ImmutableMap;
-import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.Membership;
@@ -90,7 +88,6 @@ public final class ClusterAdministration implements AutoCloseable {
     public boolean isKnownWorker(String workerId) {
         return KnownWorkers.mapAbsentWorkers(metadata, List.of()).containsKey(workerId)
                 || fetchJobReplication().values().stream()
-                        .flatMap(Optional::stream)
                         .anyMatch(share -> share.getIneligibleHolderIdsList().contains(workerId));
     }
 
@@ -125,10 +122,9 @@ public final class ClusterAdministration implements AutoCloseable {
     }
 
     /**
-     * Returns the report on each coordinator's share of the jobs, by coordinator ID. A coordinator of an earlier version has
-     * none, and that of a coordinator that does not answer is incomplete.
+     * Returns the report on each coordinator's share of the jobs, by coordinator ID. That of a coordinator that does not answer is incomplete.
      */
-    public Map<String, Optional<JobReplication>> fetchJobReplication() {
+    public Map<String, JobReplication> fetchJobReplication() {
         return ImmutableMap.copyOf(Concurrency.mapInParallel(
                 membership.getCoordinators(),
                 coordinator -> Map.entry(coordinator.id(), fetchJobReplication(coordinator))));
@@ -165,13 +161,11 @@ public final class ClusterAdministration implements AutoCloseable {
                         .toList();
     }
 
-    private Optional<JobReplication> fetchJobReplication(NodeInfo coordinator) {
+    private JobReplication fetchJobReplication(NodeInfo coordinator) {
         try {
-            return Optional.of(createDrainStub(coordinator).getJobReplication(EmptyMessage.getDefaultInstance()));
-        } catch (StatusRuntimeException failure) {
-            return failure.getStatus().getCode() == Status.Code.UNIMPLEMENTED
-                    ? Optional.empty()
-                    : Optional.of(JobReplication.getDefaultInstance());
+            return createDrainStub(coordinator).getJobReplication(EmptyMessage.getDefaultInstance());
+        } catch (StatusRuntimeException _) {
+            return JobReplication.getDefaultInstance();
         }
     }
 

@@ -142,10 +142,7 @@ public class ClusterRuntime implements AutoCloseable {
                 resources.push(deletions);
                 deletions.startWithRun();
             }
-            if (configuration.role() == NodeRole.COORDINATOR) {
-                VersionCheck.checkWorkers(
-                        retryUntilAvailable(() -> NodeRegistration.listWorkersWithoutIdentity(metadata)), channels);
-            }
+
             startReleaseComponents();
         } catch (RuntimeException failure) {
             close();

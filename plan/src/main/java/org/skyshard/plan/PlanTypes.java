@@ -5,7 +5,7 @@ import org.skyshard.common.DataType;
 
 /** Converts between the plan's types and the engine's. */
 public final class PlanTypes {
-    /** The version of the plan format. A node rejects any other, except {@link Version2Plans}. */
+    /** The version of the plan format. A node rejects any other. */
     public static final int FORMAT_VERSION = 3;
 
     private static final DataType[] DATA_TYPES = DataType.values();

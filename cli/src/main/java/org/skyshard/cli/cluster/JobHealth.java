@@ -1,10 +1,8 @@
 package org.skyshard.cli.cluster;
 
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -15,12 +13,8 @@ import org.skyshard.coordinator.job.store.JobReplicaAudit;
 
 /** The part of {@code cluster health} about the files of jobs, from the result of {@code fetchJobReplication}. */
 record JobHealth(Map<String, JobReplication> sharesByCoordinator) {
-    /** A coordinator of an earlier version has no report on its share. While one remains, this process checks all jobs. */
     static JobHealth fetchHealth(ClusterAdministration administration) {
-        Map<String, Optional<JobReplication>> shares = administration.fetchJobReplication();
-        return shares.containsValue(Optional.empty())
-                ? auditJobs(administration, false)
-                : new JobHealth(Maps.transformValues(shares, Optional::orElseThrow));
+        return new JobHealth(administration.fetchJobReplication());
     }
 
     /** Checks every replica of every job from this process. */

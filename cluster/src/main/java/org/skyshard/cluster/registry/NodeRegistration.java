@@ -90,16 +90,6 @@ public final class NodeRegistration implements Subscription {
                 : entry.getDirectoryId().equals(directoryId);
     }
 
-    /** Returns the registered workers of 202bcee and earlier versions. */
-    public static List<NodeInfo> listWorkersWithoutIdentity(ZooKeeperStore store) {
-        return store.readChildren(NODES_PATH).stream()
-                .map(NodeInfo::parseMessage)
-                .filter(entry -> entry.getDirectoryId().isEmpty())
-                .map(NodeInfo::fromMessage)
-                .filter(node -> node.role() == NodeRole.WORKER)
-                .toList();
-    }
-
     /** Returns the IDs of all registered nodes with one request. */
     public static List<String> listNodeIds(MetadataStore store) {
         return store.listChildren(NODES_PATH);

@@ -77,8 +77,7 @@ public record CatalogSnapshot(CatalogRecord catalog, int version) {
                         .setState(pending.getState())
                         .build())
                 .setCurrentName(pending.getCurrentName())
-                .clearPendingSwitch()
-                .clearSwitchId();
+                .clearPendingSwitch();
     }
 
     CatalogRecord.Builder removeRelease(String name) {

@@ -154,16 +154,7 @@ final class ReleaseTransitions {
         }
         if (snapshot.catalog().hasPendingSwitch()) {
             var _ = tryCompleteSwitch(snapshot);
-        } else if (snapshot.catalog().getSwitchId() != 0) {
-            clearSwitchId(snapshot.catalog().getSwitchId());
         }
-    }
-
-    /** Removes what an interrupted command of 0.1.0 has left. One that is still running then sets another ID. */
-    private void clearSwitchId(long switchId) {
-        store.updateCatalog(latest -> latest.catalog().getSwitchId() == switchId
-                ? List.of(latest.createUpdate(latest.catalog().toBuilder().clearSwitchId()))
-                : List.of());
     }
 
     private static ReleaseRecord changeState(ReleaseRecord release, ReleaseState state) {
@@ -216,7 +207,6 @@ final class ReleaseTransitions {
     private static MetadataOperation createSwitch(
             CatalogSnapshot snapshot, String name, CatalogRecord changed, QuorumFlag flag) {
         return snapshot.createUpdate(snapshot.catalog().toBuilder()
-                .setSwitchId(flag.getId())
                 .setPendingSwitch(PendingSwitch.newBuilder()
                         .setFlag(flag)
                         .setReleaseName(name)

@@ -30,35 +30,26 @@ final class VisibleCatalog {
 
     /** Returns true once {@link #applySwitch} gives a current release that is at least as new as this call. */
     boolean confirmCurrentRelease() {
-        return (isCacheCurrent() || lease.awaitRenewal())
+        return (lease.isValid() || lease.awaitRenewal())
                 && Concurrency.waitUntil(() -> !isCurrentReleaseSwitching() || resolveSwitch(), SWITCH_TIMEOUT);
     }
 
     /** Tries to make {@link #applySwitch} include every publish and drop that has taken effect. */
     void refreshCatalog(boolean hasQuorum) {
-        if (isCacheCurrent() || (hasQuorum && lease.awaitRenewal())) {
+        if (lease.isValid() || (hasQuorum && lease.awaitRenewal())) {
             var _ = resolveSwitch();
         }
     }
 
     /** Returns whether {@link #confirmCurrentRelease} needs no request. */
     boolean isCurrentReleaseKnown() {
-        return isCacheCurrent() && !isCurrentReleaseSwitching();
+        return lease.isValid() && !isCurrentReleaseSwitching();
     }
 
     CatalogSnapshot applySwitch(CatalogSnapshot snapshot) {
         return snapshot.catalog().hasPendingSwitch() && !hasUnresolvedSwitch(snapshot.catalog())
                 ? new CatalogSnapshot(snapshot.applyPendingSwitch().build(), snapshot.version())
                 : snapshot;
-    }
-
-    /** A switch by a coordinator of 0.1.0 has no flag, and takes effect with a write. */
-    private boolean isCacheCurrent() {
-        if (!lease.isValid()) {
-            return false;
-        }
-        CatalogRecord catalog = lease.getSnapshot().catalog();
-        return catalog.getSwitchId() == 0 || catalog.hasPendingSwitch();
     }
 
     private boolean isCurrentReleaseSwitching() {

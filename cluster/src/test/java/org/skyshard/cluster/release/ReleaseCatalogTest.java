@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.ClusterAdministration;
 import org.skyshard.cluster.InProcessCluster;
-import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.metadata.CommitConflictException;
@@ -116,38 +115,6 @@ class ReleaseCatalogTest {
         try (PinnedRelease pin = catalog.pinRelease(null)) {
             return pin.getManifest().getName();
         }
-    }
-
-    /** Follows the steps of a 0.1.0 coordinator: it sets an ID, waits for the leases, and switches with one write. */
-    @Test
-    void seesAPublishByACoordinatorOfTheFirstReleaseAtOnce() {
-        List<String> names = List.of("r0", "r1");
-        names.forEach(name -> catalog.publishRelease(loadRelease(name).getName()));
-        MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
-        CatalogStore store = new CatalogStore(metadata);
-        LeaseTable leases = new LeaseTable(metadata);
-        for (int round = 1; round <= 50; round++) {
-            long switchId = round;
-            String name = names.get(round % 2);
-            store.updateCatalog(latest ->
-                    List.of(latest.createUpdate(latest.catalog().toBuilder().setSwitchId(switchId))));
-            int version = store.readCatalog().version();
-            assertThat(Concurrency.waitUntil(
-                            () -> leases.listValidLeases().stream()
-                                    .allMatch(lease -> lease.getCatalogVersion() >= version),
-                            TIMEOUT))
-                    .isTrue();
-            CatalogSnapshot switched =
-                    store.updateCatalog(latest -> latest.catalog().getSwitchId() == switchId
-                            ? List.of(latest.createUpdate(
-                                    latest.catalog().toBuilder().clearSwitchId().setCurrentName(name)))
-                            : List.of());
-            assertThat(getCurrentName(otherCatalog))
-                    .isEqualTo(switched.catalog().getCurrentName());
-        }
-        store.updateCatalog(latest ->
-                List.of(latest.createUpdate(latest.catalog().toBuilder().setSwitchId(1))));
-        await().atMost(TIMEOUT).until(() -> store.readCatalog().catalog().getSwitchId() == 0);
     }
 
     @Test

@@ -18,15 +18,7 @@ public final class Sphere {
      * absolute error is below 1e-13 degrees from 0 to 180.
      */
     public static double getDistance(double ra1, double dec1, double ra2, double dec2) {
-        return computeDistance(ra1, dec1, ra2, dec2, false);
-    }
 
-    /** As {@link #getDistance}, with the rounding of version 0.1.0. */
-    public static double getVersion2Distance(double ra1, double dec1, double ra2, double dec2) {
-        return computeDistance(ra1, dec1, ra2, dec2, true);
-    }
-
-    private static double computeDistance(double ra1, double dec1, double ra2, double dec2, boolean usesArcsine) {
         double cosineProduct = DegreeMath.cos(dec1) * DegreeMath.cos(dec2);
         double halfRa = (ra2 - ra1) * 0.5;
         double haversine = sumSquares(DegreeMath.sin((dec2 - dec1) * 0.5), cosineProduct, DegreeMath.sin(halfRa));
@@ -35,9 +27,7 @@ public final class Sphere {
             // The arcsine is ill-conditioned near 1, so measure the distance to the antipode instead.
             haversine = sumSquares(DegreeMath.sin((dec2 + dec1) * 0.5), cosineProduct, DegreeMath.cos(halfRa));
         }
-        double angle = usesArcsine && haversine >= SMALL_HAVERSINE
-                ? (360 / Math.PI) * StrictMath.asin(Math.sqrt(haversine))
-                : invertHaversine(haversine);
+        double angle = invertHaversine(haversine);
         return isDistant ? 180 - angle : angle;
     }
 

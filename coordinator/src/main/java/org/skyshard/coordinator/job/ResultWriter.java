@@ -156,10 +156,7 @@ final class ResultWriter implements AutoCloseable {
             throw SkyshardException.classify(e);
         }
         result.getPartsList().forEach(reference -> unlistedPartsByName.remove(reference.getName()));
-        // A worker of an earlier version returns no index.
-        return result.getPartIndexesList().contains(FrameIndex.getDefaultInstance())
-                ? result.clearPartIndexes()
-                : result;
+        return result;
     }
 
     /**

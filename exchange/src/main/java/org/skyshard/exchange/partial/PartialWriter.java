@@ -81,10 +81,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
     private long fileByteCount;
 
     public PartialWriter(QueryScope scope, int partitionCount, boolean computesRowChecksum) {
-        this(scope, partitionCount, computesRowChecksum, false);
-    }
 
-    public PartialWriter(QueryScope scope, int partitionCount, boolean computesRowChecksum, boolean packsFrames) {
         this.scope = scope;
         this.memory = scope.getOutputMemory();
         this.bufferBytes = Math.clamp(
@@ -92,7 +89,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
                 MINIMUM_BUFFER_BYTES,
                 MAXIMUM_BUFFER_BYTES);
         this.computesRowChecksum = computesRowChecksum;
-        this.packsFrames = packsFrames;
+        this.packsFrames = partitionCount > 1;
     }
 
     @Override

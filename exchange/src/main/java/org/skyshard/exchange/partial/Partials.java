@@ -34,7 +34,7 @@ public final class Partials {
 
     /** Returns the names of the files whose concatenation is the payload. */
     public static List<String> listFileNames(Partial partial) {
-        // The name of a partial of 0.1.0 has no series.
+        // A checkpoint of version 0.1.0 names partials without a series.
         if (partial.getFileNumbers().isEmpty()) {
             return List.of(partial.getName());
         }

@@ -37,7 +37,6 @@ import org.skyshard.plan.PlanCodec;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
-import org.skyshard.plan.Version2Plans;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,8 +93,7 @@ public final class RunningTask implements FragmentContext {
     RunningTask(TaskExecutor executor, TaskRequest request, Consumer<TaskEvent> listener) {
         this.executor = executor;
         this.request = request;
-        Stage parsedStage = PlanCodec.parseStage(request.getStage());
-        this.stage = hasVersion2Plan() ? Version2Plans.convertStage(parsedStage) : parsedStage;
+        this.stage = PlanCodec.parseStage(request.getStage());
         this.listener = listener;
         this.inlineByteLimit = request.getInlineByteLimit();
         this.sealInterval = new SealInterval(
@@ -120,15 +118,8 @@ public final class RunningTask implements FragmentContext {
         return UnitSets.decode(request.getUnits());
     }
 
-    private boolean hasVersion2Plan() {
-        return request.getPlanFormatVersion() == Version2Plans.FORMAT_VERSION;
-    }
-
     public PartialWriter createWriter() {
-        int partitionCount = stage.getOutput().getPartitionCount();
-        // A node of 0.1.0 cannot read packed frames.
-        return new PartialWriter(
-                scope, partitionCount, request.getComputesRowChecksum(), partitionCount > 1 && !hasVersion2Plan());
+        return new PartialWriter(scope, stage.getOutput().getPartitionCount(), request.getComputesRowChecksum());
     }
 
     /** Returns how long a scan should fold chunks into one partial. */

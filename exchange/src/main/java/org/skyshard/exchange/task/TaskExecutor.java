@@ -34,7 +34,6 @@ import org.skyshard.executor.api.FragmentInstance;
 import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Stage;
-import org.skyshard.plan.Version2Plans;
 
 /**
  * Runs the tasks that a node receives. Interactive tasks have their own threads. Each other task gets threads of lower
@@ -138,13 +137,7 @@ public final class TaskExecutor implements AutoCloseable {
     private Runnable submitTask(TaskRequest request, Consumer<TaskEvent> listener) {
         RunningTask task;
         try {
-            if (request.getPlanFormatVersion() != PlanTypes.FORMAT_VERSION
-                    && request.getPlanFormatVersion() != Version2Plans.FORMAT_VERSION) {
-                throw new SkyshardException(
-                        ErrorCode.UNAVAILABLE,
-                        "the plan has format version " + request.getPlanFormatVersion() + ", expected "
-                                + PlanTypes.FORMAT_VERSION);
-            }
+            checkPlanVersion(request.getPlanFormatVersion());
             task = new RunningTask(this, request, listener);
         } catch (SkyshardException e) {
             listener.accept(TaskEvent.newBuilder()
@@ -166,6 +159,17 @@ public final class TaskExecutor implements AutoCloseable {
             stageThreads.execute(work);
         }
         return task::cancel;
+    }
+
+    /** Only a newer plan is worth a retry, on a replica that has been upgraded. */
+    private static void checkPlanVersion(int version) {
+        if (version != PlanTypes.FORMAT_VERSION) {
+            boolean isOlder = version < PlanTypes.FORMAT_VERSION;
+            throw new SkyshardException(
+                    isOlder ? ErrorCode.INVALID_INPUT : ErrorCode.UNAVAILABLE,
+                    "the plan has format version " + version + ", expected " + PlanTypes.FORMAT_VERSION
+                            + "; upgrade the " + (isOlder ? "coordinators" : "workers"));
+        }
     }
 
     private static void runMaintenance(RunningTask task) {

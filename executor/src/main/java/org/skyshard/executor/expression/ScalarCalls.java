@@ -18,7 +18,6 @@ import org.skyshard.executor.kernel.TimestampKernels;
 import org.skyshard.executor.kernel.numeric.GeometryKernels;
 import org.skyshard.executor.kernel.numeric.HealpixKernel;
 import org.skyshard.executor.kernel.numeric.ShiftKernels;
-import org.skyshard.executor.kernel.numeric.Version2Kernels;
 import org.skyshard.executor.kernel.text.StringKernels;
 import org.skyshard.plan.Function;
 
@@ -62,8 +61,7 @@ final class ScalarCalls {
             case FRAME_LONGITUDE, FRAME_LATITUDE -> createFrameConversion(function, widenAll(arguments));
             case DISTANCE, POLYGON_AREA, POLYGONS_INTERSECT, POLYGON_WITHIN_POLYGON ->
                 graph.applyOperation(function, GeometryKernels.create(function), widenAll(arguments));
-            case VERSION_2_ATAN2, VERSION_2_POWER, VERSION_2_DISTANCE ->
-                graph.applyOperation(function, Version2Kernels.createOperation(function), widenAll(arguments));
+
             default -> Arithmetic.create(function, widenAll(arguments));
         };
     }

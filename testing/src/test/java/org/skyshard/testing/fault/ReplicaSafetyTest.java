@@ -393,7 +393,6 @@ class ReplicaSafetyTest {
         }
     }
 
-    /** {@code cluster health} makes this check while a coordinator of an earlier version remains. */
     @Test
     void auditFindsMissingReplicasWithoutACoordinator() throws IOException {
         startCluster(2, 2);

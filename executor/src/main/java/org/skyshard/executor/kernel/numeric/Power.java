@@ -35,23 +35,6 @@ final class Power {
                 : computeSpecial(base, exponent);
     }
 
-    /** As {@link #compute} in version 0.1.0, which had no case for the exponents of {@link #isMultiplied}. */
-    static double computeWithoutMultiplication(double base, double exponent) {
-        if (!isMultiplied(exponent) || base == 0 || Double.isNaN(base)) {
-            return compute(base, exponent);
-        }
-        if (base < 0) {
-            return (exponent % 2 == 0 ? 1 : -1) * computeWithoutMultiplication(-base, exponent);
-        }
-        if (base == 10 && exponent < 0) {
-            return 1 / compute(base, -exponent);
-        }
-        double logarithm = Logarithm.NATURAL.compute(base);
-        return Math.abs(exponent * logarithm) < Exponential.MAXIMUM_ARGUMENT
-                ? computeRegular(base, exponent, logarithm)
-                : StrictMath.pow(base, exponent);
-    }
-
     private static double computeRegular(double base, double exponent, double logarithm) {
         return Exponential.computeModerate(
                 exponent * logarithm, getProductError(exponent, logarithm, Logarithm.NATURAL.computeRemainder(base)));
