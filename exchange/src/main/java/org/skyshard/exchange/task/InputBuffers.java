@@ -47,7 +47,7 @@ final class InputBuffers {
         }
         int unitCount = Math.clamp(inputBytes * COPY_COUNT / UNIT_BYTES, 1, MAXIMUM_UNIT_COUNT);
         AdmissionQueue permits = unitCount <= SMALL_UNIT_COUNT ? smallInputs : largeInputs;
-        try (var _ = task.acquirePermits(permits, unitCount)) {
+        try (var _ = task.permits.acquirePermits(permits, unitCount)) {
             startLimiter.runWork(task.getRequest().getUser(), () -> {
                 task.checkCancelled();
                 work.run();
@@ -56,7 +56,7 @@ final class InputBuffers {
     }
 
     private static long estimateInputBytes(RunningTask task, boolean readsPartition) {
-        long bytes = readsPartition ? task.countStoredUnitBytes() : 0;
+        long bytes = readsPartition ? task.permits.countStoredUnitBytes() : 0;
         for (PartialList input : task.getRequest().getInputsMap().values()) {
             if (readsPartition || !input.getPartitioned()) {
                 bytes += input.getPartialsList().stream()

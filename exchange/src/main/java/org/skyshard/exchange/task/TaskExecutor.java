@@ -75,7 +75,7 @@ public final class TaskExecutor implements AutoCloseable {
     private final BackgroundTask heartbeats = new BackgroundTask(
             "heartbeat",
             Duration.ofMillis(500),
-            () -> tasks.forEach(task -> task.sendHeartbeat(HEARTBEAT_SILENCE_NANOS)));
+            () -> tasks.forEach(task -> task.events.sendHeartbeat(HEARTBEAT_SILENCE_NANOS)));
     private final BackgroundTask scopeExpiry;
 
     public TaskExecutor(
@@ -186,18 +186,19 @@ public final class TaskExecutor implements AutoCloseable {
         Fragment fragment = null;
         try {
             if (stage.getKind() == Stage.Kind.CHUNKS && !task.getRequest().getInteractive()) {
-                task.acquireScanPermit();
+                task.permits.acquireScanPermit();
             } else if (stage.getKind() != Stage.Kind.CHUNKS) {
-                task.reserveTableMemory();
+                task.permits.reserveTableMemory();
             }
             if (task.getRequest().getIsolated()) {
-                task.beginIsolatedRun();
+                task.permits.acquireIsolationPermit();
+                task.events.reportStart();
             }
             task.checkCancelled();
             fragment = Fragments.compile(stage, task);
             inputBuffers.runWithBuffers(task, false, fragment::prepare);
             if (stage.getKind() == Stage.Kind.CHUNKS) {
-                task.beginScan();
+                task.events.beginScan();
                 chunkRunner.runTask(task, fragment);
                 return;
             }
@@ -222,7 +223,7 @@ public final class TaskExecutor implements AutoCloseable {
         }
         runRemainingUnits(task, fragment, remainingUnits);
         CompletableFuture.allOf(otherThreads).join();
-        units.stream().forEach(task::releaseInputs);
+        units.stream().forEach(task.inputs::releaseInputs);
     }
 
     private void runRemainingUnits(RunningTask task, Fragment fragment, PrimitiveIterator.OfInt units) {
@@ -236,7 +237,7 @@ public final class TaskExecutor implements AutoCloseable {
             }
             try {
                 inputBuffers.runWithBuffers(task, true, () -> runUnit(task, fragment, unit));
-                task.releaseInputs(unit);
+                task.inputs.releaseInputs(unit);
             } catch (RuntimeException | Error e) {
                 task.fail(e);
             }

@@ -75,8 +75,9 @@ class UserSharesTest {
 
     @Test
     void leavesScanPermitsForAnotherUser() {
-        occupyPermits(300, 0, RunningTask::acquireScanPermit);
-        assertThat(CompletableFuture.runAsync(createTask("bob", 0)::acquireScanPermit, Thread::startVirtualThread))
+        occupyPermits(300, 0, task -> task.permits.acquireScanPermit());
+        assertThat(CompletableFuture.runAsync(
+                        createTask("bob", 0).permits::acquireScanPermit, Thread::startVirtualThread))
                 .succeedsWithin(TIMEOUT);
     }
 
@@ -111,18 +112,19 @@ class UserSharesTest {
                         .setJoin(Join.getDefaultInstance())
                         .addAllOutputTypes(Collections.nCopies(1000, PlanTypes.toValueType(DataType.REAL))))
                 .build();
-        occupyPermits(100, 0, RunningTask::acquireScanPermit);
+        occupyPermits(100, 0, task -> task.permits.acquireScanPermit());
         assertThat(executor.scanPermits.getRunningCount()).isBetween(1, 10);
         stage = stage.toBuilder()
                 .setRoot(stage.getRoot().toBuilder().setScan(Scan.getDefaultInstance()))
                 .build();
-        assertThat(CompletableFuture.runAsync(createTask("alice", 0)::acquireScanPermit, Thread::startVirtualThread))
+        assertThat(CompletableFuture.runAsync(
+                        createTask("alice", 0).permits::acquireScanPermit, Thread::startVirtualThread))
                 .succeedsWithin(TIMEOUT);
     }
 
     @Test
     void queuesTasksThatCopyTablesBeyondAQuarterOfTheHeap() {
-        occupyPermits(100, 0, RunningTask::reserveTableMemory);
+        occupyPermits(100, 0, task -> task.permits.reserveTableMemory());
         assertThat(executor.wideScanMemory.getRunningCount()).isBetween(1, 10);
         assertThat(executor.wideScanMemory.getWaitingCount()).isGreaterThanOrEqualTo(90);
     }
@@ -147,7 +149,7 @@ class UserSharesTest {
         assertThat(readerCount).hasValue(1);
 
         request.setInteractive(true);
-        createTask("alice", 0).reserveTableMemory();
+        createTask("alice", 0).permits.reserveTableMemory();
         assertThat(executor.wideBatchMemory.getUsedSlotCount()).isEqualTo(20 + 8);
     }
 
