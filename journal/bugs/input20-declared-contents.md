@@ -9,6 +9,7 @@ the footers while listing would put one request for each file on the coordinator
 | case | decision | reason |
 | --- | --- | --- |
 | A glob selects part of a catalog | Only partitions that it would match must exist. | Loading one region is ordinary. |
+| `_metadata` or a ReadMe below the directory where a glob starts | Checked | At first only that directory was searched, and an independent test loaded two of three CDS parts with `c*/t.dat.*`. |
 | A HATS file that is not listed | Error | A leftover of an earlier partitioning repeats rows. |
 | A file that `_metadata` does not list | Loads | Writers append without updating the summary. |
 | More rows than `nrows` or `\RowsRetrieved` | Loads | Every row is read. |

@@ -33,7 +33,8 @@ record FileSelection(List<Path> paths, ListMultimap<Path, DeclaredRowCount> rowC
             throws IOException {
         Set<Path> paths = new LinkedHashSet<>(matches);
         List<DeclaredRowCount> rowCounts = new ArrayList<>();
-        Set<Path> summaryDirectories = new LinkedHashSet<>(List.of(directory));
+        Set<Path> ancestors = listAncestors(directory, matches);
+        Set<Path> summaryDirectories = new LinkedHashSet<>(ancestors);
         for (HatsCatalog catalog : HatsCatalog.findCatalogs(matches)) {
             Path dataDirectory = catalog.getDataDirectory();
             DeclaredRowCount rowCount =
@@ -46,9 +47,8 @@ record FileSelection(List<Path> paths, ListMultimap<Path, DeclaredRowCount> rowC
         for (Path summaryDirectory : summaryDirectories) {
             rowCounts.addAll(ParquetSummary.checkFiles(summaryDirectory, paths, isSelected));
         }
-        Set<Path> readMePaths = new LinkedHashSet<>(List.of(directory.resolve(CdsReadMe.FILE_NAME)));
-        matches.stream().filter(path -> path.endsWith(CdsReadMe.FILE_NAME)).forEach(readMePaths::add);
-        for (Path readMePath : readMePaths) {
+        for (Path ancestor : ancestors) {
+            Path readMePath = ancestor.resolve(CdsReadMe.FILE_NAME);
             CdsReadMe readMe = CdsReadMe.readFile(readMePath);
             if (readMe != null) {
                 paths.remove(readMePath);
@@ -58,6 +58,18 @@ record FileSelection(List<Path> paths, ListMultimap<Path, DeclaredRowCount> rowC
         ImmutableListMultimap.Builder<Path, DeclaredRowCount> rowCountsByPath = ImmutableListMultimap.builder();
         rowCounts.forEach(rowCount -> rowCount.getPaths().forEach(path -> rowCountsByPath.put(path, rowCount)));
         return new FileSelection(List.copyOf(paths), rowCountsByPath.build());
+    }
+
+    /** Returns {@code directory} and those of its subdirectories that contain one of {@code matches}, at any depth. */
+    private static Set<Path> listAncestors(Path directory, List<Path> matches) {
+        Set<Path> ancestors = new LinkedHashSet<>(List.of(directory));
+        for (Path path : matches) {
+            Path parent = path.getParent();
+            while (parent != null && ancestors.add(parent)) {
+                parent = parent.getParent();
+            }
+        }
+        return ancestors;
     }
 
     /** Returns the record count of each CDS table of which {@code paths} has every existing part. */

@@ -55,7 +55,7 @@ class FileSelectionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"data", "./data", "data/*.csv"})
+    @ValueSource(strings = {"data", "./data", "data/*.csv", "*/*.csv", "."})
     void checksAParquetSummary(String pattern) throws IOException {
         writeFile("data/a.csv", "id\n1\n2\n");
         List<RowGroup> rowGroups = List.of("a.csv", "a.csv", "b.csv").stream()
@@ -89,6 +89,7 @@ class FileSelectionTest {
         writeReadMe("t.dat");
         writeFile("cds/t.dat.00", " 1 M 31\n");
         assertThatThrownBy(() -> loadRows("cds/t.dat.*")).hasMessageContaining("ReadMe declares 2 rows");
+        assertThatThrownBy(() -> loadRows("*/t.dat.*")).hasMessageContaining("ReadMe declares 2 rows");
         writeFile("cds/t.dat.01", " 2 M 32\n");
         assertThat(loadRows("cds")).hasToString("[[1, M 31], [2, M 32]]");
         assertThat(loadRows("cds/*1")).hasSize(1);
