@@ -99,6 +99,36 @@ class AmbiguousFrameTest {
                 .hasMessageContaining("the coordinate system of a position is ambiguous");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"coord_ra, coord_dec", "fieldRA, fieldDec", "\"c.ra\", \"c.dec\"", "host_elon, host_elat"})
+    void rejectsPrefixedNamesBesideAnotherSystem(String names) {
+        assertThatThrownBy(() -> computeDistanceToGalacticPosition(names))
+                .hasMessageContaining("the coordinate system of a position is ambiguous");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"ALPHA_J2000, DELTA_J2000", "ALPHAWIN_J2000, DELTAWIN_J2000", "right_ascension, declination"})
+    void convertsNamesThatStateAnEquatorialSystem(String names) {
+        assertThat(computeDistanceToGalacticPosition(names)).isCloseTo(0, within(1e-6));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SUM($x * dx) / SUM(dx)", "ROUND($x * 1000) / 1000"})
+    void rejectsRescaledRadiansUnlessTheyAreConvertedFirst(String expression) {
+        String sql =
+                "SELECT COORD1(POINT(" + expression + ", 0)) FROM (SELECT RADIANS(ra) AS p, dx FROM " + TABLE + ") s";
+        assertThatThrownBy(() -> computeNumber(sql.replace("$x", "p")))
+                .hasMessageContaining("convert each column first");
+        assertThat(computeNumber(sql.replace("$x", "DEGREES(p)"))).isCloseTo(10, within(1e-9));
+    }
+
+    /** The columns {@code names} hold the ICRS coordinates of the galactic position. */
+    private static double computeDistanceToGalacticPosition(String names) {
+        return computeNumber("SELECT DISTANCE(glon, glat, " + names
+                + ") FROM (VALUES (176.961291255641, -48.902644338462, 45, 0)) t (glon, glat, " + names + ")");
+    }
+
     private static List<String> createQueries(String longitude, String latitude, String otherPoint) {
         return Stream.concat(
                         Stream.of("POINT($p, $q), $o) FROM $t", "$o, POINT($p, $q)) FROM $t"),

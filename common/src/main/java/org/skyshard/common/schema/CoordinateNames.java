@@ -1,5 +1,6 @@
 package org.skyshard.common.schema;
 
+import com.google.common.base.Strings;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.skyshard.common.schema.Coordinate.Axis;
@@ -20,6 +21,9 @@ public final class CoordinateNames {
             new Convention("(_?)ra(|_?j?2000|_?icrs|_?deg) \\1dec?\\2", FrameName.ICRS, Evidence.NAMED),
             new Convention("(_?)ra(_?(?:b?1950|fk4)\\w*) \\1dec?\\2", FrameName.FK4, Evidence.INFERRED),
             new Convention("(_?)ra(\\w*) \\1de(c|cl)?\\2", FrameName.ICRS, Evidence.INFERRED),
+            new Convention("alpha(\\w*(?:2000|icrs)) delta\\1", FrameName.ICRS, Evidence.NAMED),
+            new Convention("alpha(\\w*1950) delta\\1", FrameName.FK4, Evidence.INFERRED),
+            new Convention("right_?ascension declination", FrameName.ICRS, Evidence.NAMED),
             new Convention("(_?g|gal_?|galactic_)lon(g|gitude)? \\1lat(itude)?", FrameName.GALACTIC, Evidence.NAMED),
             new Convention("(gal_?|galactic_)l \\1b|l_gal b_gal", FrameName.GALACTIC, Evidence.NAMED),
             new Convention(
@@ -31,7 +35,7 @@ public final class CoordinateNames {
 
     /** Matches every name of a convention, so that few columns search for their other coordinate. */
     private static final Pattern COORDINATE_NAME =
-            Pattern.compile("(?i)_?(ra|de)\\w*|\\w*(lon|lat)\\w*|(gal\\w*)?[lb](ii|_gal)?");
+            Pattern.compile("(?i)_?(ra|de|alpha|right_?asc)\\w*|\\w*(lon|lat)\\w*|(gal\\w*)?[lb](ii|_gal)?");
     /** Matches the names of a coordinate's uncertainty or offset, such as {@code ra_err}. */
     private static final Pattern DEVIATION_NAME = Pattern.compile(
             "(?i)\\w*(err(or)?|sig(ma)?|std(dev)?|_unc|uncertainty|rms|_i?var|offset|diff|resid(ual)?)(_\\w*|\\d*)|\\w*_e");
@@ -53,6 +57,21 @@ public final class CoordinateNames {
             }
         }
         return annotated;
+    }
+
+    /**
+     * Like {@link #resolveCoordinate} for two columns that are used as a position. Only then do names with a common prefix suggest a
+     * frame, since {@code coord_ra} is a coordinate but {@code pm_ra} is not.
+     */
+    public static Coordinate resolvePairedCoordinate(ColumnSchema column, ColumnSchema other) {
+        Coordinate coordinate = resolveCoordinate(column, List.of(other));
+        int prefixLength = Strings.commonPrefix(column.name(), other.name()).length();
+        for (int start = 1; start <= prefixLength && !coordinate.hasFrame(); start++) {
+            coordinate = matchNames(column.name().substring(start), other.name().substring(start))
+                    .limitEvidence(Evidence.INFERRED)
+                    .withUnit(coordinate.unit());
+        }
+        return coordinate;
     }
 
     private static Coordinate reconcileCoordinates(Coordinate annotated, Coordinate named) {

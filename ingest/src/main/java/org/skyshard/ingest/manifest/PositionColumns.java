@@ -26,8 +26,8 @@ record PositionColumns(int raColumn, int decColumn) {
     static PositionColumns resolvePosition(
             List<ColumnSchema> columns, int longitudeIndex, int latitudeIndex, ManifestValue location) {
         List<ColumnSchema> pair = List.of(columns.get(longitudeIndex), columns.get(latitudeIndex));
-        Coordinate longitude = CoordinateNames.resolveCoordinate(pair.getFirst(), pair);
-        Coordinate latitude = CoordinateNames.resolveCoordinate(pair.getLast(), pair);
+        Coordinate longitude = CoordinateNames.resolvePairedCoordinate(pair.getFirst(), pair.getLast());
+        Coordinate latitude = CoordinateNames.resolvePairedCoordinate(pair.getLast(), pair.getFirst());
         String subject = "the coordinates '" + pair.getFirst().name() + "' and '"
                 + pair.getLast().name() + "' ";
         List<FrameName> frames = Stream.of(longitude, latitude)

@@ -110,9 +110,16 @@ final class CoordinateBinder {
         }
         boolean isDegrees = !product.hasFrame()
                 || unit == AngleUnit.DEGREE
-                || unit == AngleUnit.UNKNOWN
+                || (unit == AngleUnit.UNKNOWN
+                        && (!product.isCertain() || factors.stream().anyMatch(this::isColumnWithUnknownUnit)))
                 || Math.abs(scale / unit.getDegrees() - 1) < FACTOR_TOLERANCE;
         return product.withUnit(isDegrees ? AngleUnit.DEGREE : AngleUnit.UNKNOWN);
+    }
+
+    /** Only the user can convert such a column. In contrast, a computed coordinate has lost its unit through an earlier factor. */
+    private boolean isColumnWithUnknownUnit(SqlNode node) {
+        Field field = node instanceof SqlIdentifier identifier ? expressions.findField(identifier) : null;
+        return field != null && AngleUnit.parse(field.schema().unit()) == AngleUnit.UNKNOWN;
     }
 
     /**

@@ -144,7 +144,7 @@ final class PositionBinder {
         }
         Field paired = other == null
                 ? field
-                : field.withCoordinate(CoordinateNames.resolveCoordinate(field.schema(), List.of(other.schema())));
+                : field.withCoordinate(CoordinateNames.resolvePairedCoordinate(field.schema(), other.schema()));
         return FieldAnnotations.findCoordinate(paired, expressions.getScope().getVisibleFields());
     }
 }
