@@ -21,7 +21,9 @@ record EagerResponseParser(Executor parsingExecutor) implements ClientIntercepto
     public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
         Executor callerExecutor = options.getExecutor();
         // A blocking unary call returns only after it has closed, even if it is interrupted.
-        if (callerExecutor == null || method.getType() == MethodDescriptor.MethodType.UNARY) {
+        if (callerExecutor == null
+                || callerExecutor.equals(MoreExecutors.directExecutor())
+                || method.getType() == MethodDescriptor.MethodType.UNARY) {
             return next.newCall(method, options);
         }
         return new ForwardingClientCall.SimpleForwardingClientCall<>(

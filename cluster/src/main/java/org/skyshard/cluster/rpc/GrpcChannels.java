@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
@@ -24,7 +25,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.security.NodeCredentials;
 import org.skyshard.common.SkyshardException;
@@ -35,9 +39,10 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
 
     private record Target(String nodeId, long incarnation, String host, int port, PriorityClass priorityClass) {}
 
-    private record Connection(ManagedChannel channel, AtomicLong lastReconnectNanos) {}
+    private record Connection(ManagedChannel channel, SocketPool sockets, AtomicLong lastReconnectNanos) {}
 
     private final ChannelCredentials channelCredentials;
+    private final @Nullable Supplier<SSLContext> socketTls;
     /** Lookups do not wait behind the encryption and parsing of a burst of scan tasks. */
     private @Nullable EventLoopGroup interactiveEventLoops;
 
@@ -49,13 +54,23 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
                     (_, connection, _) -> requireNonNull(connection).channel().shutdown())
             .build(this::createConnection);
 
+    private final BackgroundTask socketExpiry = new BackgroundTask(
+            "rpc-socket-expiry",
+            Duration.ofSeconds(1),
+            () -> connections
+                    .asMap()
+                    .values()
+                    .forEach(connection -> connection.sockets().closeExpiredSockets()));
+
     public GrpcChannels(@Nullable NodeCredentials credentials) {
+        socketTls = credentials == null ? null : Suppliers.memoize(credentials::createSslContext);
         try {
             channelCredentials =
                     credentials == null ? InsecureChannelCredentials.create() : credentials.createChannelCredentials();
         } catch (IOException failure) {
             throw SkyshardException.classify(failure);
         }
+        socketExpiry.start();
     }
 
     @Override
@@ -89,12 +104,15 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
         if (target.priorityClass() == PriorityClass.INTERACTIVE) {
             builder.eventLoopGroup(getInteractiveEventLoops()).channelType(NioSocketChannel.class);
         }
+        SocketPool sockets =
+                new SocketPool(target.nodeId(), HostAndPort.fromParts(target.host(), target.port()), socketTls);
         ManagedChannel channel = builder.overrideAuthority(NodeCredentials.NODE_DNS_NAME)
                 .proxyDetector(_ -> null)
                 .disableServiceConfigLookUp()
                 .disableRetry()
                 .executor(executor)
-                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers), new EagerResponseParser(executor))
+                .intercept(
+                        MetadataUtils.newAttachHeadersInterceptor(headers), new EagerResponseParser(executor), sockets)
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, 10_000)
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
                 .maxInboundMetadataSize(RpcServer.MAX_METADATA_BYTES)
@@ -102,7 +120,7 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
                 .keepAliveTime(10, TimeUnit.SECONDS)
                 .keepAliveTimeout(20, TimeUnit.SECONDS)
                 .build();
-        return new Connection(channel, new AtomicLong(System.nanoTime()));
+        return new Connection(channel, sockets, new AtomicLong(System.nanoTime()));
     }
 
     /** Created on first use, since each event loop holds two file descriptors. */
@@ -116,6 +134,8 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
 
     @Override
     public void close() {
+        socketExpiry.close();
+        connections.asMap().values().forEach(connection -> connection.sockets().closeSockets());
         connections.asMap().values().forEach(connection -> connection.channel().shutdownNow());
         synchronized (this) {
             if (interactiveEventLoops != null) {

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /** Carries a {@link SkyshardException} and its code across gRPC. */
 public final class RpcErrors {
     private static final Logger LOG = LoggerFactory.getLogger(RpcErrors.class);
-    private static final Metadata.Key<String> CODE_KEY =
+    static final Metadata.Key<String> CODE_KEY =
             Metadata.Key.of("skyshard-error-code", Metadata.ASCII_STRING_MARSHALLER);
 
     /** Keeps the percent-encoded message below the limit on the size of HTTP/2 trailers. */

@@ -14,6 +14,10 @@ import io.grpc.ServerInterceptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.grpc.util.MutableHandlerRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -40,6 +44,10 @@ public final class RpcServer implements AutoCloseable {
 
     static final int MAX_METADATA_BYTES = 256 << 10;
 
+    /** Shared by all servers of a process. */
+    private static final EventLoopGroup EVENT_LOOPS =
+            new MultiThreadIoEventLoopGroup(new DefaultThreadFactory("rpc-server", true), NioIoHandler.newFactory());
+
     /** A service with a method that never blocks. Its calls in {@link PriorityClass#INTERACTIVE} run on the network thread, ahead of queued bulk calls. */
     public interface InteractiveService {
         MethodDescriptor<?, ?> getNonBlockingMethod();
@@ -52,11 +60,13 @@ public final class RpcServer implements AutoCloseable {
     private final Set<String> nonBlockingMethods = ConcurrentHashMap.newKeySet();
     private final Executor virtualExecutor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("rpc-server").factory());
+    private final SocketCallServer socketServer;
     private final Server server;
 
     /** Starts listening; port 0 selects a free port. */
     public RpcServer(String nodeId, String bindHost, int port, @Nullable NodeCredentials credentials) {
         NodeCredentials.checkBindHost(bindHost, credentials);
+        socketServer = new SocketCallServer(nodeId, registry, credentials);
         try {
             server = NettyServerBuilder.forAddress(
                             new InetSocketAddress(bindHost, port),
@@ -64,6 +74,9 @@ public final class RpcServer implements AutoCloseable {
                                     ? InsecureServerCredentials.create()
                                     : credentials.createServerCredentials())
                     .directExecutor()
+                    .channelFactory(() -> new SharedPortChannel(socketServer))
+                    .bossEventLoopGroup(EVENT_LOOPS)
+                    .workerEventLoopGroup(EVENT_LOOPS)
                     .callExecutor(new CallExecutorSupplier())
                     .fallbackHandlerRegistry(registry)
                     .intercept(new TargetNodeCheck(nodeId))
@@ -105,6 +118,7 @@ public final class RpcServer implements AutoCloseable {
 
     @Override
     public void close() {
+        socketServer.close();
         try {
             server.shutdownNow().awaitTermination(5, TimeUnit.SECONDS);
         } catch (InterruptedException interruption) {

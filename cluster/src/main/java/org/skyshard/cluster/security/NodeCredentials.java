@@ -6,6 +6,9 @@ import io.grpc.ServerCredentials;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
+import io.grpc.netty.shaded.io.netty.handler.ssl.JdkSslContext;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -75,6 +79,20 @@ public record NodeCredentials(Path directory) {
                 .keyManager(resolveFile(CERTIFICATE_FILE), resolveFile(KEY_FILE))
                 .trustManager(resolveFile(AUTHORITY_FILE))
                 .build());
+    }
+
+    /** Returns a context for both ends of blocking sockets. */
+    public SSLContext createSslContext() {
+        try {
+            return ((JdkSslContext) SslContextBuilder.forClient()
+                            .sslProvider(SslProvider.JDK)
+                            .keyManager(resolveFile(CERTIFICATE_FILE), resolveFile(KEY_FILE))
+                            .trustManager(resolveFile(AUTHORITY_FILE))
+                            .build())
+                    .context();
+        } catch (IOException failure) {
+            throw SkyshardException.classify(failure);
+        }
     }
 
     /** Returns ZooKeeper's TLS properties, each key starting with {@code prefix}. */

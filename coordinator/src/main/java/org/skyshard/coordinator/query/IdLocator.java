@@ -26,6 +26,7 @@ import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.cluster.rpc.SocketPool;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.node.NodeHealth;
@@ -247,8 +248,8 @@ final class IdLocator {
             long sendNanos = System.nanoTime();
             health.recordRequest();
             Futures.addCallback(
-                    ChunkServiceGrpc.newFutureStub(channels.getChannel(worker, priorityClass))
-                            .withExecutor(MoreExecutors.directExecutor())
+                    SocketPool.preferSocket(
+                                    ChunkServiceGrpc.newFutureStub(channels.getChannel(worker, priorityClass)), request)
                             .withDeadlineAfter(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                             .locateIds(request),
                     new FutureCallback<>() {

@@ -18,6 +18,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
+import org.skyshard.cluster.rpc.SocketPool;
 import org.skyshard.coordinator.api.QueryTrace;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.schedule.InlineBudget;
@@ -162,10 +163,14 @@ final class RpcEnvironment implements SchedulerEnvironment {
         }
         if (request.getInteractive()) {
             health.recordRequest();
+            SocketPool.preferSocket(
+                            TaskServiceGrpc.newStub(channels.getChannel(node.get(), PriorityClass.INTERACTIVE)),
+                            request)
+                    .executeTask(request, call);
+            return call::cancel;
         }
         // The callbacks only enqueue, so they run on the network thread.
-        TaskServiceGrpc.newStub(channels.getChannel(
-                        node.get(), request.getInteractive() ? PriorityClass.INTERACTIVE : PriorityClass.BULK))
+        TaskServiceGrpc.newStub(channels.getChannel(node.get(), PriorityClass.BULK))
                 .withExecutor(MoreExecutors.directExecutor())
                 .executeTask(request, call);
         return call::cancel;

@@ -7,6 +7,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.skyshard.cluster.concurrent.EssentialThreadError;
+import org.skyshard.cluster.concurrent.InlineWork;
 
 /**
  * A pool whose threads all start at normal priority. A new thread inherits its creator's priority, and an unprivileged process cannot
@@ -37,7 +38,7 @@ final class InteractiveThreads implements AutoCloseable {
     }
 
     void submitWork(Work work) {
-        if (!idleThreads.offer(work)) {
+        if (!InlineWork.tryDefer(work::runWork) && !idleThreads.offer(work)) {
             unassignedWork.add(work);
         }
     }

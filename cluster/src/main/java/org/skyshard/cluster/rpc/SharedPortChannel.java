@@ -1,0 +1,73 @@
+package org.skyshard.cluster.rpc;
+
+import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.channels.SocketChannel;
+import java.util.List;
+
+/** A listening socket that passes each connection, by its first byte, to gRPC or to the server of {@link FrameSocket}s. */
+final class SharedPortChannel extends NioServerSocketChannel {
+    private final SocketCallServer socketServer;
+
+    SharedPortChannel(SocketCallServer socketServer) {
+        this.socketServer = socketServer;
+    }
+
+    @Override
+    protected int doReadMessages(List<Object> acceptedChannels) throws IOException {
+        SocketChannel connection = javaChannel().accept();
+        if (connection != null) {
+            Thread.ofVirtual().name("rpc-accept").start(() -> dispatchConnection(connection));
+        }
+        return 0;
+    }
+
+    private void dispatchConnection(SocketChannel connection) {
+        Socket socket = connection.socket();
+        try {
+            socket.setSoTimeout(FrameSocket.HANDSHAKE_TIMEOUT_MILLIS);
+            int firstByte = socket.getInputStream().read();
+            if (firstByte == FrameSocket.PREFACE) {
+                socketServer.acceptConnection(socket);
+            } else if (firstByte < 0) {
+                socket.close();
+            } else {
+                eventLoop().execute(() -> passToGrpc(connection, firstByte));
+            }
+        } catch (IOException _) {
+            FrameSocket.closeSocket(socket);
+        }
+    }
+
+    private void passToGrpc(SocketChannel connection, int firstByte) {
+        if (isOpen()) {
+            pipeline().fireChannelRead(new PushbackChannel(this, connection, firstByte));
+        } else {
+            FrameSocket.closeSocket(connection.socket());
+        }
+    }
+
+    /** Delivers the byte that has been read together with the next ones. */
+    private static final class PushbackChannel extends NioSocketChannel {
+        private int pushedBackByte;
+
+        PushbackChannel(Channel parent, SocketChannel connection, int pushedBackByte) {
+            super(parent, connection);
+            this.pushedBackByte = pushedBackByte;
+        }
+
+        @Override
+        protected int doReadBytes(ByteBuf buffer) throws Exception {
+            if (pushedBackByte < 0) {
+                return super.doReadBytes(buffer);
+            }
+            buffer.writeByte(pushedBackByte);
+            pushedBackByte = -1;
+            return 1 + Math.max(0, super.doReadBytes(buffer));
+        }
+    }
+}
