@@ -3,10 +3,13 @@ package org.skyshard.executor.window;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.aggregate.input.Indexes;
@@ -129,25 +132,41 @@ final class ValueFunctions {
 
     /** The common case: shifts all rows at once, and then replaces those that crossed a partition boundary by NULL. */
     private ColumnVector shiftRows(int shift) {
-        int[] rows = ordered.getRows();
         int count = ordered.getCount();
+        boolean isInRowOrder = ordered.getInputRows().isDense();
+        if (isInRowOrder && values instanceof FloatColumn(float[] source)) {
+            float[] shifted = ordered.getLease().takeFloats(count);
+            shiftArray(source, shift, shifted, position -> shifted[position] = Float.NaN);
+            return new FloatColumn(shifted);
+        }
+        if (isInRowOrder && values instanceof DoubleColumn(double[] source)) {
+            double[] shifted = ordered.getLease().takeDoubles(count);
+            shiftArray(source, shift, shifted, position -> shifted[position] = Double.NaN);
+            return new DoubleColumn(shifted);
+        }
         int[] sourceRows = ordered.getLease().takeInts(count);
+        shiftArray(ordered.getRows(), shift, sourceRows, position -> sourceRows[position] = NO_ROW);
+        return ordered.scatterValues(values, sourceRows);
+    }
+
+    /** Both arrays are indexed by position. {@code nullWriter} receives each position whose source is outside its partition. */
+    private <T> void shiftArray(T source, int shift, T target, IntConsumer nullWriter) {
+        int count = ordered.getCount();
         if (Math.abs(shift) < count) {
-            System.arraycopy(rows, Math.max(0, shift), sourceRows, Math.max(0, -shift), count - Math.abs(shift));
+            System.arraycopy(source, Math.max(0, shift), target, Math.max(0, -shift), count - Math.abs(shift));
         }
         int[] offsets = ordered.getPartitions().offsets();
         for (int partition = 0; partition < ordered.getPartitions().count(); partition++) {
             if (Math.abs(shift) == 1) {
-                sourceRows[shift < 0 ? offsets[partition] : offsets[partition + 1] - 1] = NO_ROW;
+                nullWriter.accept(shift < 0 ? offsets[partition] : offsets[partition + 1] - 1);
                 continue;
             }
             int missingCount = Math.min(Math.abs(shift), offsets[partition + 1] - offsets[partition]);
             int start = shift < 0 ? offsets[partition] : offsets[partition + 1] - missingCount;
             for (int i = start; i < start + missingCount; i++) {
-                sourceRows[i] = NO_ROW;
+                nullWriter.accept(i);
             }
         }
-        return ordered.scatterValues(values, sourceRows);
     }
 
     /** Evaluates FIRST_VALUE, LAST_VALUE or NTH_VALUE over frames whose ranges are in window order. */

@@ -140,7 +140,7 @@ final class GroupingPlanner {
 
     Fragment planWindow(Relation.Window window, @Nullable RankLimit limit, List<Fragment> branches) {
         if (isLocal(window.input(), branches, window.partition())) {
-            return evaluateWindow(window, branches.getFirst());
+            return evaluateWindow(window, branches.getFirst(), findMaximumRank(window, limit));
         }
         List<Fragment> inputs = branches;
 
@@ -183,12 +183,27 @@ final class GroupingPlanner {
                 .addAllPartitionColumns(input.getIndexes(window.partition()))
                 .setOrderKey(input.encodeOrder(window.order()).getFirst())
                 .setMaximumRank(maximumRank)
-                .setDense(window.calls().values().stream()
-                        .anyMatch(call -> call.template().getKind() == WindowCall.Kind.DENSE_RANK));
+                .setDense(hasDenseRank(window));
         return Fragment.create(input.createParent().setRankFilter(filter), input.columns(), input.distribution());
     }
 
+    private static boolean hasDenseRank(Relation.Window window) {
+        return window.calls().values().stream()
+                .anyMatch(call -> call.template().getKind() == WindowCall.Kind.DENSE_RANK);
+    }
+
+    /** Returns the greatest RANK of a row that can satisfy {@code limit}, or 0 if there is no such bound. */
+    private static int findMaximumRank(Relation.Window window, @Nullable RankLimit limit) {
+        return limit == null || window.order().isEmpty() || (limit.maximumRank() > 1 && hasDenseRank(window))
+                ? 0
+                : Math.clamp(limit.maximumRank(), 0, Integer.MAX_VALUE);
+    }
+
     Fragment evaluateWindow(Relation.Window window, Fragment colocated) {
+        return evaluateWindow(window, colocated, 0);
+    }
+
+    private Fragment evaluateWindow(Relation.Window window, Fragment colocated, int maximumRank) {
         List<Scalar> operands = new ArrayList<>();
         for (WindowFunction call : window.calls().values()) {
             operands.addAll(call.arguments());
@@ -198,6 +213,7 @@ final class GroupingPlanner {
         }
         Fragment input = colocated.compute(operands, computed);
         Window.Builder message = Window.newBuilder()
+                .setMaximumRank(maximumRank)
                 .addAllPartitionColumns(input.getIndexes(window.partition()))
                 .addAllOrderKeys(input.encodeOrder(window.order()));
         for (WindowFunction call : window.calls().values()) {

@@ -38,9 +38,10 @@ public final class ClusterAggregator implements ClusteredOperator.ClusterTransfo
 
     @Override
     public RowBatch transformClusters(RowBatch batch, Clusters clusters, ArrayLease lease) {
-        ClusterGroups groups = divider.hasSubkey()
+        RunDivision runs = divider.divideByRuns(batch, clusters, lease);
+        ClusterGroups groups = runs == null
                 ? ClusterGroups.createFromDivision(divider.divideClusters(batch, clusters, lease), lease)
-                : ClusterGroups.createFromClusters(batch, clusters, lease);
+                : ClusterGroups.createFromRuns(batch, runs, lease);
         return new ClusteredResultBatch(layout, clusteredColumn, deduplicators, batch, groups, lease);
     }
 

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
@@ -46,16 +47,19 @@ public final class ClusterDivider {
      */
     public record Division(int[] rows, Segments segments, int[] segmentGroups, RowBatch.Runs clusterGroups) {}
 
-    public boolean hasSubkey() {
-        return !subkeyColumns.isEmpty();
+    /** Returns null unless the rows of each group are adjacent. {@link #divideClusters} then divides the batch. */
+    public @Nullable RunDivision divideByRuns(RowBatch batch, Clusters clusters, ArrayLease lease) {
+        if (subkeys.getGroupCount() > MAXIMUM_RETAINED_SUBKEY_COUNT) {
+            subkeys = new CachedGroupTable(subkeyTypes);
+        }
+        return subkeyColumns.isEmpty()
+                ? RunDivision.createUndivided(clusters)
+                : RunDivision.divideClusters(batch, clusters, subkeyColumns, subkeys, lease);
     }
 
     public Division divideClusters(RowBatch batch, Clusters clusters, ArrayLease lease) {
         int count = batch.getSelection().getCount();
         int[] groupedRows = lease.takeInts(count);
-        if (subkeys.getGroupCount() > MAXIMUM_RETAINED_SUBKEY_COUNT) {
-            subkeys = new CachedGroupTable(subkeyTypes);
-        }
         CodeBitmaps codes = CodeBitmaps.divideRows(batch, subkeyColumns, GENERAL_STEP_COUNT, lease);
         if (codes != null && areDistinct(codes.insertKeys(batch, subkeyColumns, subkeys))) {
             return divideByCodes(codes, clusters, batch.getRowCount(), groupedRows, lease);

@@ -17,7 +17,8 @@ import org.skyshard.executor.operator.Selection;
  */
 record ClusterGroups(
         InputRows rows, Grouping grouping, int[] starts, int[] ends, int count, RowBatch.Runs clusterGroups) {
-    static ClusterGroups createFromClusters(RowBatch batch, Clusters clusters, ArrayLease lease) {
+    static ClusterGroups createFromRuns(RowBatch batch, RunDivision division, ArrayLease lease) {
+        Clusters clusters = division.groups();
         int count = clusters.getCount();
         InputRows rows = InputRows.createForRuns(batch);
         int[] offsets = clusters.segments().offsets();
@@ -25,7 +26,7 @@ record ClusterGroups(
         int[] ends = rows.isDense() ? clusters.endRows() : lease.copyInts(offsets, 1, count);
         int[] sequence = Indexes.getIdentity(count + 1);
         Grouping grouping = Grouping.createFromRuns(rows.getCount(), starts, ends, sequence, count);
-        return new ClusterGroups(rows, grouping, starts, ends, count, new RowBatch.Runs(sequence, count));
+        return new ClusterGroups(rows, grouping, starts, ends, count, division.clusterGroups());
     }
 
     static ClusterGroups createFromDivision(ClusterDivider.Division division, ArrayLease lease) {

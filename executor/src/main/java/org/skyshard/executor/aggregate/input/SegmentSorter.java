@@ -3,11 +3,13 @@ package org.skyshard.executor.aggregate.input;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import jdk.incubator.vector.DoubleVector;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
+import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.operator.ArrayLease;
@@ -25,20 +27,26 @@ public final class SegmentSorter {
     private static final int INSERTION_SORT_LENGTH = 6;
 
     private static final int TESTED_SEGMENT_COUNT = 4;
+    private static final int TESTED_ROW_COUNT = 16;
 
     private SegmentSorter() {}
 
     /** @param mayHaveTies false if no two rows of a segment have equal keys */
     public record SortedRows(int[] rows, boolean mayHaveTies) {}
 
-    /** Returns the rows in the order of the keys within each segment. Ties keep their order. */
+    /** Returns the rows in the order of the keys within each segment. Ties keep their order. The result may be {@code rows}. */
     public static SortedRows sortSegments(
             RowBatch batch, List<SortKey> keys, int[] rows, Segments segments, ArrayLease lease) {
         int count = segments.getPositionCount();
-        int[] sorted = lease.takeInts(count);
-        System.arraycopy(rows, 0, sorted, 0, count);
         SortKey key = keys.getFirst();
         ColumnVector column = batch.getColumn(key.getColumn());
+        InputRows input = InputRows.createFromBatchRows(batch, rows, count);
+        if (column instanceof DoubleColumn(double[] values)
+                && !key.getDescending()
+                && areIncreasing(values, input, segments)) {
+            return new SortedRows(rows, false);
+        }
+        int[] sorted = lease.copyInts(rows, 0, count);
         if (column instanceof BytesColumn || column instanceof DecimalColumn) {
             IntArrayList ranges = new IntArrayList();
             for (int segment = 0; segment < segments.count(); segment++) {
@@ -48,14 +56,17 @@ public final class SegmentSorter {
         }
 
         int[] prefixes = lease.takeInts(count);
-        boolean tiesAreFinal = computePrefixes(column, key, InputRows.createFromBatchRows(batch, rows, count), prefixes)
-                && keys.size() == 1;
+        boolean tiesAreFinal = computePrefixes(column, key, input, prefixes) && keys.size() == 1;
         int[] ranks = lease.takeInts(Math.min(count, RANKED_LENGTH));
         Segments ranked = segments;
+        int[] unranked = rows;
         if (count < segments.count() * (PrefixKernels.PASS_LENGTH / 2L)) {
             int[] taggedPrefixes = lease.takeInts(count);
             ranked = joinShortSegments(segments, prefixes, taggedPrefixes, lease);
             prefixes = taggedPrefixes;
+        } else if (hasLongSegment(segments)) {
+            ranked = SegmentPartitioner.partitionSegments(prefixes, sorted, segments, lease);
+            unranked = lease.copyInts(sorted, 0, count);
         }
         IntArrayList unfinished = new IntArrayList();
         boolean hasFinalTies = false;
@@ -74,12 +85,60 @@ public final class SegmentSorter {
                 continue;
             }
             PrefixKernels.rankPrefixes(prefixes, start, end, ranks);
-            if (!moveDistinctRows(rows, start, end, ranks, sorted)) {
+            if (!moveDistinctRows(unranked, start, end, ranks, sorted)) {
                 hasFinalTies = tiesAreFinal;
-                moveTiedRows(rows, start, end, ranks, sorted, tiesAreFinal ? null : unfinished);
+                moveTiedRows(unranked, start, end, ranks, sorted, tiesAreFinal ? null : unfinished);
             }
         }
         return new SortedRows(sorted, sortRanges(batch, keys, sorted, unfinished) || hasFinalTies);
+    }
+
+    private static boolean hasLongSegment(Segments segments) {
+        for (int segment = 0; segment < segments.count(); segment++) {
+            if (segments.offsets()[segment + 1] - segments.offsets()[segment] > 3 * PrefixKernels.PASS_LENGTH) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns true if each value is less than the next in its segment, as the times of a stored light curve are. */
+    private static boolean areIncreasing(double[] column, InputRows rows, Segments segments) {
+        int count = rows.getCount();
+        // Rejects most unsorted input before the values are gathered.
+        for (int i = 1, segment = 0; i < Math.min(count, TESTED_ROW_COUNT); i++) {
+            segment = Indexes.findFirstGreater(segments.offsets(), segment, segments.count(), i - 1);
+            if (segments.offsets()[segment] > i && column[rows.getRow(i - 1)] >= column[rows.getRow(i)]) {
+                return false;
+            }
+        }
+        try (ArrayLease lease = new ArrayLease()) {
+            double[] values = rows.gatherValues(column, lease.takeDoubles(count));
+            int pairCount = count - 1;
+            int increaseCount = countIncreases(values, pairCount);
+            for (int segment = 1; segment < segments.count(); segment++) {
+                int start = segments.offsets()[segment];
+                if (start > segments.offsets()[segment - 1] && start < count) {
+                    pairCount -= values[start - 1] < values[start] ? 0 : 1;
+                }
+            }
+            return increaseCount == pairCount;
+        }
+    }
+
+    /** Counts the i below {@code pairCount} with {@code values[i] < values[i + 1]}. */
+    private static int countIncreases(double[] values, int pairCount) {
+        int count = 0;
+        int i = 0;
+        for (; i + ValueKernels.LANES <= pairCount; i += ValueKernels.LANES) {
+            count += DoubleVector.fromArray(ValueKernels.DOUBLES, values, i)
+                    .lt(DoubleVector.fromArray(ValueKernels.DOUBLES, values, i + 1))
+                    .trueCount();
+        }
+        for (; i < pairCount; i++) {
+            count += values[i] < values[i + 1] ? 1 : 0;
+        }
+        return count;
     }
 
     /**
@@ -110,7 +169,7 @@ public final class SegmentSorter {
     }
 
     /** Returns true if only equal values have equal prefixes. */
-    private static boolean computePrefixes(ColumnVector column, SortKey key, InputRows rows, int[] prefixes) {
+    static boolean computePrefixes(ColumnVector column, SortKey key, InputRows rows, int[] prefixes) {
         try (ArrayLease lease = new ArrayLease()) {
             long[] valid = rows.createValidBitmap(lease);
             long[] keys = OrderedKeys.gatherKeys(column, rows, valid, lease);
