@@ -21,10 +21,22 @@ import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.AngleFacts;
 
-/** Rejects an angle with a constant integer division that discards a remainder, such as the radius {@code 1/3600}. All nodes must be bound. */
+/**
+ * Rejects an angle with an integer division that discards a remainder, such as the radius {@code 1/3600}, and a radius that is not in
+ * degrees. All nodes must be bound.
+ */
 final class AngleChecker {
     private static final Set<String> ANGLE_FUNCTIONS =
-            Set.of("DISTANCE", "AREA", "COORD1", "COORD2", "DEGREES", "RADIANS", "ASIN", "ACOS", "ATAN", "ATAN2");
+            Set.of("AREA", "COORD1", "COORD2", "DEGREES", "RADIANS", "ASIN", "ACOS", "ATAN", "ATAN2");
+
+    private static final Set<SqlKind> INEQUALITIES = Set.of(
+            SqlKind.LESS_THAN,
+            SqlKind.LESS_THAN_OR_EQUAL,
+            SqlKind.GREATER_THAN,
+            SqlKind.GREATER_THAN_OR_EQUAL,
+            SqlKind.BETWEEN);
+
+    private static final Set<Double> UNITS_PER_DEGREE = Set.of(60.0, 3600.0, 3_600_000.0);
 
     private final ExpressionBinder expressions;
 
@@ -35,7 +47,48 @@ final class AngleChecker {
     /** Checks an argument that is an angle. */
     void checkAngle(SqlNode node) {
         if (expressions.getQueries().hasIntegerDivision()) {
-            checkFacts(node, deriveFacts(node).withAngle(true));
+            checkDivisions(node, deriveFacts(node).withAngle(true));
+        }
+    }
+
+    /** Checks the unit of a radius, a side, or a value that is compared with a distance. */
+    void checkDegrees(SqlNode node) {
+        String unit = findScaledUnit(node);
+        if (!Set.of(AngleUnit.DEGREE, AngleUnit.HOUR, AngleUnit.UNKNOWN).contains(AngleUnit.parse(unit))) {
+            throw SqlErrors.create(
+                    node,
+                    "this angle has the unit " + unit
+                            + ", but must be in degrees; convert it with IN_UNIT(column, 'deg')");
+        }
+    }
+
+    /** Also gives a cast its operand's unit, and so a multiple such as {@code 3 * error}, which cannot convert a smaller unit to degrees. */
+    private String findScaledUnit(SqlNode node) {
+        if (node instanceof SqlCall call && call.getKind() == SqlKind.CAST) {
+            return findScaledUnit(call.operand(0));
+        }
+        if (node instanceof SqlCall call && call.getKind() == SqlKind.TIMES) {
+            for (int index = 0; index < 2; index++) {
+                if (call.operand(index) instanceof SqlNumericLiteral factor
+                        && Constant.getNumber(expressions.bind(factor)) >= 1) {
+                    String unit = findScaledUnit(call.operand(1 - index));
+                    return AngleUnit.parse(unit).getDegrees() < 1 ? unit : "";
+                }
+            }
+        }
+        return new UnitBinder(expressions).deriveUnit(node);
+    }
+
+    /** A distance that the query has scaled, as in {@code DISTANCE(...) * 3600}, has no unit, and may be compared with any. */
+    private void checkDistanceComparison(SqlCall call) {
+        List<SqlNode> operands = call.getOperandList();
+        if (operands.stream()
+                .anyMatch(operand -> deriveFacts(operand).isDistance()
+                        && new UnitBinder(expressions).deriveUnit(operand).equals("deg"))) {
+            for (SqlNode operand : operands) {
+                checkDegrees(operand);
+                checkAngle(operand);
+            }
         }
     }
 
@@ -43,6 +96,9 @@ final class AngleChecker {
     void checkCall(SqlCall call, Scalar value) {
         if (call.getKind() == SqlKind.DIVIDE && Types.isInteger(value.type())) {
             expressions.getQueries().recordIntegerDivision();
+        }
+        if (INEQUALITIES.contains(call.getKind()) && expressions.getQueries().hasDistance()) {
+            checkDistanceComparison(call);
         }
         if (!expressions.getQueries().hasIntegerDivision()) {
             return;
@@ -82,7 +138,9 @@ final class AngleChecker {
                     default -> ValueOperands.findArithmeticOperands(call);
                 });
         AngleFacts facts = mergeFacts(operands);
-        if (ANGLE_FUNCTIONS.contains(name) || PositionBinder.isConversion(name)) {
+        if (name.equals("DISTANCE")) {
+            facts = facts.markDistance();
+        } else if (ANGLE_FUNCTIONS.contains(name) || PositionBinder.isConversion(name)) {
             facts = facts.withAngle(true);
         } else if (call.getKind() == SqlKind.PLUS || call.getKind() == SqlKind.MINUS) {
             checkFacts(call, facts);
@@ -100,12 +158,12 @@ final class AngleChecker {
             case MINUS -> facts.withConstant(left - right);
             case TIMES -> facts.withConstant(left * right);
             case MINUS_PREFIX -> facts.withConstant(-left);
-            case DIVIDE -> facts.withConstant(Double.NaN).mergeWith(divideIntegers(left, right));
+            case DIVIDE -> facts.withConstant(Double.NaN).mergeWith(divideIntegers(call, left, right));
             default -> facts.withConstant(evaluateInteger(value));
         };
     }
 
-    private static AngleFacts divideIntegers(double dividend, double divisor) {
+    private static AngleFacts divideIntegers(SqlCall call, double dividend, double divisor) {
         double remainder = dividend % divisor;
         double quotient = (dividend - remainder) / divisor;
         String message = String.format(
@@ -114,7 +172,11 @@ final class AngleChecker {
                 dividend,
                 divisor,
                 (long) quotient);
-        return new AngleFacts(false, Math.abs(remainder) > 0 ? message : "", quotient);
+        // A cast to an integer shows that the truncation is intended.
+        boolean isConversion = Double.isNaN(dividend)
+                && UNITS_PER_DEGREE.contains(divisor)
+                && call.operand(0).getKind() != SqlKind.CAST;
+        return new AngleFacts(false, Math.abs(remainder) > 0 ? message : "", quotient, false, isConversion);
     }
 
     private static double evaluateInteger(Scalar value) {
@@ -149,6 +211,16 @@ final class AngleChecker {
 
     private static AngleFacts mergeFacts(List<AngleFacts> facts) {
         return facts.stream().reduce(AngleFacts.NONE, AngleFacts::mergeWith);
+    }
+
+    /** Outside of geometry, a variable's integer division may be intended, as for a bin number. */
+    private static void checkDivisions(SqlNode node, AngleFacts facts) {
+        checkFacts(node, facts);
+        if (facts.hasIntegerConversion()) {
+            throw SqlErrors.create(
+                    node,
+                    "an integer division in this angle discards its remainder; give the divisor a decimal point, as in radius / 3600.0");
+        }
     }
 
     private static void checkFacts(SqlNode node, AngleFacts facts) {

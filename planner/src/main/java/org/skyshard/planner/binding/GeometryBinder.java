@@ -97,7 +97,10 @@ final class GeometryBinder {
         return switch (name) {
             case "CONTAINS" -> Call.of(Function.CAST, ValueType.INTEGER, first.testWithin(second));
             case "INTERSECTS" -> Call.of(Function.CAST, ValueType.INTEGER, first.testIntersects(second));
-            case "DISTANCE" -> requirePoint(name, first).computeDistance(requirePoint(name, second));
+            case "DISTANCE" -> {
+                expressions.getQueries().recordDistance();
+                yield requirePoint(name, first).computeDistance(requirePoint(name, second));
+            }
             case "AREA" -> first.computeArea();
             case "COORDSYS" -> Constant.of(first.system().frame().toString());
             default -> requirePoint(name, first).components().get(name.equals("COORD1") ? 0 : 1);
@@ -287,6 +290,9 @@ final class GeometryBinder {
         }
         numbers.replaceAll(value -> Coercions.toDouble(name, value));
         checkNumbers(name, numbers);
+        int sizeCount = name.equals("POLYGON") ? 0 : numbers.size() - 2;
+        operands.subList(operands.size() - sizeCount, operands.size())
+                .forEach(new AngleChecker(expressions)::checkDegrees);
         List<Geometry> vertices = new ArrayList<>();
         for (int index = 0; index < (name.equals("POLYGON") ? numbers.size() : 2); index += 2) {
             Geometry point = points.get(index);

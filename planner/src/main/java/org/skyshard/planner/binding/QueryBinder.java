@@ -49,6 +49,7 @@ public final class QueryBinder {
 
     private int depth;
     private boolean hasIntegerDivision;
+    private boolean hasDistance;
 
     public QueryBinder(QueryText text, ParsedStatement statement, PlanningContext context) {
         this.text = text;
@@ -112,6 +113,15 @@ public final class QueryBinder {
 
     boolean hasIntegerDivision() {
         return hasIntegerDivision;
+    }
+
+    void recordDistance() {
+        hasDistance = true;
+    }
+
+    /** Returns true once a call of DISTANCE is bound. */
+    boolean hasDistance() {
+        return hasDistance;
     }
 
     NumericCasts getNumericCasts() {
