@@ -124,8 +124,10 @@ final class CompactGraph extends NodeCopier {
         input.sourceSelection = rows;
         input.allRows.setAll(rows.getCount());
         if (sourceMapping != null && parentMapping != null) {
-            parentMapping.setOrphans(0);
-            parentMapping.appendSelectedChildren(sourceMapping, rows);
+            parentMapping.clearRuns();
+            try (ArrayLease lease = new ArrayLease()) {
+                parentMapping.appendRuns(sourceMapping, sourceMapping.findSelectedRuns(rows, lease));
+            }
         }
         graph.beginBatch(input);
         view.selectAvailableRows();

@@ -2,6 +2,7 @@ package org.skyshard.executor.expression;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.skyshard.executor.expression.graph.ConstantNode;
 import org.skyshard.executor.expression.graph.ExpressionGraph;
 import org.skyshard.executor.expression.graph.LogicalNode;
 import org.skyshard.executor.expression.graph.Node;
+import org.skyshard.executor.expression.graph.ParentNode;
 import org.skyshard.executor.kernel.Comparison;
 import org.skyshard.executor.kernel.ConstantChoice;
 import org.skyshard.executor.kernel.PredicateKernels;
@@ -138,6 +140,26 @@ public final class Conditions {
         return condition.value instanceof Boolean value && value;
     }
 
+    /** Combines the operands of the parent table on its own rows, so that only one bitmap is expanded to the children. */
+    private static Node[] mergeParentOperands(Function function, Collection<Node> operands) {
+        List<Node> merged = new ArrayList<>();
+        List<Node> sources = new ArrayList<>();
+        ParentNode lastParent = null;
+        for (Node operand : operands) {
+            if (operand instanceof ParentNode parent) {
+                lastParent = parent;
+                sources.add(parent.arguments[0]);
+            } else {
+                merged.add(operand);
+            }
+        }
+        if (lastParent != null) {
+            merged.add(lastParent.graph.getParentNode(
+                    lastParent.mapping, combine(lastParent.mapping.parentGraph, function, sources)));
+        }
+        return merged.toArray(Node[]::new);
+    }
+
     /** Operands that cannot fail come first, cheapest first. The others keep their order, in which they guard each other. */
     private static Node combine(ExpressionGraph graph, Function function, List<Node> operands) {
         boolean identity = function == Function.AND;
@@ -153,7 +175,7 @@ public final class Conditions {
                 distinct.add(operand);
             }
         }
-        Node[] nodes = (identity ? Comparisons.mergeRanges(distinct) : distinct).toArray(Node[]::new);
+        Node[] nodes = mergeParentOperands(function, identity ? Comparisons.mergeRanges(distinct) : distinct);
         if (nodes.length <= 1) {
             return nodes.length == 0 ? graph.getConstant(DataType.BOOLEAN, identity) : nodes[0];
         }

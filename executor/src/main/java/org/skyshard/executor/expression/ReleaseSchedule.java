@@ -2,6 +2,7 @@ package org.skyshard.executor.expression;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.executor.expression.graph.InputNode;
 import org.skyshard.executor.expression.graph.KernelNode;
 import org.skyshard.executor.expression.graph.Node;
+import org.skyshard.executor.expression.graph.SiblingTests;
 
 /**
  * Decides when the arrays of each node return to the pool, for views that consume every batch in a fixed order: after
@@ -26,7 +28,10 @@ public final class ReleaseSchedule {
     /** Arithmetic is fused after this many rows, so that a small query never waits for a generated class. */
     private static final int FUSION_ROW_COUNT = 1 << 16;
 
-    private final Node[][] nodesByLastView;
+    /** View i releases the nodes at indexes {@code [endIndexes[i + 1], endIndexes[i])}. */
+    private final List<Node> releasedNodes = new ArrayList<>();
+
+    private final int[] endIndexes;
     private final List<RowView> views;
     private final List<Node> liveNodes = new ArrayList<>();
     private int vectorCount;
@@ -35,7 +40,7 @@ public final class ReleaseSchedule {
     /** The views are all those of their graphs, with a parent table's before its children's. */
     public ReleaseSchedule(List<RowView> views) {
         this.views = views;
-        nodesByLastView = new Node[views.size()][];
+        endIndexes = new int[views.size() + 1];
         scheduleNodes();
     }
 
@@ -51,13 +56,14 @@ public final class ReleaseSchedule {
             for (Node column : view.columns) {
                 addRoot(column, pending);
             }
-            List<Node> lastUsed = new ArrayList<>();
+
             int releasedCount = 0;
             long textBytes = 0;
             for (Node node = pending.poll(); node != null; node = pending.poll()) {
                 liveNodes.add(node);
                 if (node.graph == view.getGraph() && !(node instanceof InputNode)) {
-                    lastUsed.add(node);
+                    node.releaseIndex = releasedNodes.size();
+                    releasedNodes.add(node);
                 }
                 if (node instanceof KernelNode
                         && node.type == DataType.VARCHAR
@@ -77,12 +83,15 @@ public final class ReleaseSchedule {
                     }
                 }
             }
-            nodesByLastView[index] = lastUsed.toArray(Node[]::new);
+            endIndexes[index] = releasedNodes.size();
             // A growing string buffer needs four times its final size, in vectors of 8 bytes.
             releasedCount += (int) Math.min(textBytes / 2, MAXIMUM_TEXT_VECTOR_COUNT);
             largestViewCount = Math.max(largestViewCount, releasedCount);
         }
         vectorCount = retainedCount + largestViewCount;
+        if (views.size() > 1) {
+            SiblingTests.groupTests(liveNodes);
+        }
     }
 
     /** Estimates how many vectors exist at once: the columns and constants of all views, and the nodes of one. */
@@ -92,8 +101,12 @@ public final class ReleaseSchedule {
 
     /** Call it when the view at this index has consumed the current batch. */
     public void releaseAfter(int viewIndex) {
-        for (Node node : nodesByLastView[viewIndex]) {
-            node.release();
+        BitSet computedNodes = views.get(viewIndex).getGraph().computedNodes;
+        for (int index = computedNodes.nextSetBit(endIndexes[viewIndex + 1]);
+                index >= 0 && index < endIndexes[viewIndex];
+                index = computedNodes.nextSetBit(index + 1)) {
+            releasedNodes.get(index).release();
+            computedNodes.clear(index);
         }
         if (viewIndex == views.size() - 1 && rowsUntilFusion > 0) {
             rowsUntilFusion -= views.getLast().getRowCount();
@@ -123,8 +136,13 @@ public final class ReleaseSchedule {
 
     /** Call it before another schedule is created for the same graphs. */
     public void clearReferences() {
-        liveNodes.forEach(node -> node.referenceCount = 0);
+        for (Node node : liveNodes) {
+            node.referenceCount = 0;
+            node.releaseIndex = -1;
+            node.siblingTests = null;
+        }
         liveNodes.clear();
+        releasedNodes.clear();
     }
 
     /** A root counts twice, so that it is never taken for a private argument. */

@@ -1,24 +1,23 @@
 package org.skyshard.executor.expression;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
-import org.skyshard.common.vector.BatchBuilder;
-import org.skyshard.common.vector.BytesColumn;
-import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.IntColumn;
 import org.skyshard.executor.expression.graph.InputNode;
 import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.expression.graph.ParentMapping;
-import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.CompressKernels;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowBatch.Runs;
 import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.SelectedRuns;
 import org.skyshard.executor.operator.Selection;
 
 /**
@@ -34,39 +33,45 @@ final class ViewBuffer extends NodeCopier {
     private final List<InputNode> sources = new ArrayList<>();
     private final ParentMapping sourceMapping;
     private final ParentMapping parentMapping;
-    /** Has the codes of the string columns, which refer to {@link #dictionaries}. */
-    private final BatchBuilder rows;
+    private final InputNode[] sourceNodes;
 
-    private final @Nullable BytesDictionary[] dictionaries;
+    /** Null for the parent ID, which is stored for each run. */
+    private final @Nullable BufferedColumn[] columns;
+
+    private long[] parentIds = new long[0];
+    private int rowCount;
     private final AdaptiveView view;
     private final ReleaseSchedule schedule;
     private final BufferedBatch batch = new BufferedBatch();
     private final int idColumn;
-    private final VectorBuffer scratch = new VectorBuffer(graph.pool);
 
     private final class BufferedBatch implements RowBatch {
         private final RowSelection allRows = new RowSelection();
 
         @Override
         public int getRowCount() {
-            return rows.getRowCount();
+            return rowCount;
         }
 
         @Override
         public Selection getSelection() {
-            return allRows.setAll(getRowCount());
+            return allRows.setAll(rowCount);
         }
 
         @Override
         public ColumnVector getColumn(int index) {
-            ColumnVector column = rows.getColumn(index).getVector();
-            BytesDictionary dictionary = dictionaries[index];
-            return dictionary == null ? column : new BytesColumn(((IntColumn) column).values(), dictionary);
+            return Objects.requireNonNull(columns[index], "the parent ID has only run values")
+                    .getVector();
         }
 
         @Override
         public @Nullable Runs getRuns(int index) {
-            return sources.get(index).columnIndex == idColumn ? parentMapping.getRuns() : null;
+            return sourceNodes[index].columnIndex == idColumn ? parentMapping.getRuns() : null;
+        }
+
+        @Override
+        public long @Nullable [] findRunValues(int index) {
+            return columns[index] == null ? parentIds : null;
         }
     }
 
@@ -81,49 +86,55 @@ final class ViewBuffer extends NodeCopier {
         RowView copy = new RowView(graph, copyNodes(conjuncts), copyNodes(source.columns));
         view = new AdaptiveView(copy);
         schedule = new ReleaseSchedule(List.of(copy));
-        rows = new BatchBuilder(sources.stream()
-                .map(node -> isString(node) ? DataType.INTEGER : node.type)
-                .toList());
-        dictionaries = new BytesDictionary[sources.size()];
+        sourceNodes = sources.toArray(InputNode[]::new);
+        columns = new BufferedColumn[sourceNodes.length];
+        for (int index = 0; index < columns.length; index++) {
+            InputNode node = sourceNodes[index];
+            if (node.columnIndex != idColumn || node.type != DataType.BIGINT) {
+                columns[index] = new BufferedColumn(node.type, CAPACITY);
+            }
+        }
     }
 
     boolean isEmpty() {
-        return rows.getRowCount() == 0;
+        return rowCount == 0;
     }
 
     /** Returns false if the buffer must be flushed before it receives these rows. */
     boolean acceptsRows(Selection selection) {
-        for (int index = 0; index < dictionaries.length; index++) {
-            if (dictionaries[index] != null
-                    && dictionaries[index] != ((BytesColumn) sources.get(index).evaluate(selection)).dictionary()) {
+        for (int index = 0; index < columns.length; index++) {
+            BufferedColumn column = columns[index];
+            if (column != null
+                    && isString(sourceNodes[index])
+                    && !column.acceptsVector(sourceNodes[index].evaluate(selection))) {
                 return false;
             }
         }
-        return rows.getRowCount() + selection.getCount() <= CAPACITY;
+        return rowCount + selection.getCount() <= CAPACITY;
     }
 
     /** Appends rows of the source graph's current batch, which has parents. */
     void appendRows(Selection selection) {
-        if (isEmpty()) {
-            rows.reserve(CAPACITY + ArrayLease.PADDING);
-        }
-        int count = selection.getCount();
-        for (int index = 0; index < sources.size(); index++) {
-            ColumnVector column = sources.get(index).evaluate(selection);
-            if (column instanceof BytesColumn(int[] codes, BytesDictionary dictionary)) {
-                dictionaries[index] = dictionary;
-                column = new IntColumn(codes, null);
+        try (ArrayLease lease = new ArrayLease()) {
+            SelectedRuns runs = sourceMapping.findSelectedRuns(selection, lease);
+            for (int index = 0; index < columns.length; index++) {
+                InputNode source = sourceNodes[index];
+                BufferedColumn column = columns[index];
+                if (column == null) {
+                    appendParentIds(source, runs);
+                } else {
+                    column.appendRows(source.evaluate(selection), selection, source.graph.getRowCount(), rowCount);
+                }
             }
-            rows.getColumn(index)
-                    .appendRange(
-                            scratch.compressRows(
-                                    column, selection, sources.get(index).graph.getRowCount()),
-                            0,
-                            count);
+            parentMapping.appendRuns(sourceMapping, runs);
         }
-        scratch.release();
-        rows.commitRows(count);
-        parentMapping.appendSelectedChildren(sourceMapping, selection);
+        rowCount += selection.getCount();
+    }
+
+    private void appendParentIds(InputNode source, SelectedRuns runs) {
+        int runCount = parentMapping.getRunCount();
+        parentIds = LongArrays.grow(parentIds, runCount + runs.count());
+        CompressKernels.gatherValues(source.evaluateRuns(), runs.sourceIndexes(), runs.count(), parentIds, runCount);
     }
 
     /** Requires that the parent graph still has the batch of the rows' parents. */
@@ -139,9 +150,13 @@ final class ViewBuffer extends NodeCopier {
     }
 
     void clearRows() {
-        rows.clear();
-        Arrays.fill(dictionaries, null);
-        parentMapping.setOrphans(0);
+        rowCount = 0;
+        for (BufferedColumn column : columns) {
+            if (column != null) {
+                column.clearRows();
+            }
+        }
+        parentMapping.clearRuns();
     }
 
     @Override

@@ -8,6 +8,7 @@ import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowBatch.Runs;
 import org.skyshard.executor.operator.RowSelection;
@@ -21,6 +22,9 @@ public final class TableRowBatch implements RowBatch {
     /** The index of a virtual BIGINT column: the chunk ID in the high half, and the row's index in the low half. */
     static final int ROW_ID_COLUMN = Integer.MAX_VALUE;
 
+    /** From this length on, decoding one parent ID for each run is faster than decoding all. */
+    private static final int MINIMUM_MEAN_RUN_LENGTH = 24;
+
     private @Nullable TableData table;
     private long firstRowId;
     private int idColumn;
@@ -29,6 +33,8 @@ public final class TableRowBatch implements RowBatch {
     private final BitSet openColumns = new BitSet();
     private int firstRow;
     private @Nullable Runs idRuns;
+    private final RowSelection runStarts = new RowSelection();
+    private long @Nullable [] runIds;
     private @Nullable RuntimeException failure;
     private long decodeNanos;
 
@@ -64,6 +70,7 @@ public final class TableRowBatch implements RowBatch {
         firstRow = rangeFirstRow;
         allRows.setAll(rowCount);
         idRuns = runs;
+        runIds = null;
     }
 
     public int getTableRowCount() {
@@ -118,6 +125,21 @@ public final class TableRowBatch implements RowBatch {
     @Override
     public @Nullable Runs getRuns(int index) {
         return index == idColumn ? idRuns : null;
+    }
+
+    @Override
+    public long @Nullable [] findRunValues(int index) {
+        Runs runs = getRuns(index);
+        if (runs == null || runs.count() * MINIMUM_MEAN_RUN_LENGTH > getRowCount()) {
+            return null;
+        }
+        if (runIds == null) {
+            runStarts.setRows(runs.offsets(), runs.count(), getRowCount());
+            if (getColumn(index, runStarts) instanceof LongColumn ids) {
+                runIds = ((LongColumn) Vectors.gather(ids, runs.offsets(), runs.count())).values();
+            }
+        }
+        return runIds;
     }
 
     private ColumnReader getReader(int index) {

@@ -54,6 +54,11 @@ public interface RowBatch {
         return supplier.get();
     }
 
+    /** Returns the value of each of {@link #getRuns} if the column is a BIGINT without NULLs and that is cheaper than {@link #getColumn}. */
+    default long @Nullable [] findRunValues(int index) {
+        return null;
+    }
+
     /** Run i is rows {@code [offsets[i], offsets[i + 1])} and is not empty. The runs cover the batch. */
     record Runs(int[] offsets, int count) {}
 }

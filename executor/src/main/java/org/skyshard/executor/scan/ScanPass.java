@@ -246,7 +246,7 @@ final class ScanPass {
         int endRow = child.batch().getTableRowCount();
         for (int firstRow = firstOrphan; firstRow < endRow; firstRow += batchRowCount) {
             int rowCount = Math.min(batchRowCount, endRow - firstRow);
-            child.mapping().setOrphans(rowCount);
+            child.mapping().clearRuns();
             child.batch().setRange(firstRow, rowCount, null);
             pushBatch(execution, child.table(), child.batch());
         }

@@ -2,6 +2,7 @@ package org.skyshard.executor.expression.graph;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,10 @@ import org.skyshard.executor.operator.Selection;
  */
 public final class ExpressionGraph {
     public final BufferPool pool;
+
+    /** Has the {@link Node#releaseIndex} of each node that may hold arrays, so that releasing loads no other node into the cache. */
+    public final BitSet computedNodes = new BitSet();
+
     /** For one node's use between evaluating its arguments and returning. */
     final RowSelection scratchRows = new RowSelection();
 

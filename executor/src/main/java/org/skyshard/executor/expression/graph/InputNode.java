@@ -1,8 +1,14 @@
 package org.skyshard.executor.expression.graph;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.LongColumn;
+import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.operator.RowBatch.Runs;
+import org.skyshard.executor.operator.RowSelection;
+import org.skyshard.executor.operator.RunKernels;
 import org.skyshard.executor.operator.Selection;
 
 /** A column of the graph's input batch. */
@@ -13,8 +19,13 @@ public final class InputNode extends Node {
     /** After reading one batch twice, this many reads are of whole batches. */
     private static final int DENSE_READ_COUNT = 64;
 
+    /** Requested rows that are closer than this on average receive run values by filling whole runs. */
+    private static final int MINIMUM_SPARSE_ROW_DISTANCE = 128;
+
     public final int columnIndex;
     private int denseReadCount;
+
+    private record RunValuesKey(int columnIndex) {}
 
     InputNode(ExpressionGraph graph, int columnIndex, DataType type) {
         super(graph, columnIndex, type, new Node[0], DECODE_NANOS, false);
@@ -23,6 +34,10 @@ public final class InputNode extends Node {
 
     @Override
     public ColumnVector compute(Selection rows, @Nullable ColumnVector previous) {
+        long[] runValues = findRunValues();
+        if (runValues != null) {
+            return expandRunValues(runValues, rows);
+        }
         denseReadCount = previous != null ? DENSE_READ_COUNT : Math.max(0, denseReadCount - 1);
         if (denseReadCount == 0 && rows.getCount() < graph.getAvailableRows().getCount()) {
             return graph.getInput().getColumn(columnIndex, rows);
@@ -31,7 +46,47 @@ public final class InputNode extends Node {
         return graph.getInput().getColumn(columnIndex);
     }
 
+    /** Returns the value of each run. The column is a BIGINT that has runs and no NULLs. */
+    public long[] evaluateRuns() {
+        long[] runValues = findRunValues();
+        if (runValues != null) {
+            return runValues;
+        }
+        Runs runs = getRuns();
+        return graph.getShared(new RunValuesKey(columnIndex), LongColumn.class, () ->
+                        (LongColumn) Vectors.gather(evaluate(graph.getAvailableRows()), runs.offsets(), runs.count()))
+                .values();
+    }
+
     /** The input owns the arrays, and would have to read the column again. */
     @Override
     public void release() {}
+
+    private long @Nullable [] findRunValues() {
+        return type == DataType.BIGINT ? graph.getInput().findRunValues(columnIndex) : null;
+    }
+
+    private Runs getRuns() {
+        return Objects.requireNonNull(graph.getInput().getRuns(columnIndex), "runs");
+    }
+
+    /** An aggregate requests at most one row of each run, and so touches few cache lines of the result. */
+    private ColumnVector expandRunValues(long[] runValues, Selection rows) {
+        Runs runs = getRuns();
+        int[] offsets = runs.offsets();
+        long[] values = buffer.getLongs(graph.getRowCount() + RunKernels.SPARE_ROW_COUNT);
+        if (rows.getCount() * MINIMUM_SPARSE_ROW_DISTANCE > graph.getRowCount()) {
+            markComplete();
+            RunKernels.expandValues(runValues, RowSelection.getIdentity(runs.count()), offsets, runs.count(), values);
+        } else {
+            int[] indexes = rows.getRows();
+            for (int index = 0, run = 0; index < rows.getCount(); index++) {
+                while (offsets[run + 1] <= indexes[index]) {
+                    run++;
+                }
+                values[indexes[index]] = runValues[run];
+            }
+        }
+        return new LongColumn(values, null);
+    }
 }

@@ -45,6 +45,11 @@ public abstract class Node {
     /** The number of references from live nodes and views; see {@code ReleaseSchedule}. */
     public int referenceCount;
 
+    /** This node's bit in {@link ExpressionGraph#computedNodes}, or -1 if no schedule releases it. */
+    public int releaseIndex = -1;
+
+    public @Nullable SiblingTests siblingTests;
+
     private long batchNumber = -1;
     private @Nullable ColumnVector result;
     private boolean complete;
@@ -121,12 +126,18 @@ public abstract class Node {
             // A caller may still hold the previous result, and the new codes may refer to another dictionary.
             buffer.detachInts();
         }
+        if (releaseIndex >= 0) {
+            graph.computedNodes.set(releaseIndex);
+        }
         result = null;
         complete = required.getCount() == availableRowCount;
         ColumnVector values = compute(required, previous);
         result = values;
         if (complete) {
             releasePrivateArguments();
+            if (siblingTests != null) {
+                siblingTests.evaluateTests(batchNumber);
+            }
         } else {
             getDefinedRows().setBitmap(required.getBitmap(), graph.getRowCount());
         }

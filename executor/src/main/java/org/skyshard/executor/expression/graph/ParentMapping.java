@@ -26,7 +26,6 @@ public final class ParentMapping {
     private int[] runParents = new int[0];
 
     private int runCount;
-    private int rowCount;
 
     public ParentMapping(ExpressionGraph parentGraph) {
         this.parentGraph = parentGraph;
@@ -48,7 +47,6 @@ public final class ParentMapping {
             }
         }
         runCount = count;
-        rowCount = childOffsets[endParent] - firstRow;
     }
 
     /** Describes a batch that holds {@code childCount} of the children of one row of the parent's batch. */
@@ -57,28 +55,31 @@ public final class ParentMapping {
         runParents[0] = parent;
         runOffsets[1] = childCount;
         runCount = 1;
-        rowCount = childCount;
     }
 
-    /** Appends the selected rows of another mapping's batch to this one's. Orphans cannot be combined with other rows. */
-    public void appendSelectedChildren(ParentMapping source, Selection rows) {
-        reserveRuns(runCount + source.runCount);
-        try (ArrayLease lease = new ArrayLease()) {
-            SelectedRuns runs =
-                    SelectedRuns.findRuns(new Runs(source.runOffsets, source.runCount), rows.getBitmap(), lease);
-            for (int run = 0; run < runs.count(); run++) {
-                runParents[runCount + run] = source.runParents[runs.sourceIndexes()[run]];
-                runOffsets[runCount + run + 1] = rowCount + runs.offsets()[run + 1];
-            }
-            runCount += runs.count();
+    /** Returns the runs that have one of {@code rows}, in arrays of {@code lease}; none for orphans. */
+    public SelectedRuns findSelectedRuns(Selection rows, ArrayLease lease) {
+        return SelectedRuns.findRuns(new Runs(runOffsets, runCount), rows.getBitmap(), lease);
+    }
+
+    /** Appends selected runs of {@code source} to this mapping's batch, which must be empty if it has no parents. */
+    public void appendRuns(ParentMapping source, SelectedRuns runs) {
+        reserveRuns(runCount + runs.count());
+        int rowCount = runOffsets[runCount];
+        for (int run = 0; run < runs.count(); run++) {
+            runParents[runCount + run] = source.runParents[runs.sourceIndexes()[run]];
+            runOffsets[runCount + run + 1] = rowCount + runs.offsets()[run + 1];
         }
-        rowCount += rows.getCount();
+        runCount += runs.count();
     }
 
-    /** Describes a batch of rows that have no parent. */
-    public void setOrphans(int orphanCount) {
+    public int getRunCount() {
+        return runCount;
+    }
+
+    /** Describes an empty batch, or one of rows that have no parent. */
+    public void clearRuns() {
         runCount = 0;
-        rowCount = orphanCount;
     }
 
     /** Returns null for orphans. */
@@ -92,6 +93,7 @@ public final class ParentMapping {
 
     /** Returns each child row's value in a vector of the parent's batch. Requires {@link #hasParents}. */
     ColumnVector expandValues(ColumnVector source, VectorBuffer output) {
+        int rowCount = runOffsets[runCount];
         int capacity = rowCount + RunKernels.SPARE_ROW_COUNT;
         return switch (source) {
             case DoubleColumn(double[] values) ->
@@ -125,7 +127,7 @@ public final class ParentMapping {
     }
 
     private long @Nullable [] expandNulls(long @Nullable [] nulls) {
-        return nulls == null ? null : expandBits(nulls, Bitmaps.allocate(rowCount));
+        return nulls == null ? null : expandBits(nulls, Bitmaps.allocate(runOffsets[runCount]));
     }
 
     private void reserveRuns(int count) {
