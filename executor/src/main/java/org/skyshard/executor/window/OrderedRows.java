@@ -8,6 +8,7 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.aggregate.input.ExpandKernels;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.Segments;
@@ -134,8 +135,30 @@ final class OrderedRows {
         return scatterValues(source, partitions.computeSegmentIndexes(lease.takeInts(getCount())));
     }
 
+    /** Returns true if the positions are the batch's selected rows in their own order, and vector loops convert between the two. */
+    boolean isExpandable() {
+        return batch.getSelection().isListedBy(rows)
+                && getCount() == batch.getSelection().getCount()
+                && (getCount() == batch.getRowCount() || ExpandKernels.isFaster(getCount(), batch.getRowCount()));
+    }
+
     /** Converts a column that is indexed by position to one that is indexed by batch row. */
     ColumnVector scatterValues(ColumnVector values) {
+        if (isExpandable()) {
+            int rowCount = batch.getRowCount();
+            if (getCount() == rowCount) {
+                return values;
+            }
+            long[] selected = batch.getSelection().getBitmap();
+            if (values instanceof FloatColumn(float[] source) && source.length >= getCount() + ArrayLease.PADDING) {
+                return new FloatColumn(
+                        ExpandKernels.expandValues(source, selected, rowCount, lease.takeFloats(rowCount)));
+            }
+            if (values instanceof DoubleColumn(double[] source) && source.length >= getCount() + ArrayLease.PADDING) {
+                return new DoubleColumn(
+                        ExpandKernels.expandValues(source, selected, rowCount, lease.takeDoubles(rowCount)));
+            }
+        }
         return scatterValues(values, Indexes.getIdentity(getCount()));
     }
 

@@ -133,16 +133,19 @@ final class ValueFunctions {
     /** The common case: shifts all rows at once, and then replaces those that crossed a partition boundary by NULL. */
     private ColumnVector shiftRows(int shift) {
         int count = ordered.getCount();
-        boolean isInRowOrder = ordered.getInputRows().isDense();
-        if (isInRowOrder && values instanceof FloatColumn(float[] source)) {
+        if (ordered.isExpandable() && values instanceof FloatColumn(float[] column)) {
             float[] shifted = ordered.getLease().takeFloats(count);
+            float[] source = ordered.getInputRows()
+                    .gatherValues(column, ordered.getLease().takeFloats(count));
             shiftArray(source, shift, shifted, position -> shifted[position] = Float.NaN);
-            return new FloatColumn(shifted);
+            return ordered.scatterValues(new FloatColumn(shifted));
         }
-        if (isInRowOrder && values instanceof DoubleColumn(double[] source)) {
+        if (ordered.isExpandable() && values instanceof DoubleColumn(double[] column)) {
             double[] shifted = ordered.getLease().takeDoubles(count);
+            double[] source = ordered.getInputRows()
+                    .gatherValues(column, ordered.getLease().takeDoubles(count));
             shiftArray(source, shift, shifted, position -> shifted[position] = Double.NaN);
-            return new DoubleColumn(shifted);
+            return ordered.scatterValues(new DoubleColumn(shifted));
         }
         int[] sourceRows = ordered.getLease().takeInts(count);
         shiftArray(ordered.getRows(), shift, sourceRows, position -> sourceRows[position] = NO_ROW);

@@ -232,6 +232,8 @@ final class LightCurveGenerator {
                                 + choices.pickText(
                                         "2 PRECEDING AND 2 FOLLOWING)",
                                         "5 PRECEDING AND 1 PRECEDING)",
+                                        "300 PRECEDING AND 9 FOLLOWING)",
+                                        "UNBOUNDED PRECEDING AND 1 PRECEDING)",
                                         "UNBOUNDED PRECEDING AND CURRENT ROW)"));
         };
     }

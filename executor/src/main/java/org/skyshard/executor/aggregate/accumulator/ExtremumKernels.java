@@ -57,7 +57,7 @@ final class ExtremumKernels {
     }
 
     /** Returns up to 64 bits of [start, end), which is not empty. The bitmap has one word to spare. */
-    private static long extractBits(long[] bitmap, int start, int end) {
+    static long extractBits(long[] bitmap, int start, int end) {
         long bits = bitmap[start >>> 6] >>> start | bitmap[(start >>> 6) + 1] << 1 << ~start;
         return bits & -1L >>> Math.max(0, start + Long.SIZE - end);
     }

@@ -81,7 +81,8 @@ final class KeySelector {
         // The least prefix above those that remain.
         int successor = Integer.MAX_VALUE;
         while (length > RANKED_LENGTH) {
-            int pivot = choosePivot(source, start, length);
+            randomState = advanceRandomState(randomState);
+            int pivot = choosePivot(source, start, length, randomState);
             if (rank < PrefixKernels.countLess(source, start, start + length, pivot)) {
                 successor = pivot;
                 length = PrefixKernels.copyGreater(source, start, start + length, pivot, -1, buffer);
@@ -91,7 +92,7 @@ final class KeySelector {
                 length = greaterCount;
                 if (rank < 0) {
                     lowerPrefix = pivot;
-                    upperPrefix = rank + rankDistance < 0 ? pivot : findMinimum(length, successor);
+                    upperPrefix = rank + rankDistance < 0 ? pivot : findMinimum(buffer, length, successor);
                     return;
                 }
             }
@@ -105,19 +106,22 @@ final class KeySelector {
                 : PrefixKernels.findRankedPrefix(source, start, start + length, prefixRanks, rank + rankDistance);
     }
 
-    /** Returns the median of three prefixes at pseudorandom indexes. */
-    private int choosePivot(int[] source, int offset, int length) {
-        randomState = randomState * 6364136223846793005L + 1442695040888963407L;
+    static long advanceRandomState(long state) {
+        return state * 6364136223846793005L + 1442695040888963407L;
+    }
+
+    /** Returns the median of three elements at indexes that {@code randomState} determines. */
+    static int choosePivot(int[] source, int offset, int length, long randomState) {
         int first = source[offset + (int) ((randomState >>> 32) * length >>> 32)];
         int second = source[offset + (int) ((randomState << 11 >>> 32) * length >>> 32)];
         int third = source[offset + (int) ((randomState << 22 >>> 32) * length >>> 32)];
         return Math.max(Math.min(first, second), Math.min(Math.max(first, second), third));
     }
 
-    private int findMinimum(int length, int limit) {
+    static int findMinimum(int[] keys, int length, int limit) {
         int minimum = limit;
         for (int i = 0; i < length; i++) {
-            minimum = Math.min(minimum, buffer[i]);
+            minimum = Math.min(minimum, keys[i]);
         }
         return minimum;
     }

@@ -35,7 +35,7 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
     private static final int SELECTOR_KEY_COUNT = 4096;
 
     /** Up to this mean size, sorting many groups at once is faster than a selection in each. */
-    private static final int MAXIMUM_SORTED_GROUP_SIZE = 20;
+    static final int MAXIMUM_SORTED_GROUP_SIZE = 20;
 
     private static final int MAXIMUM_SORTED_KEY_COUNT = 1 << 16;
 

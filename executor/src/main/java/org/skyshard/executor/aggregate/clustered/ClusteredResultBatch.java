@@ -8,6 +8,7 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.executor.aggregate.accumulator.Accumulator;
 import org.skyshard.executor.aggregate.accumulator.AggregateLayout;
+import org.skyshard.executor.aggregate.accumulator.RealPercentiles;
 import org.skyshard.executor.aggregate.accumulator.ResultBatch;
 import org.skyshard.executor.aggregate.accumulator.StateDefinition;
 import org.skyshard.executor.aggregate.input.Indexes;
@@ -78,6 +79,9 @@ final class ClusteredResultBatch extends ResultBatch {
             if (positionCount <= MAXIMUM_SUBSET_FRACTION * groups.rows().getCount()) {
                 return aggregateSubset(definition, layout.getCall(index), rows, positionCount);
             }
+            if (RealPercentiles.supportsCall(layout.getCall(index), input, groups.count())) {
+                return selectPercentiles(definition, layout.getCall(index), rows);
+            }
             List<ColumnVector> arguments = definition.getArguments(input);
             long[] valid = definition.applyFilter(input, groups.rows(), lease);
             if (definition.isDistinct()) {
@@ -87,6 +91,18 @@ final class ClusteredResultBatch extends ResultBatch {
             accumulators[state].addOnlyRows(arguments, groups.rows(), groups.grouping(), valid, lease);
         }
         return accumulators[state].computeResults(layout.getCall(index), rows.getRows(), rows.getCount());
+    }
+
+    private ColumnVector selectPercentiles(StateDefinition definition, AggregateCall call, Selection subset) {
+        try (ArrayLease temporary = new ArrayLease()) {
+            long[] valid = definition.applyFilter(input, groups.rows(), temporary);
+            RealPercentiles percentiles = new RealPercentiles(call, input, groups.rows(), valid, temporary);
+            int[] indexes = subset.getRows();
+            for (int i = 0; i < subset.getCount(); i++) {
+                percentiles.appendGroup(groups.starts()[indexes[i]], groups.ends()[indexes[i]]);
+            }
+            return percentiles.buildResults();
+        }
     }
 
     /** Reads only the rows of some groups, so that even the argument's expression is not evaluated for the others. */

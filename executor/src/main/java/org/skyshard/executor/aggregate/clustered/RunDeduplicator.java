@@ -3,7 +3,9 @@ package org.skyshard.executor.aggregate.clustered;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.Prefetch;
 import org.skyshard.executor.aggregate.accumulator.Grouping;
 import org.skyshard.executor.aggregate.input.BitRanks;
@@ -12,8 +14,10 @@ import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.hash.CachedGroupTable;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.CompressKernels;
+import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.Selection;
+import org.skyshard.executor.operator.ValueRuns;
 
 /**
  * Implements DISTINCT for groups that are complete runs of one batch. It keeps IDs of the values from batch to batch,
@@ -39,6 +43,9 @@ final class RunDeduplicator {
     /** Clears the positions in {@code valid} whose arguments occur at an earlier valid position of their group. */
     void excludeDuplicates(
             List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
+        if (arguments.size() == 1 && arguments.getFirst() instanceof BytesColumn strings) {
+            excludeRepeatedCodes(strings, rows, grouping, valid, lease);
+        }
         Selection positions = new RowSelection(lease).setBitmap(valid, rows.getCount());
         int count = positions.getCount();
         if (count == 0) {
@@ -58,6 +65,30 @@ final class RunDeduplicator {
         if (values.getRetainedBytes() > MAXIMUM_RETAINED_BYTES) {
             values = new CachedGroupTable(argumentTypes);
         }
+    }
+
+    /** If the codes have {@link ValueRuns}, keeps only the first valid position of each run in each group. */
+    private static void excludeRepeatedCodes(
+            BytesColumn strings, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
+        int count = rows.getCount();
+        RowBatch.Runs runs = count < (long) Long.SIZE * grouping.getRunCount()
+                ? null
+                : ValueRuns.findRuns(
+                        new IntColumn(rows.gatherValues(strings.codes(), lease.takeInts(count)), null), count);
+        if (runs == null) {
+            return;
+        }
+        long[] firstPositions = lease.takeZeroLongs((count >>> 6) + 1);
+        // The sentinel ends each search.
+        Bitmaps.set(valid, count);
+        for (int run = 0; run < runs.count(); run++) {
+            Bitmaps.set(firstPositions, BitRanks.findNextBit(valid, runs.offsets()[run]));
+        }
+        for (int group = 0; group < grouping.getRunCount(); group++) {
+            Bitmaps.set(firstPositions, BitRanks.findNextBit(valid, grouping.getRunEnds()[group]));
+        }
+        System.arraycopy(firstPositions, 0, valid, 0, (count >>> 6) + 1);
+        valid[count >>> 6] &= ~(1L << count);
     }
 
     /** Replaces the first occurrence of each ID in a group by {@link #FIRST}, and the others by 0. */

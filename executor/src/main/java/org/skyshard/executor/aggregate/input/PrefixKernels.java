@@ -189,7 +189,7 @@ public final class PrefixKernels {
                 .add(1);
     }
 
-    static VectorMask<Integer> maskFirstLanes(int laneCount) {
+    public static VectorMask<Integer> maskFirstLanes(int laneCount) {
         return IntVector.fromArray(INTS, LANE_INDEXES, 0).lt(laneCount);
     }
 

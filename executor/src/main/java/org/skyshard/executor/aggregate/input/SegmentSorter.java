@@ -60,6 +60,7 @@ public final class SegmentSorter {
         int[] ranks = lease.takeInts(Math.min(count, RANKED_LENGTH));
         Segments ranked = segments;
         int[] unranked = rows;
+        int unsortedCount = 0;
         if (count < segments.count() * (PrefixKernels.PASS_LENGTH / 2L)) {
             int[] taggedPrefixes = lease.takeInts(count);
             ranked = joinShortSegments(segments, prefixes, taggedPrefixes, lease);
@@ -67,10 +68,11 @@ public final class SegmentSorter {
         } else if (hasLongSegment(segments)) {
             ranked = SegmentPartitioner.partitionSegments(prefixes, sorted, segments, lease);
             unranked = lease.copyInts(sorted, 0, count);
+            unsortedCount = ranked.count() - segments.count();
         }
         IntArrayList unfinished = new IntArrayList();
         boolean hasFinalTies = false;
-        for (int segment = 0, unsortedCount = 0; segment < ranked.count(); segment++) {
+        for (int segment = 0; segment < ranked.count(); segment++) {
             int start = ranked.offsets()[segment];
             int end = ranked.offsets()[segment + 1];
             // Testing a short segment pays only if the input tends to be in order.
@@ -106,9 +108,10 @@ public final class SegmentSorter {
     private static boolean areIncreasing(double[] column, InputRows rows, Segments segments) {
         int count = rows.getCount();
         // Rejects most unsorted input before the values are gathered.
-        for (int i = 1, segment = 0; i < Math.min(count, TESTED_ROW_COUNT); i++) {
-            segment = Indexes.findFirstGreater(segments.offsets(), segment, segments.count(), i - 1);
-            if (segments.offsets()[segment] > i && column[rows.getRow(i - 1)] >= column[rows.getRow(i)]) {
+        int stride = Math.max(1, count / Math.max(1, segments.count()) / TESTED_ROW_COUNT);
+        for (int i = stride, segment = 0; i < Math.min(count, TESTED_ROW_COUNT * stride); i += stride) {
+            segment = Indexes.findFirstGreater(segments.offsets(), segment, segments.count(), i - stride);
+            if (segments.offsets()[segment] > i && column[rows.getRow(i - stride)] >= column[rows.getRow(i)]) {
                 return false;
             }
         }

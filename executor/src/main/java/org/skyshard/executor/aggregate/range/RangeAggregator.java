@@ -7,9 +7,12 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.aggregate.accumulator.Accumulator;
 import org.skyshard.executor.aggregate.accumulator.Grouping;
+import org.skyshard.executor.aggregate.accumulator.RealPercentiles;
 import org.skyshard.executor.aggregate.accumulator.StateDefinition;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
@@ -19,6 +22,7 @@ import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.PlanTypes;
 
 /** Evaluates one aggregate call over ranges of an ordered list of rows, for window functions. */
@@ -40,7 +44,15 @@ public final class RangeAggregator {
 
     /** Returns one result for each segment of {@code rows}. */
     public ColumnVector aggregateSegments(RowBatch batch, InputRows rows, Segments segments, ArrayLease lease) {
-        return definition.aggregateSegments(call, batch, rows, segments, lease);
+        if (!RealPercentiles.supportsCall(call, batch, segments.count())) {
+            return definition.aggregateSegments(call, batch, rows, segments, lease);
+        }
+        RealPercentiles percentiles =
+                new RealPercentiles(call, batch, rows, definition.applyFilter(batch, rows, lease), lease);
+        for (int segment = 0; segment < segments.count(); segment++) {
+            percentiles.appendGroup(segments.offsets()[segment], segments.offsets()[segment + 1]);
+        }
+        return percentiles.buildResults();
     }
 
     /** Returns true if the call's states have a bounded size, so that frames can be composed of them. */
@@ -76,6 +88,16 @@ public final class RangeAggregator {
             intervals.finishFrames();
             return tree.computeResults();
         }
+        if (frames.size() == 1 && commonStates == null && isFloatingPointExtremum(batch)) {
+            InputRows input = InputRows.createFromBatchRows(batch, rows, count);
+            return FrameExtrema.computeExtrema(
+                    batch.getColumn(call.getArgumentColumns(0)),
+                    call.getFunction() == AggregateFunction.MIN,
+                    input,
+                    definition.applyFilter(batch, input, lease),
+                    frames.getFirst(),
+                    lease);
+        }
         int widthLimit = definition.isAdditive() ? MAXIMUM_ADDITIVE_WIDTH : MAXIMUM_SCANNED_WIDTH;
 
         boolean isNarrow = frames.size() == 1 && computeMeanWidth(frames.getFirst()) <= widthLimit;
@@ -85,31 +107,43 @@ public final class RangeAggregator {
                 : isRunning
                         ? accumulatePrefixes(batch, rows, frames.getFirst().starts())
                         : accumulateByParts(batch, rows, frames);
+        // The last group of running frames is the result of the empty ones.
+        int groupCount = isRunning ? count + 1 : count;
         for (int state = 0; commonStates != null && state < commonStates.rowCount(); state++) {
             StateReader reader = new StateReader((BytesColumn) commonStates.getColumn(0));
-            for (int group = 0; group < count; group++) {
+            for (int group = 0; group < groupCount; group++) {
                 reader.seekRow(state);
                 accumulator.mergeState(group, reader);
             }
         }
-        ColumnVector results = accumulator.computeResults(call, Indexes.getIdentity(count), count);
+        ColumnVector results = accumulator.computeResults(call, Indexes.getIdentity(groupCount), groupCount);
         if (!isRunning) {
             return results;
         }
+        int[] starts = frames.getFirst().starts();
         int[] lastPositions = frames.getFirst().ends().clone();
         for (int i = 0; i < count; i++) {
-            lastPositions[i]--;
+            lastPositions[i] = lastPositions[i] > starts[i] ? lastPositions[i] - 1 : count;
         }
         return Vectors.gather(results, lastPositions, count);
     }
 
-    /** Returns true if the positions form segments, and each frame is a non-empty prefix of its position's segment. */
+    private boolean isFloatingPointExtremum(RowBatch batch) {
+        if ((call.getFunction() != AggregateFunction.MIN && call.getFunction() != AggregateFunction.MAX)
+                || call.hasStateColumn()) {
+            return false;
+        }
+        ColumnVector column = batch.getColumn(call.getArgumentColumns(0));
+        return column instanceof FloatColumn || column instanceof DoubleColumn;
+    }
+
+    /** Returns true if the positions form segments, and each frame is a prefix of its position's segment. */
     private static boolean areRunningFrames(Ranges ranges) {
         int[] starts = ranges.starts();
         for (int i = 0; i < starts.length; i++) {
             int end = ranges.ends()[i];
             boolean isInSegment = starts[i] == i || (i > 0 && starts[i] == starts[i - 1]);
-            if (!isInSegment || end <= starts[i] || starts[end - 1] != starts[i]) {
+            if (!isInSegment || (end > starts[i] && starts[end - 1] != starts[i])) {
                 return false;
             }
         }
@@ -119,11 +153,11 @@ public final class RangeAggregator {
     /** Gives group i the positions from {@code starts[i]} to i. */
     private Accumulator accumulatePrefixes(RowBatch batch, int[] rows, int[] starts) {
         int count = starts.length;
-        Accumulator accumulator = definition.createAccumulator(count);
+        Accumulator accumulator = definition.createAccumulator(count + 1);
         definition.addRows(
                 accumulator,
                 batch,
-                InputRows.createFromList(rows, count),
+                InputRows.createFromBatchRows(batch, rows, count),
                 Grouping.createFromIds(Indexes.getIdentity(count), count));
         int[] targets = new int[count];
         int[] sources = new int[count];
@@ -147,7 +181,7 @@ public final class RangeAggregator {
             for (int block = 0; block < 2; block++) {
                 Grouping grouping =
                         Grouping.createFromIds(Indexes.createSequence(firstGroup + block * count, count), count);
-                definition.addRows(accumulator, batch, InputRows.createFromList(rows, count), grouping);
+                definition.addRows(accumulator, batch, InputRows.createFromBatchRows(batch, rows, count), grouping);
             }
             combineRanges(accumulator, ranges, firstGroup, firstGroup + count);
             firstGroup += 2 * count;
@@ -162,7 +196,8 @@ public final class RangeAggregator {
             ends[i] = Math.max(ranges.starts()[i], ranges.ends()[i]);
         }
         Grouping grouping = Grouping.createFromFrames(count, ranges.starts(), ends);
-        return definition.accumulateRows(batch, InputRows.createFromList(rows, count), grouping, count, lease);
+        return definition.accumulateRows(
+                batch, InputRows.createFromBatchRows(batch, rows, count), grouping, count, lease);
     }
 
     private static long computeMeanWidth(Ranges ranges) {
