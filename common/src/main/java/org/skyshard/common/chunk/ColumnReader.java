@@ -1,5 +1,6 @@
 package org.skyshard.common.chunk;
 
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.ColumnVector;
 
 /** Decodes one column for one thread. Access is random, and fastest in ascending order. */
@@ -13,6 +14,14 @@ public interface ColumnReader {
      */
     default ColumnVector readRows(int firstRow, int rowCount, int[] rows, int count) {
         return read(firstRow, rowCount);
+    }
+
+    /**
+     * As {@link #read}, without looking up the values. Returns null unless the rows are numbers without NULLs from one stored
+     * dictionary; also for consecutive integers, which {@link #read} decodes as quickly.
+     */
+    default @Nullable DictionaryCodes readCodes(int firstRow, int rowCount) {
+        return null;
     }
 
     /** Drops the references to the table. The reader is then usable only in {@link TableData#reopenColumn}. */

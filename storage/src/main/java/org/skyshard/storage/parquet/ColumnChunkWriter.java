@@ -5,9 +5,11 @@ import com.google.common.io.CountingOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.BoundaryOrder;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
@@ -27,6 +29,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DecimalColumn;
 import org.skyshard.common.vector.IntColumn;
@@ -70,6 +73,8 @@ final class ColumnChunkWriter {
     private final ByteSink header = new ByteSink();
     private final WordDictionary dictionary = new WordDictionary();
     private @Nullable SplitPageEncoder splitEncoder;
+    private @Nullable SharedCodes sharedCodes;
+    private int[] parentFirstRows = new int[0];
     private long savedBytes;
     private long[] words = new long[0];
     private long[] validity = new long[0];
@@ -81,12 +86,18 @@ final class ColumnChunkWriter {
     }
 
     /** Compresses the floating-point column chunks that get no dictionary. */
-    void enableCompression() {
+    void enableCompression(boolean allowsRepetitivePlanes) {
         Preconditions.checkArgument(
                 pageRowCount <= SplitPageEncoder.MAXIMUM_ROW_COUNT,
                 "pageRowCount=%s is too large to compress",
                 pageRowCount);
-        splitEncoder = new SplitPageEncoder();
+        splitEncoder = new SplitPageEncoder(allowsRepetitivePlanes);
+    }
+
+    /** Starts a row group of a child table, whose parents start at the strictly ascending {@code firstRows}. */
+    void beginChildRowGroup(int[] firstRows) {
+        parentFirstRows = firstRows;
+        sharedCodes = new SharedCodes();
     }
 
     WrittenChunk writeChunk(ColumnSchema column, ColumnVector vector, int rowCount) throws IOException {
@@ -100,7 +111,10 @@ final class ColumnChunkWriter {
         long chunkOffset = output.getCount();
         boolean coded = !(vector instanceof BooleanColumn || vector instanceof DecimalColumn)
                 && dictionary.tryBuild(words, valueCount);
-        PageEntry dictionaryPage = coded ? writeDictionaryPage(values, valueCount) : PageEntry.ABSENT;
+        SharedCodes sharing = coded && valueCount == rowCount && !(vector instanceof BytesColumn) ? sharedCodes : null;
+        SharedCodes.Source codeSource = sharing == null ? null : sharing.adoptCodes(dictionary, words);
+        PageEntry dictionaryPage =
+                coded ? writeDictionaryPage(values, valueCount, codeSource == null) : PageEntry.ABSENT;
         boolean isFloatingPoint = column.type() == DataType.REAL || column.type() == DataType.DOUBLE;
         SplitPageEncoder encoder =
                 isFloatingPoint && !coded && valueCount >= MIN_SPLIT_VALUE_COUNT ? splitEncoder : null;
@@ -120,7 +134,9 @@ final class ColumnChunkWriter {
             PageHeader pageHeader = new PageHeader(PageType.DATA_PAGE, body.size(), body.size())
                     .setData_page_header(new DataPageHeader(pageRows, encoding, Encoding.RLE, Encoding.RLE));
             if (encoder != null) {
-                compressPage(encoder, pageHeader, from, to, ParquetTypes.getWidth(column.type()));
+                int width = ParquetTypes.getWidth(column.type());
+                encoder.encodePage(body, words, from, to, width, findParentStarts(firstRow, pageRows, to - from));
+                replaceBody(encoder, pageHeader, body.size() + (to - from) * width);
             } else {
                 encodeHeader(pageHeader, body);
             }
@@ -129,6 +145,11 @@ final class ColumnChunkWriter {
             ranges.add(range);
             encodings.add(encoding);
             from = to;
+        }
+        if (codeSource != null) {
+            codeSource.redirectPages(pages);
+        } else if (sharing != null) {
+            sharing.addSource(dictionary, rowCount, pages);
         }
         long size = output.getCount() - chunkOffset;
         ColumnMetaData metadata = new ColumnMetaData(
@@ -160,6 +181,28 @@ final class ColumnChunkWriter {
         return count;
     }
 
+    /** Returns the indexes, among a page's non-NULL values, at which the parent row changes. */
+    private int[] findParentStarts(int firstRow, int rowCount, int valueCount) {
+        IntStream.Builder starts = IntStream.builder();
+        int previousStart = 0;
+        int word = firstRow >>> 6;
+        int precedingCount = 0;
+        for (int parent = Math.abs(Arrays.binarySearch(parentFirstRows, firstRow) + 1);
+                parent < parentFirstRows.length && parentFirstRows[parent] < firstRow + rowCount;
+                parent++) {
+            int row = parentFirstRows[parent];
+            for (; word < row >>> 6; word++) {
+                precedingCount += Long.bitCount(validity[word]);
+            }
+            int start = precedingCount + Long.bitCount(validity[word] & (1L << row) - 1);
+            if (start > previousStart && start < valueCount) {
+                starts.add(start);
+                previousStart = start;
+            }
+        }
+        return starts.build().toArray();
+    }
+
     private Encoding encodeValues(ColumnValues values, boolean coded, int from, int to) {
         if (coded) {
             HybridEncoding.encode(dictionary.getCodes(), from, to, body);
@@ -172,8 +215,11 @@ final class ColumnChunkWriter {
         return Encoding.PLAIN;
     }
 
-    private PageEntry writeDictionaryPage(ColumnValues values, int valueCount) throws IOException {
-        WordRange range = values.vector() instanceof IntColumn && dictionary.tryMakeConsecutive(words, valueCount)
+    private PageEntry writeDictionaryPage(ColumnValues values, int valueCount, boolean mayChangeCodes)
+            throws IOException {
+        WordRange range = mayChangeCodes
+                        && values.vector() instanceof IntColumn
+                        && dictionary.tryMakeConsecutive(words, valueCount)
                 ? new WordRange(dictionary.getEntries()[0], dictionary.getEntries()[dictionary.getSize() - 1])
                 : null;
         body.reset();
@@ -190,10 +236,7 @@ final class ColumnChunkWriter {
     }
 
     /** Replaces the levels in {@link #body} by the page as we read it: the end of its header, and then its frame. */
-    private void compressPage(SplitPageEncoder encoder, PageHeader pageHeader, int from, int to, int width)
-            throws IOException {
-        encoder.encodePage(body, words, from, to, width);
-        int plainBytes = body.size() + (to - from) * width;
+    private void replaceBody(SplitPageEncoder encoder, PageHeader pageHeader, int plainBytes) throws IOException {
         savedBytes += plainBytes - encoder.frame.size();
         encodeHeader(
                 pageHeader.setUncompressed_page_size(plainBytes).setCompressed_page_size(encoder.frame.size()),

@@ -2,7 +2,9 @@ package org.skyshard.storage.parquet;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
@@ -21,14 +23,41 @@ final class NumberDecoder extends ColumnDecoder {
         private byte[] expanded = gathered;
     }
 
+    private static final int VECTOR_ROW_COUNT = SPARE_ROW_COUNT / 2;
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
     private final int width;
     private Object values = new int[0];
+    private int[] rangeCodes = new int[0];
 
     NumberDecoder(DataType type) {
         super(type);
         width = ParquetTypes.getWidth(type);
+    }
+
+    static ColumnVector parseValues(DataType type, byte[] plainBytes, int count) {
+        NumberDecoder decoder = new NumberDecoder(type);
+        decoder.allocate(count + SPARE_ROW_COUNT);
+        decoder.copyValues(MemorySegment.ofArray(plainBytes), 0, 0, count);
+        return decoder.createVector(count);
+    }
+
+    @Override
+    public @Nullable DictionaryCodes readCodes(int firstRow, int rowCount) {
+        page.checkRange(firstRow, rowCount);
+        if (rowCount == 0 || !page.hasOneDictionary(firstRow, rowCount)) {
+            return null;
+        }
+        if (rangeCodes.length < rowCount + SPARE_ROW_COUNT) {
+            rangeCodes = new int[rowCount + (rowCount >> 3) + SPARE_ROW_COUNT];
+        }
+        for (int row = 0; row < rowCount; ) {
+            int count = page.seekSpan(firstRow + row, rowCount - row);
+            System.arraycopy(page.getCodes(), page.getFirstValue(), rangeCodes, row, count);
+            row += count;
+        }
+        return new DictionaryCodes(
+                rangeCodes, page.getEntryVector(), page.getDictionaryEntry().valueCount());
     }
 
     @Override
@@ -56,22 +85,13 @@ final class NumberDecoder extends ColumnDecoder {
             decodeCodes(targetRow, rowCount);
             return;
         }
-        byte[] source = page.getPlainBytes();
-        int offset = page.getPlainOffset() + page.getFirstValue() * width;
-        if (page.isCoded()) {
-            Scratch scratch = SCRATCH.get();
-            byte[] gathered = LittleEndian.ensureCapacity(scratch.gathered, rowCount * width);
-            scratch.gathered = gathered;
-            DictionaryKernels.gatherBytes(
-                    (byte[]) page.getDictionary(),
-                    width,
-                    page.getCodes(),
-                    page.getFirstValue(),
-                    page.getValueCount(),
-                    gathered);
-            source = gathered;
-            offset = 0;
+        if (page.isSplit() && page.getValueCount() == rowCount) {
+            decodePlanes(targetRow);
+            return;
         }
+        boolean isPlain = !page.isCoded() && !page.isSplit();
+        byte[] source = isPlain ? page.getPlainBytes() : gatherPlainValues(targetRow);
+        int offset = isPlain ? page.getPlainOffset() + page.getFirstValue() * width : 0;
         if (page.getValueCount() < rowCount && values instanceof float[] floats) {
             DecodeKernels.expandFloats(source, offset, page.getValidity(), floats, targetRow, rowCount);
             return;
@@ -90,6 +110,34 @@ final class NumberDecoder extends ColumnDecoder {
         copyValues(MemorySegment.ofArray(source), offset, targetRow, rowCount);
     }
 
+    /** Stores the span's non-NULL values from {@code targetRow} on. */
+    private void decodePlanes(int targetRow) {
+        if (values instanceof float[] floats) {
+            page.getPlanes().decodeFloats(page.getFirstValue(), page.getValueCount(), floats, targetRow);
+        } else {
+            page.getPlanes().decodeDoubles(page.getFirstValue(), page.getValueCount(), (double[]) values, targetRow);
+        }
+    }
+
+    /** Returns the non-NULL values of a coded or split span in PLAIN form. It may overwrite the span's target rows. */
+    private byte[] gatherPlainValues(int targetRow) {
+        int count = page.getValueCount();
+        Scratch scratch = SCRATCH.get();
+        byte[] gathered = LittleEndian.ensureCapacity(scratch.gathered, count * width);
+        scratch.gathered = gathered;
+        if (page.isCoded()) {
+            DictionaryKernels.gatherBytes(
+                    (byte[]) page.getDictionary(), width, page.getCodes(), page.getFirstValue(), count, gathered);
+        } else if (type == DataType.REAL) {
+            page.getPlanes().decodePlainFloats(page.getFirstValue(), count, gathered);
+        } else {
+            decodePlanes(targetRow);
+            MemorySegment.copy(
+                    values, targetRow, MemorySegment.ofArray(gathered), ValueLayout.JAVA_DOUBLE_UNALIGNED, 0, count);
+        }
+        return gathered;
+    }
+
     /** Skips the pages without a listed row, and decodes only the listed rows of a span that has no NULL. */
     @Override
     public ColumnVector readRows(int firstRow, int rowCount, int[] rows, int count) {
@@ -103,7 +151,13 @@ final class NumberDecoder extends ColumnDecoder {
             }
             if (page.getValueCount() < spanRowCount
                     || page.isCoded() && page.getDictionaryEntry().hasRange()) {
+                // An earlier call may have decoded the rows that vector stores overwrite after the span.
+                int spareOffset = rowCount + VECTOR_ROW_COUNT;
+                System.arraycopy(values, spanStart + spanRowCount, values, spareOffset, VECTOR_ROW_COUNT);
                 decodeSpan(spanStart, spanRowCount);
+                System.arraycopy(values, spareOffset, values, spanStart + spanRowCount, VECTOR_ROW_COUNT);
+            } else if (page.isSplit()) {
+                decodeSplitRows(rows, index, end);
             } else {
                 decodeRows(rows, index, end);
             }
@@ -129,6 +183,18 @@ final class NumberDecoder extends ColumnDecoder {
                 array[row] = LittleEndian.getInt(source, offset);
             } else {
                 ((long[]) values)[row] = LittleEndian.getLong(source, offset);
+            }
+        }
+    }
+
+    private void decodeSplitRows(int[] rows, int from, int to) {
+        int valueShift = page.getFirstValue() - rows[from];
+        for (int index = from; index < to; index++) {
+            int row = rows[index];
+            if (values instanceof float[] floats) {
+                floats[row] = page.getPlanes().getFloat(row + valueShift);
+            } else {
+                ((double[]) values)[row] = page.getPlanes().getDouble(row + valueShift);
             }
         }
     }

@@ -5,6 +5,7 @@ import java.util.Objects;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.parquet.directory.PageDirectory;
 import org.skyshard.storage.parquet.encoding.DefinitionLevels;
 import org.skyshard.storage.parquet.encoding.DeltaEncoding;
@@ -14,8 +15,8 @@ import org.skyshard.storage.parquet.encoding.PageEntry;
 import org.skyshard.storage.parquet.encoding.SplitPageDecoder;
 
 /**
- * Holds one verified page of a column, and a <em>span</em> of its rows. The page's non-NULL values are available either as
- * dictionary codes or in PLAIN form. For one thread.
+ * Holds one verified page of a column, and a <em>span</em> of its rows. The page's non-NULL values are available as
+ * dictionary codes, as planes or in PLAIN form. For one thread.
  */
 final class PageCursor {
     private static final byte[] NO_BYTES = new byte[0];
@@ -25,6 +26,7 @@ final class PageCursor {
     private @Nullable ParquetTable table;
     private int column;
 
+    private final SplitPageDecoder planes = new SplitPageDecoder();
     private byte[] body = NO_BYTES;
     private byte[] decodedDeltas = NO_BYTES;
     private long[] pageValidity = NO_WORDS;
@@ -93,6 +95,15 @@ final class PageCursor {
         return entry.encoding() == Encoding.RLE_DICTIONARY;
     }
 
+    boolean isSplit() {
+        return entry.encoding() == Encoding.BYTE_STREAM_SPLIT;
+    }
+
+    /** Requires {@link #isSplit}. */
+    SplitPageDecoder getPlanes() {
+        return planes;
+    }
+
     int[] getCodes() {
         return codes;
     }
@@ -104,6 +115,27 @@ final class PageCursor {
 
     Object getDictionary() {
         return getTable().getDictionary(column, rowGroup);
+    }
+
+    /** Returns whether a range that is not empty has no NULL and the codes of one dictionary without a range. It loads no page. */
+    boolean hasOneDictionary(int row, int rowCount) {
+        PageDirectory directory = getTable().getDirectory();
+        int firstPage = directory.findPage(row);
+        int lastPage = directory.findPage(row + rowCount - 1);
+        int firstRowGroup = directory.findRowGroup(firstPage);
+        for (int page = firstPage; page <= lastPage; page++) {
+            PageEntry candidate = directory.getPage(column, page);
+            if (candidate.encoding() != Encoding.RLE_DICTIONARY
+                    || candidate.valueCount() < directory.getFirstRow(page + 1) - directory.getFirstRow(page)) {
+                return false;
+            }
+        }
+        return lastPage < directory.getFirstPage(firstRowGroup + 1)
+                && !directory.getDictionaryPage(column, firstRowGroup).hasRange();
+    }
+
+    ColumnVector getEntryVector() {
+        return getTable().getEntryVector(column, rowGroup, dictionaryEntry.valueCount());
     }
 
     byte[] getPlainBytes() {
@@ -125,10 +157,14 @@ final class PageCursor {
         endRow = firstRow;
         entry = directory.getPage(column, page);
         rowGroup = directory.findRowGroup(page);
-        body = entry.encoding() == Encoding.BYTE_STREAM_SPLIT
-                ? readSplitPage(ParquetTypes.getWidth(directory.getType(column)))
-                : getTable().readPage(column, rowGroup, entry, body);
-        valuesOffset = Integer.BYTES + LittleEndian.getInt(body, 0);
+        if (isSplit()) {
+            int width = ParquetTypes.getWidth(directory.getType(column));
+            var _ = getTable().readPage(column, rowGroup, entry, planes.prepareBuffer(entry, width));
+            planes.decodePlanes(entry, width);
+        } else {
+            body = getTable().readPage(column, rowGroup, entry, body);
+            valuesOffset = Integer.BYTES + LittleEndian.getInt(body, 0);
+        }
         firstRow = directory.getFirstRow(page);
         endRow = directory.getFirstRow(page + 1);
         if (entry.valueCount() < endRow - firstRow) {
@@ -146,19 +182,17 @@ final class PageCursor {
         }
     }
 
-    private byte[] readSplitPage(int width) {
-        SplitPageDecoder decoder = SplitPageDecoder.getThreadDecoder();
-        var _ = getTable().readPage(column, rowGroup, entry, decoder.prepareBuffer(entry, width));
-        return decoder.decodePage(entry, width, body);
-    }
-
     private void loadValidity(int rowCount) {
         int wordCount = Bitmaps.getWordCount(rowCount);
         if (pageValidity.length <= wordCount) {
             pageValidity = new long[wordCount + 1];
             spanValidity = new long[wordCount + 1];
         }
-        DefinitionLevels.decode(body, rowCount, pageValidity);
+        if (isSplit()) {
+            planes.decodeLevels(rowCount, pageValidity);
+        } else {
+            DefinitionLevels.decode(body, 0, rowCount, pageValidity);
+        }
     }
 
     private int countValuesBefore(int pageRow) {

@@ -8,6 +8,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.BytesDictionary;
+import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.parquet.directory.PageDirectory;
 import org.skyshard.storage.parquet.encoding.LittleEndian;
 import org.skyshard.storage.parquet.encoding.PageEntry;
@@ -21,6 +22,8 @@ public final class ParquetTable implements TableData {
     private final PageSource source;
     /** For each column chunk a {@code byte[]} of PLAIN values or a {@link BytesDictionary}. */
     private final Map<Integer, Object> dictionaries = new ConcurrentHashMap<>();
+
+    private final Map<Integer, ColumnVector> entryVectors = new ConcurrentHashMap<>();
 
     public ParquetTable(PageDirectory directory, PageSource source) {
         this.directory = directory;
@@ -87,6 +90,14 @@ public final class ParquetTable implements TableData {
             throw source.reportCorruption(new IOException("cannot read mapped bytes at offset " + page.offset(), e));
         }
         return body;
+    }
+
+    /** Returns a numeric column chunk's dictionary. */
+    ColumnVector getEntryVector(int column, int rowGroup, int entryCount) {
+        byte[] dictionary = (byte[]) getDictionary(column, rowGroup);
+        return entryVectors.computeIfAbsent(
+                rowGroup * directory.getColumnCount() + column,
+                _ -> NumberDecoder.parseValues(getType(column), dictionary, entryCount));
     }
 
     Object getDictionary(int column, int rowGroup) {

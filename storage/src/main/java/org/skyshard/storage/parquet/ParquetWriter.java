@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnOrder;
@@ -51,7 +52,7 @@ public final class ParquetWriter {
      * @param bufferBytes the rows in memory, before encoding; a row group, unless the writer has a temporary file
      * @param indexed whether the file gets page indexes and a page directory, whose memory grows with the file
      * @param rowCopy whether an indexed file also holds its rows in row-major order
-     * @param compressed whether floating-point columns without a dictionary are compressed
+     * @param compressed whether floating-point columns without a dictionary are compressed, also with blocks that are slower to decode
      */
     public record Layout(int pageRowCount, int bufferBytes, boolean indexed, boolean rowCopy, boolean compressed) {
         public static final Layout RESULT = new Layout(16_384, 16 << 20, false);
@@ -81,6 +82,7 @@ public final class ParquetWriter {
 
     private final ByteSink offsetIndexes = new ByteSink();
     private @Nullable RowGroupSpill spill;
+    private int[] childOffsets = new int[0];
     private int rowGroupRowCount;
     private long rowCount;
 
@@ -107,7 +109,7 @@ public final class ParquetWriter {
         chunkWriter = new ColumnChunkWriter(this.output, layout.pageRowCount);
 
         if (layout.compressed) {
-            chunkWriter.enableCompression();
+            chunkWriter.enableCompression(true);
         }
         this.output.write(MAGIC);
     }
@@ -121,6 +123,15 @@ public final class ParquetWriter {
     public void setTemporaryFile(FileChannel file, int groupRowCount) {
         spill = new RowGroupSpill(file, types, layout.bufferBytes / 3);
         rowGroupRowCount = groupRowCount;
+    }
+
+    /**
+     * Makes this the file of a child table, before the first row. The page directory stores {@code offsets}, and
+     * floating-point columns are compressed for each parent.
+     */
+    public void setChildOffsets(int[] offsets) {
+        childOffsets = offsets;
+        chunkWriter.enableCompression(layout.compressed);
     }
 
     /** Copies the batch's rows. */
@@ -146,13 +157,8 @@ public final class ParquetWriter {
         writeFooter();
     }
 
-    /**
-     * Finishes a file with an indexed layout.
-     *
-     * @param childOffsets stored in the page directory; empty unless the file holds a child table
-     * @return the file's entry, without its name and checksum
-     */
-    public FileEntry.Builder finishIndexed(int[] childOffsets) throws IOException {
+    /** Finishes a file with an indexed layout, and returns its entry without the name and checksum. */
+    public FileEntry.Builder finishIndexed() throws IOException {
         writeRowGroup(buffer.build());
         PageDirectoryWriter directory = new PageDirectoryWriter(columns, layout.pageRowCount, indexedChunks);
         byte[] bytes = directory
@@ -166,7 +172,8 @@ public final class ParquetWriter {
                 .setDirectoryChecksum(Checksums.computeCrc32(bytes, bytes.length));
         metadata.put(
                 "skyshard.page_directory",
-                "version=" + DirectoryRoot.FORMAT_VERSION + ",offset=" + output.getCount() + ",length=" + bytes.length);
+                "version=" + DirectoryRoot.chooseVersion(childOffsets.length) + ",offset=" + output.getCount()
+                        + ",length=" + bytes.length);
         output.write(bytes);
         writeFooter();
         return entry.setSize(output.getCount());
@@ -195,6 +202,13 @@ public final class ParquetWriter {
             return;
         }
         writeRowCopy(lastRows);
+        if (childOffsets.length > 0) {
+            chunkWriter.beginChildRowGroup(IntStream.range(1, childOffsets.length)
+                    .filter(parent -> childOffsets[parent] > childOffsets[parent - 1])
+                    .map(parent -> childOffsets[parent] - (int) rowCount)
+                    .filter(row -> row > 0 && row < groupRowCount)
+                    .toArray());
+        }
         long offset = output.getCount();
         List<WrittenChunk> chunks = new ArrayList<>();
         if (spill != null && spill.getRowCount() > 0) {

@@ -39,8 +39,8 @@ public final class ReleaseFiles {
     private static final Layout INDEX_LAYOUT = new Layout(1024, 0, true);
 
     /**
-     * A table with more columns is compressed and, if partitioned, gets a row copy. Narrow tables are more often cached, and
-     * compression would add a fifth to their decoding time (journal/split-floats.md).
+     * A table with more columns is compressed and, if partitioned, gets a row copy. Narrow tables are more often cached:
+     * only their child tables are compressed, with blocks that are quick to decode (journal/child-encoding.md).
      */
     private static final int MAXIMUM_NARROW_COLUMN_COUNT = 32;
 
@@ -113,7 +113,9 @@ public final class ReleaseFiles {
                         columns,
                         Map.of(),
                         layout.withCompression(layout.compressed() || columns.size() > MAXIMUM_NARROW_COLUMN_COUNT));
-
+                if (offsets.length > 0) {
+                    writer.setChildOffsets(offsets);
+                }
                 if (layout.bufferBytes() > 0 && writer.getBufferRowCount() < WIDE_ROW_GROUP_ROW_COUNT / 2) {
                     writer.setTemporaryFile(
                             closer.register(DiskFiles.openChannel(
@@ -128,7 +130,7 @@ public final class ReleaseFiles {
                 for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
                     writer.write(batch);
                 }
-                FileEntry.Builder entry = writer.finishIndexed(offsets);
+                FileEntry.Builder entry = writer.finishIndexed();
                 return entry.setName(name)
                         .setChecksum((int) checksum.getValue())
                         .build();

@@ -24,6 +24,9 @@ final class FileSegment implements PageSource, RangeReader {
     private final SegmentReads reads;
     private final NavigableMap<Long, MemorySegment> ranges;
     private final List<Part> parts = new ArrayList<>();
+    /** Columns may share their data pages. */
+    private final RangeSet<Long> addedRanges = TreeRangeSet.create();
+
     private final RangeSet<Long> retainedExtents = TreeRangeSet.create();
     private final List<ColumnCache.Use> uses = new ArrayList<>();
     private LoadedRanges loadedRanges = new LoadedRanges(new TreeMap<>());
@@ -114,6 +117,7 @@ final class FileSegment implements PageSource, RangeReader {
     private Part addPart(Range<Long> range, boolean admitted) {
         long offset = range.lowerEndpoint();
         Source source = store.selectSource(file, offset, range.upperEndpoint() - offset, admitted);
+        addedRanges.add(range);
         parts.add(new Part(offset, range.upperEndpoint(), source));
         return parts.getLast();
     }
@@ -121,6 +125,7 @@ final class FileSegment implements PageSource, RangeReader {
     private RangeSet<Long> findMissingRanges(List<Extent> extents) {
         RangeSet<Long> missing = toRangeSet(extents);
         for (Extent extent : extents) {
+            missing.removeAll(addedRanges.subRangeSet(Range.closedOpen(extent.offset(), extent.getEnd())));
             for (Map.Entry<Long, MemorySegment> entry = file.retainedRanges.lowerEntry(extent.getEnd());
                     entry != null && entry.getKey() + entry.getValue().byteSize() > extent.offset();
                     entry = file.retainedRanges.lowerEntry(entry.getKey())) {

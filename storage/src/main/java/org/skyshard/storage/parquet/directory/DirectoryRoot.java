@@ -17,7 +17,10 @@ import org.skyshard.storage.proto.FileEntryOrBuilder;
  * in docs/storage.md. Immutable.
  */
 public final class DirectoryRoot {
-    public static final int FORMAT_VERSION = 3;
+    /** A plane may have several blocks, and columns may share data pages. Only child tables use either. */
+    private static final int FORMAT_VERSION = 4;
+
+    private static final int FIRST_BLOCK_VERSION = 3;
 
     /** Its page checksums are CRC-32. */
     static final int FIRST_VERSION = 1;
@@ -25,7 +28,7 @@ public final class DirectoryRoot {
     final int version;
     final DirectoryShape shape;
 
-    /** Empty in the current version. */
+    /** Empty from version 3 on. */
     final List<byte[]> residentBlocks;
 
     private final byte[] blockLocations;
@@ -48,7 +51,7 @@ public final class DirectoryRoot {
         int[] types = readInts(input);
         int[] pageFirstRows = readInts(input);
         int[] rowGroupFirstPages = readInts(input);
-        if (version == FORMAT_VERSION) {
+        if (version >= FIRST_BLOCK_VERSION) {
             shape = new DirectoryShape(
                     types,
                     pageFirstRows,
@@ -74,9 +77,13 @@ public final class DirectoryRoot {
         blockLocations = readBytes(input, input.remaining());
     }
 
+    public static int chooseVersion(int childOffsetCount) {
+        return childOffsetCount > 0 ? FORMAT_VERSION : FIRST_BLOCK_VERSION;
+    }
+
     public static ByteSink encodeRoot(DirectoryShape shape, List<DirectoryBlock> blocks) {
         ByteSink output = new ByteSink();
-        output.writeInt(FORMAT_VERSION);
+        output.writeInt(chooseVersion(shape.childOffsetCount()));
         for (int[] array : List.of(shape.types(), shape.pageFirstRows(), shape.rowGroupFirstPages())) {
             output.writeInt(array.length);
             Arrays.stream(array).forEach(output::writeInt);

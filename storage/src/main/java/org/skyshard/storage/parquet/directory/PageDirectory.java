@@ -148,14 +148,6 @@ public final class PageDirectory {
         return getPage(column, page).maximum();
     }
 
-    /** Returns the bytes that hold a column chunk's page bodies. */
-    public Extent getExtent(int column, int rowGroup) {
-        PageEntry dictionary = getDictionaryPage(column, rowGroup);
-        PageEntry first = dictionary.length() > 0 ? dictionary : getPage(column, getFirstPage(rowGroup));
-        PageEntry last = getPage(column, getFirstPage(rowGroup + 1) - 1);
-        return new Extent(first.offset(), last.offset() + last.length() - first.offset());
-    }
-
     /** Returns the bytes that decoding rows {@code [firstRow, endRow)} of a column reads. The range is not empty. */
     public List<Extent> findExtents(int column, int firstRow, int endRow) {
         List<Extent> extents = new ArrayList<>(2);

@@ -1,5 +1,6 @@
 package org.skyshard.storage.parquet.encoding;
 
+import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -55,6 +56,16 @@ public final class DecodeKernels {
         int mask = (1 << bitWidth) - 1;
         for (int index = 0, bit = 0; index < count; index++, bit += bitWidth) {
             target[targetOffset + index] = LittleEndian.getInt(source, offset + (bit >>> 3)) >>> (bit & 7) & mask;
+        }
+    }
+
+    /** A short run takes no loop, whose exit the processor would mispredict. */
+    static void fillCodes(int[] target, int offset, int count, int code) {
+        IntVector codes = IntVector.broadcast(INTS, code);
+        codes.intoArray(target, offset);
+        codes.intoArray(target, offset + INTS.length());
+        if (count > 2 * INTS.length()) {
+            Arrays.fill(target, offset, offset + count, code);
         }
     }
 

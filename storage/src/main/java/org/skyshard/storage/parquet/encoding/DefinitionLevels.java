@@ -28,11 +28,11 @@ public final class DefinitionLevels {
         LittleEndian.putInt(output.getArray(), lengthOffset, output.size() - lengthOffset - Integer.BYTES);
     }
 
-    /** Decodes the levels at the start of {@code page}. The bits after {@code rowCount} are undefined. */
-    public static void decode(byte[] page, int rowCount, long[] validity) {
+    /** Decodes the levels at {@code start}. The bits after {@code rowCount} are undefined. */
+    public static void decode(byte[] page, int start, int rowCount, long[] validity) {
         int wordCount = Bitmaps.getWordCount(rowCount);
-        ByteCursor cursor = new ByteCursor(page, Integer.BYTES);
-        if ((page[Integer.BYTES] & 1) != 0) {
+        ByteCursor cursor = new ByteCursor(page, start + Integer.BYTES);
+        if ((page[start + Integer.BYTES] & 1) != 0) {
             int offset = cursor.skip((int) cursor.readVarint() >>> 1);
             for (int word = 0; word < wordCount; word++) {
                 validity[word] = LittleEndian.getLong(page, offset + word * Long.BYTES);

@@ -66,6 +66,11 @@ final class HuffmanLiterals {
         output.writeByte(0);
     }
 
+    /** {@code offset} is that of the block's contents. */
+    static int getValueCount(byte[] source, int offset) {
+        return LittleEndian.getInt(source, offset) >>> 4 & 0x3FFF;
+    }
+
     /** Decodes the block that ends at {@code blockEnd}. It may overwrite the padding before {@code targetOffset}. */
     static void decodeBlock(
             byte[] source, int blockEnd, int count, ByteAlphabet alphabet, byte[] target, int targetOffset) {

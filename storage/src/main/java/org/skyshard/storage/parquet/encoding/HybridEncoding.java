@@ -1,7 +1,5 @@
 package org.skyshard.storage.parquet.encoding;
 
-import java.util.Arrays;
-
 /** Parquet's RLE/bit-packing hybrid for dictionary codes, preceded by one byte with the bit width. */
 public final class HybridEncoding {
     /** Shorter repeats stay bit-packed: switching between runs costs the decoder more than the bytes saved. */
@@ -19,6 +17,17 @@ public final class HybridEncoding {
         int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(union);
         int minimumRepeat = MIN_REPEAT_BITS / bitWidth;
         output.writeByte(bitWidth);
+        int runBytes = 1 + Math.ceilDiv(bitWidth, Byte.SIZE);
+        if (hasFewerRuns(codes, from, to, (to - from) * bitWidth / Byte.SIZE / 2 / runBytes)) {
+            // Repeated runs alone halve the page, as for flags that are mostly zero.
+            for (int start = from, end = from; start < to; start = end) {
+                while (end < to && codes[end] == codes[start]) {
+                    end++;
+                }
+                writeRepeatedRun(codes, start, end, bitWidth, output);
+            }
+            return;
+        }
         int packedStart = from;
         int position = from;
         while (position < to) {
@@ -33,8 +42,7 @@ public final class HybridEncoding {
                 continue;
             }
             writePackedRun(codes, packedStart, position, bitWidth, output);
-            output.writeVarint((long) (end - position) << 1);
-            output.writePacked(codes, position, position + 1, 1, bitWidth);
+            writeRepeatedRun(codes, position, end, bitWidth, output);
             packedStart = end;
             position = end;
         }
@@ -51,7 +59,7 @@ public final class HybridEncoding {
             int length = header >>> 1;
             if ((header & 1) == 0) {
                 int code = LittleEndian.getInt(page, cursor.skip((bitWidth + 7) / 8)) & (1 << bitWidth) - 1;
-                Arrays.fill(codes, decoded, decoded + length, code);
+                DecodeKernels.fillCodes(codes, decoded, length, code);
                 decoded += length;
             } else {
                 DecodeKernels.unpackCodes(
@@ -59,6 +67,19 @@ public final class HybridEncoding {
                 decoded += length * GROUP_SIZE;
             }
         }
+    }
+
+    private static boolean hasFewerRuns(long[] codes, int from, int to, int limit) {
+        int runCount = 1;
+        for (int index = from + 1; index < to && runCount < limit; index++) {
+            runCount += Long.signum(codes[index] ^ codes[index - 1]);
+        }
+        return runCount < limit;
+    }
+
+    private static void writeRepeatedRun(long[] codes, int from, int to, int bitWidth, ByteSink output) {
+        output.writeVarint((long) (to - from) << 1);
+        output.writePacked(codes, from, from + 1, 1, bitWidth);
     }
 
     private static void writePackedRun(long[] codes, int from, int to, int bitWidth, ByteSink output) {

@@ -38,6 +38,10 @@ public record PageEntry(
         output.writeLong(Double.doubleToRawLongBits(maximum));
     }
 
+    public PageEntry withOffset(long newOffset) {
+        return new PageEntry(newOffset, length, checksum, valueCount, encoding, minimum, maximum);
+    }
+
     public boolean hasRange() {
         return minimum <= maximum;
     }

@@ -21,6 +21,7 @@ final class PlaneKernels {
             IntVector.broadcast(INTS, INTS.length() - 1).addIndex(-1);
     private static final IntVector PAIRED_LANES =
             IntVector.zero(INTS).addIndex(1).lanewise(LSHR, 1);
+    private static final IntVector UPPER_PAIRED_LANES = PAIRED_LANES.add(INTS.length() / 2);
     private static final IntVector ODD_LANES =
             IntVector.zero(INTS).addIndex(1).and(1).neg();
 
@@ -46,17 +47,30 @@ final class PlaneKernels {
         }
     }
 
-    /** Combines the four planes from {@code firstPlane} on into 32-bit values. */
+    static void fillBytes(byte[] target, int offset, int count, byte value) {
+        ByteVector values = ByteVector.broadcast(BYTES, value);
+        for (int index = 0; index < count; index += 2 * BYTES.length()) {
+            values.intoArray(target, offset + index);
+            values.intoArray(target, offset + index + BYTES.length());
+        }
+    }
+
+    /** Combines bytes {@code [from, from + count)} of the four planes from {@code firstPlane} on into 32-bit values. */
     static void interleavePlanes(
-            byte[] source, int[] planeOffsets, int firstPlane, int count, byte[] target, int targetOffset) {
+            byte[] source, int[] planeOffsets, int firstPlane, int from, int count, byte[] target, int targetOffset) {
         if (!VECTORIZED) {
-            interleavePlanesScalar(source, planeOffsets, firstPlane, count, target, targetOffset);
+            for (int index = 0; index < count; index++) {
+                LittleEndian.putInt(
+                        target,
+                        targetOffset + index * Integer.BYTES,
+                        combineBytes(source, planeOffsets, firstPlane, from + index));
+            }
             return;
         }
-        int first = planeOffsets[firstPlane];
-        int second = planeOffsets[firstPlane + 1];
-        int third = planeOffsets[firstPlane + 2];
-        int fourth = planeOffsets[firstPlane + 3];
+        int first = planeOffsets[firstPlane] + from;
+        int second = planeOffsets[firstPlane + 1] + from;
+        int third = planeOffsets[firstPlane + 2] + from;
+        int fourth = planeOffsets[firstPlane + 3] + from;
         for (int index = 0; index < count; index += INTS.length()) {
             widenBytes(source, first + index)
                     .or(widenBytes(source, second + index).lanewise(LSHL, 8))
@@ -67,20 +81,40 @@ final class PlaneKernels {
         }
     }
 
-    static void interleavePlanesScalar(
-            byte[] source, int[] planeOffsets, int firstPlane, int count, byte[] target, int targetOffset) {
-        for (int plane = 0; plane < Integer.BYTES; plane++) {
-            int offset = planeOffsets[firstPlane + plane];
-            for (int index = 0; index < count; index++) {
-                target[targetOffset + index * Integer.BYTES + plane] = source[offset + index];
-            }
+    /** As {@link #interleavePlanes}. A shared method that returned the vector would box it unless it is inlined. */
+    static void interleaveFloats(
+            byte[] source, int[] planeOffsets, int from, int count, float[] target, int targetOffset) {
+        int first = planeOffsets[0] + from;
+        int second = planeOffsets[1] + from;
+        int third = planeOffsets[2] + from;
+        int fourth = planeOffsets[3] + from;
+        int index = 0;
+        for (; VECTORIZED && index < count; index += INTS.length()) {
+            widenBytes(source, first + index)
+                    .or(widenBytes(source, second + index).lanewise(LSHL, 8))
+                    .or(widenBytes(source, third + index).lanewise(LSHL, 16))
+                    .or(widenBytes(source, fourth + index).lanewise(LSHL, 24))
+                    .reinterpretAsFloats()
+                    .intoArray(target, targetOffset + index);
+        }
+        for (; index < count; index++) {
+            target[targetOffset + index] = Float.intBitsToFloat(combineBytes(source, planeOffsets, 0, from + index));
         }
     }
 
+    /** Returns one value of {@link #interleavePlanes}. */
+    static int combineBytes(byte[] source, int[] planeOffsets, int firstPlane, int index) {
+        int value = 0;
+        for (int plane = 0; plane < Integer.BYTES; plane++) {
+            value |= (source[planeOffsets[firstPlane + plane] + index] & 0xFF) << plane * Byte.SIZE;
+        }
+        return value;
+    }
+
     /** Combines {@code count} low halves and the high halves that follow them into 64-bit values. */
-    static void interleaveHalves(byte[] halves, int count, byte[] target, int targetOffset) {
+    static void interleaveHalves(byte[] halves, int count, double[] target, int targetOffset) {
         int index = 0;
-        for (; VECTORIZED && index < count; index += INTS.length() / 2) {
+        for (; VECTORIZED && index < count; index += INTS.length()) {
             IntVector low =
                     ByteVector.fromArray(BYTES, halves, index * Integer.BYTES).reinterpretAsInts();
             IntVector high = ByteVector.fromArray(BYTES, halves, (count + index) * Integer.BYTES)
@@ -88,14 +122,18 @@ final class PlaneKernels {
             PAIRED_LANES
                     .selectFrom(low)
                     .bitwiseBlend(PAIRED_LANES.selectFrom(high), ODD_LANES)
-                    .reinterpretAsBytes()
-                    .intoArray(target, targetOffset + index * Long.BYTES);
+                    .reinterpretAsDoubles()
+                    .intoArray(target, targetOffset + index);
+            UPPER_PAIRED_LANES
+                    .selectFrom(low)
+                    .bitwiseBlend(UPPER_PAIRED_LANES.selectFrom(high), ODD_LANES)
+                    .reinterpretAsDoubles()
+                    .intoArray(target, targetOffset + index + INTS.length() / 2);
         }
         for (; index < count; index++) {
-            int position = targetOffset + index * Long.BYTES;
-            LittleEndian.putInt(target, position, LittleEndian.getInt(halves, index * Integer.BYTES));
-            LittleEndian.putInt(
-                    target, position + Integer.BYTES, LittleEndian.getInt(halves, (count + index) * Integer.BYTES));
+            long low = Integer.toUnsignedLong(LittleEndian.getInt(halves, index * Integer.BYTES));
+            long high = LittleEndian.getInt(halves, (count + index) * Integer.BYTES);
+            target[targetOffset + index] = Double.longBitsToDouble(high << Integer.SIZE | low);
         }
     }
 

@@ -5,85 +5,140 @@ import static org.skyshard.storage.parquet.encoding.SplitPageEncoder.BLOCK_HEADE
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Converts a page of {@link SplitPageEncoder} to a PLAIN one. Each thread's columns share one, which stays in cache. */
+/**
+ * Holds the planes of one page of {@link SplitPageEncoder}, and combines them into values on request. Targets need one vector
+ * of spare elements. For one thread at a time.
+ */
 public final class SplitPageDecoder {
-    private static final ThreadLocal<SplitPageDecoder> DECODERS = ThreadLocal.withInitial(SplitPageDecoder::new);
-
-    /** The stored page, followed by the planes that are not raw. */
-    private byte[] bytes = new byte[0];
-
-    private byte[] halves = bytes;
-    private @Nullable RepetitivePlanes repetitivePlanes;
-    private int alphabetOffset;
-    private final int[] planeOffsets = new int[Long.BYTES];
-
-    public static SplitPageDecoder getThreadDecoder() {
-        return DECODERS.get();
+    /** Shared by a thread's columns, so that it stays in cache. */
+    private static final class Scratch {
+        private byte[] halves = new byte[0];
+        private @Nullable RepetitivePlanes repetitivePlanes;
     }
 
-    /** Returns the array into which the caller reads the page before {@link #decodePage}. */
+    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+
+    /** The stored page, followed by the planes that are not one raw block. */
+    private byte[] bytes = new byte[0];
+
+    private final int[] planeOffsets = new int[Long.BYTES];
+    private int alphabetOffset;
+    private int levelsOffset;
+
+    /** Returns the array into which the caller reads the page before {@link #decodePlanes}. */
     public byte[] prepareBuffer(PageEntry page, int width) {
-        bytes = LittleEndian.ensureCapacity(bytes, page.length() + width * (page.valueCount() + LittleEndian.PADDING));
+        // The three low planes of measured values are raw.
+        bytes = LittleEndian.ensureCapacity(
+                bytes, page.length() + (width - 3) * (page.valueCount() + LittleEndian.PADDING));
         return bytes;
     }
 
-    /** Returns {@code buffer}, or a larger array, with the definition levels and the values at its start. */
-    public byte[] decodePage(PageEntry page, int width, byte[] buffer) {
+    public void decodePlanes(PageEntry page, int width) {
         // The alphabets end the page header, apart from its stop byte.
-        int position = 1 + bytes[0] * ByteAlphabet.STORED_BYTES + 1 + SplitPageEncoder.FRAME_HEADER_BYTES;
-        int levelBytes = getBlockSize(position);
-        int count = page.valueCount();
-        byte[] target = LittleEndian.ensureCapacity(buffer, levelBytes + count * width);
-        System.arraycopy(bytes, position + BLOCK_HEADER_BYTES, target, 0, levelBytes);
-        position += BLOCK_HEADER_BYTES + levelBytes;
+        int alphabetsEnd = 1 + bytes[0] * ByteAlphabet.STORED_BYTES;
+        int position = alphabetsEnd + 1 + SplitPageEncoder.FRAME_HEADER_BYTES;
+        levelsOffset = position + BLOCK_HEADER_BYTES;
+        position = levelsOffset + getBlockSize(position);
         alphabetOffset = 1;
-        for (int plane = 0, end = page.length(); plane < width && count > 0; plane++) {
-            if (getBlockType(position) == SplitPageEncoder.COMPRESSED_BLOCK
-                    && alphabetOffset > bytes[0] * ByteAlphabet.STORED_BYTES) {
-                decodeLastPlanes(page, plane, width, position, end + LittleEndian.PADDING);
+        int count = page.valueCount();
+        for (int plane = 0, freeOffset = page.length() + LittleEndian.PADDING; plane < width && count > 0; plane++) {
+            int type = getBlockType(position);
+            if (type == SplitPageEncoder.RAW_BLOCK && getBlockSize(position) == count) {
+                planeOffsets[plane] = position + BLOCK_HEADER_BYTES;
+                position += BLOCK_HEADER_BYTES + count;
+            } else if (type == SplitPageEncoder.COMPRESSED_BLOCK && alphabetOffset == alphabetsEnd) {
+                decodeLastPlanes(page, plane, width, position, freeOffset);
                 break;
+            } else {
+                planeOffsets[plane] = freeOffset;
+                position = decodeBlocks(position, freeOffset, freeOffset + count);
+                freeOffset += count + LittleEndian.PADDING;
             }
-            position = decodePlane(plane, position, count, end + LittleEndian.PADDING);
-            end = Math.max(end, planeOffsets[plane] + count);
         }
-        if (width == Integer.BYTES) {
-            PlaneKernels.interleavePlanes(bytes, planeOffsets, 0, count, target, levelBytes);
-        } else {
-            halves = LittleEndian.ensureCapacity(halves, count * Long.BYTES);
-            PlaneKernels.interleavePlanes(bytes, planeOffsets, 0, count, halves, 0);
-            PlaneKernels.interleavePlanes(bytes, planeOffsets, Integer.BYTES, count, halves, count * Integer.BYTES);
-            PlaneKernels.interleaveHalves(halves, count, target, levelBytes);
-        }
-        return target;
     }
 
-    /** Sets the plane's offset, which is {@code freeOffset} unless it is raw, and returns the end of its block. */
-    private int decodePlane(int plane, int position, int count, int freeOffset) {
-        int type = getBlockType(position);
-        int start = position + BLOCK_HEADER_BYTES;
-        planeOffsets[plane] = type == SplitPageEncoder.RAW_BLOCK ? start : freeOffset;
+    public void decodeLevels(int rowCount, long[] validity) {
+        DefinitionLevels.decode(bytes, levelsOffset, rowCount, validity);
+    }
 
-        if (type == SplitPageEncoder.CONSTANT_BLOCK) {
-            Arrays.fill(bytes, freeOffset, freeOffset + count, bytes[start]);
-            return start + 1;
+    public float getFloat(int index) {
+        return Float.intBitsToFloat(PlaneKernels.combineBytes(bytes, planeOffsets, 0, index));
+    }
+
+    public double getDouble(int index) {
+        long low = Integer.toUnsignedLong(PlaneKernels.combineBytes(bytes, planeOffsets, 0, index));
+        long high = PlaneKernels.combineBytes(bytes, planeOffsets, Integer.BYTES, index);
+        return Double.longBitsToDouble(high << Integer.SIZE | low);
+    }
+
+    public void decodeFloats(int first, int count, float[] target, int targetOffset) {
+        PlaneKernels.interleaveFloats(bytes, planeOffsets, first, count, target, targetOffset);
+    }
+
+    public void decodeDoubles(int first, int count, double[] target, int targetOffset) {
+        Scratch scratch = SCRATCH.get();
+        byte[] halves = LittleEndian.ensureCapacity(scratch.halves, count * Long.BYTES);
+        scratch.halves = halves;
+        decodePlainFloats(first, count, halves);
+        PlaneKernels.interleavePlanes(bytes, planeOffsets, Integer.BYTES, first, count, halves, count * Integer.BYTES);
+        PlaneKernels.interleaveHalves(halves, count, target, targetOffset);
+    }
+
+    /** Writes the low 4 bytes of each value to the start of {@code target}. */
+    public void decodePlainFloats(int first, int count, byte[] target) {
+        PlaneKernels.interleavePlanes(bytes, planeOffsets, 0, first, count, target, 0);
+    }
+
+    /** Decodes blocks into {@code bytes[start, end)}, and returns the position after the last one. */
+    private int decodeBlocks(int firstPosition, int start, int end) {
+        growBuffer(end);
+        int position = firstPosition;
+        for (int offset = start; offset < end; ) {
+            int type = getBlockType(position);
+            int size = getBlockSize(position);
+            position += BLOCK_HEADER_BYTES;
+            if (type == SplitPageEncoder.CONSTANT_BLOCK) {
+                PlaneKernels.fillBytes(bytes, offset, size, bytes[position++]);
+                offset += size;
+            } else if (type == SplitPageEncoder.RAW_BLOCK) {
+                System.arraycopy(bytes, position, bytes, offset, size);
+                position += size;
+                offset += size;
+            } else {
+                offset += decodeLiterals(position, size, offset, end);
+                position += size;
+            }
         }
-        int end = start + getBlockSize(position);
-        if (type == SplitPageEncoder.COMPRESSED_BLOCK) {
-            HuffmanLiterals.decodeBlock(
-                    bytes, end, count, ByteAlphabet.parse(bytes, alphabetOffset), bytes, freeOffset);
-            alphabetOffset += ByteAlphabet.STORED_BYTES;
-        }
-        return end;
+        return position;
+    }
+
+    /** Returns the value count. The bytes that unpacking overwrites before {@code offset} are saved at {@code freeOffset}. */
+    private int decodeLiterals(int position, int size, int offset, int freeOffset) {
+        int count = HuffmanLiterals.getValueCount(bytes, position);
+        ByteAlphabet alphabet = ByteAlphabet.parse(bytes, alphabetOffset);
+        alphabetOffset += ByteAlphabet.STORED_BYTES;
+        System.arraycopy(bytes, offset - LittleEndian.PADDING, bytes, freeOffset, LittleEndian.PADDING);
+        HuffmanLiterals.decodeBlock(bytes, position + size, count, alphabet, bytes, offset);
+        System.arraycopy(bytes, freeOffset, bytes, offset - LittleEndian.PADDING, LittleEndian.PADDING);
+        return count;
     }
 
     private void decodeLastPlanes(PageEntry page, int firstPlane, int width, int position, int freeOffset) {
-        if (repetitivePlanes == null) {
-            repetitivePlanes = new RepetitivePlanes();
+        Scratch scratch = SCRATCH.get();
+        if (scratch.repetitivePlanes == null) {
+            scratch.repetitivePlanes = new RepetitivePlanes();
         }
-        repetitivePlanes.decompressBlocks(
-                bytes, position, page.length(), freeOffset, (width - firstPlane) * page.valueCount());
+        int length = (width - firstPlane) * page.valueCount();
+        growBuffer(freeOffset + length);
+        scratch.repetitivePlanes.decompressBlocks(bytes, position, page.length(), freeOffset, length);
         for (int plane = firstPlane; plane < width; plane++) {
             planeOffsets[plane] = freeOffset + (plane - firstPlane) * page.valueCount();
+        }
+    }
+
+    private void growBuffer(int length) {
+        if (bytes.length < length + LittleEndian.PADDING) {
+            bytes = Arrays.copyOf(bytes, length + (length >> 2) + LittleEndian.PADDING);
         }
     }
 

@@ -1,12 +1,9 @@
 package org.skyshard.storage.parquet.encoding;
 
-import java.util.Arrays;
-
 /**
  * Encodes a page of floating-point values as BYTE_STREAM_SPLIT in a Zstandard frame, with one block for the definition
- * levels and one for each <em>plane</em>: the bytes at one position of every value. A plane is raw, constant, or {@link
- * HuffmanLiterals}, so {@link SplitPageDecoder} needs no entropy decoder for it. The last planes become {@link
- * RepetitivePlanes} instead if that halves them. Reusable, by one thread.
+ * levels and then those of each <em>plane</em>: the bytes at one position of every value. A block is raw, constant, or {@link
+ * HuffmanLiterals}, so {@link SplitPageDecoder} needs no entropy decoder for it. Reusable, by one thread.
  */
 public final class SplitPageEncoder {
     static final int FRAME_HEADER_BYTES = 9;
@@ -21,9 +18,6 @@ public final class SplitPageEncoder {
     /** A single segment, whose size follows in 4 bytes. */
     private static final int FRAME_DESCRIPTOR = 0xA0;
 
-    /** Fewer values would not repay a compressed block's tables. */
-    private static final int MINIMUM_COMPRESSED_COUNT = 256;
-
     /** A smaller saving would not repay the call of the library for each page that is decoded. */
     private static final int MINIMUM_SAVED_BYTES = 256;
 
@@ -33,10 +27,16 @@ public final class SplitPageEncoder {
     public final ByteSink alphabets = new ByteSink();
 
     public final ByteSink frame = new ByteSink();
-    private final long[] plane = new long[MAXIMUM_ROW_COUNT];
-    private final byte[] seen = new byte[256];
+    private final PlaneEncoder planeEncoder = new PlaneEncoder(frame, alphabets);
+    private final boolean allowsRepetitivePlanes;
 
-    public void encodePage(ByteSink levels, long[] words, int from, int to, int width) {
+    /** With {@code allowsRepetitivePlanes}, the last planes become {@link RepetitivePlanes} if that halves them. */
+    public SplitPageEncoder(boolean allowsRepetitivePlanes) {
+        this.allowsRepetitivePlanes = allowsRepetitivePlanes;
+    }
+
+    /** {@code parentStarts} are the strictly ascending indexes in {@code (0, to - from)} at which the parent row changes. */
+    public void encodePage(ByteSink levels, long[] words, int from, int to, int width, int[] parentStarts) {
         alphabets.reset();
         alphabets.writeByte(0);
         frame.reset();
@@ -45,27 +45,28 @@ public final class SplitPageEncoder {
         frame.writeInt(levels.size() + (to - from) * width);
         int header = frame.allocate(BLOCK_HEADER_BYTES);
         frame.write(levels.getArray(), 0, levels.size());
-        setBlockHeader(header, RAW_BLOCK, levels.size());
+        planeEncoder.setBlockHeader(header, RAW_BLOCK, levels.size());
         int firstRepetitive = width;
-        while (firstRepetitive > 0 && isRepetitive(words, from, to, (firstRepetitive - 1) * Byte.SIZE)) {
+        while (allowsRepetitivePlanes
+                && firstRepetitive > 0
+                && isRepetitive(words, from, to, (firstRepetitive - 1) * Byte.SIZE)) {
             firstRepetitive--;
         }
         int repetitiveOffset = 0;
         int alphabetBytes = 0;
         for (int index = 0; index < width && from < to; index++) {
-            header = frame.allocate(BLOCK_HEADER_BYTES);
             if (index == firstRepetitive) {
-                repetitiveOffset = header;
+                repetitiveOffset = frame.size();
                 alphabetBytes = alphabets.size();
             }
-            encodePlane(header, words, from, to - from, index * Byte.SIZE);
+            header = planeEncoder.encodePlane(words, from, to - from, index * Byte.SIZE, parentStarts);
         }
         // Marks the last block.
         frame.getArray()[header] |= 1;
         if (firstRepetitive < width && frame.size() - repetitiveOffset > MINIMUM_SAVED_BYTES) {
             byte[] planes = new byte[(width - firstRepetitive) * (to - from)];
             for (int index = firstRepetitive; index < width; index++) {
-                extractPlane(
+                PlaneEncoder.extractPlane(
                         words, from, to - from, index * Byte.SIZE, planes, (index - firstRepetitive) * (to - from));
             }
             replaceIfSmaller(repetitiveOffset, alphabetBytes, RepetitivePlanes.compressBlocks(planes));
@@ -81,12 +82,6 @@ public final class SplitPageEncoder {
         return repeatCount > MINIMUM_REPEATED_SHARE * (to - from);
     }
 
-    private static void extractPlane(long[] words, int from, int count, int shift, byte[] target, int targetOffset) {
-        for (int index = 0; index < count; index++) {
-            target[targetOffset + index] = (byte) (words[from + index] >>> shift);
-        }
-    }
-
     /** The decoder recognizes {@code blocks} as a compressed block without an alphabet. */
     private void replaceIfSmaller(int frameOffset, int alphabetBytes, byte[] blocks) {
         int savedBytes = frame.size() - frameOffset - blocks.length;
@@ -95,51 +90,5 @@ public final class SplitPageEncoder {
             frame.writeBytes(blocks);
             alphabets.truncate(alphabetBytes);
         }
-    }
-
-    private void encodePlane(int header, long[] words, int from, int count, int shift) {
-        int start = frame.allocate(count);
-        byte[] bytes = frame.getArray();
-        extractPlane(words, from, count, shift, bytes, start);
-        int[] values = findValues(bytes, start, count);
-        ByteAlphabet alphabet =
-                values.length < 2 || count < MINIMUM_COMPRESSED_COUNT ? null : ByteAlphabet.findAlphabet(values);
-        if (values.length == 1) {
-            frame.truncate(start + 1);
-            setBlockHeader(header, CONSTANT_BLOCK, count);
-        } else if (alphabet == null) {
-            setBlockHeader(header, RAW_BLOCK, count);
-        } else {
-            for (int index = 0; index < count; index++) {
-                plane[index] = words[from + index] >>> shift & 0xFF;
-            }
-            frame.truncate(start);
-            HuffmanLiterals.encodeBlock(plane, count, alphabet, frame);
-            setBlockHeader(header, COMPRESSED_BLOCK, frame.size() - start);
-            alphabet.writeTo(alphabets);
-        }
-    }
-
-    /** Returns the distinct bytes in ascending order, or none if there are too many for an alphabet. */
-    private int[] findValues(byte[] bytes, int start, int count) {
-        Arrays.fill(seen, (byte) 0);
-        int[] values = new int[1 << ByteAlphabet.MAXIMUM_BIT_WIDTH];
-        int valueCount = 0;
-        for (int index = start; index < start + count; index++) {
-            int value = bytes[index] & 0xFF;
-            if (seen[value] == 0) {
-                if (valueCount == values.length) {
-                    return new int[0];
-                }
-                seen[value] = 1;
-                values[valueCount++] = value;
-            }
-        }
-        Arrays.sort(values, 0, valueCount);
-        return Arrays.copyOf(values, valueCount);
-    }
-
-    private void setBlockHeader(int position, int type, int size) {
-        frame.setBytes(position, type << 1 | size << 3, BLOCK_HEADER_BYTES);
     }
 }

@@ -75,6 +75,34 @@ public final class WordDictionary {
         return true;
     }
 
+    /**
+     * Uses another column's codes for the same words, if equal codes have equal words and the dictionary grows at most
+     * twofold. Entries may then repeat.
+     */
+    public boolean tryAdoptCodes(long[] words, char[] otherCodes, int otherSize) {
+        if (otherSize < size || otherSize > 2 * size) {
+            return false;
+        }
+        long[] newEntries = new long[otherSize];
+        Arrays.fill(newEntries, words[0]);
+        boolean[] isAssigned = new boolean[otherSize];
+        for (int index = 0; index < otherCodes.length; index++) {
+            int code = otherCodes[index];
+            if (!isAssigned[code]) {
+                isAssigned[code] = true;
+                newEntries[code] = words[index];
+            } else if (newEntries[code] != words[index]) {
+                return false;
+            }
+        }
+        size = otherSize;
+        System.arraycopy(newEntries, 0, entries, 0, size);
+        for (int index = 0; index < otherCodes.length; index++) {
+            codes[index] = otherCodes[index];
+        }
+        return true;
+    }
+
     public int getSize() {
         return size;
     }

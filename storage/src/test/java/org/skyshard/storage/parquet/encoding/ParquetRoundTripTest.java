@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.ColumnReader;
+import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
@@ -82,6 +83,13 @@ class ParquetRoundTripTest {
                 assertThat(toList(reader.read(first, count), 0, count))
                         .as(table.columns.get(column).name())
                         .isEqualTo(toList(expected, first, count));
+                DictionaryCodes coded = reader.readCodes(first, count);
+                if (coded != null) {
+                    assertThat(Arrays.stream(coded.codes(), 0, count)
+                                    .mapToObj(coded.entries()::getObject)
+                                    .toList())
+                            .isEqualTo(toList(expected, first, count));
+                }
                 int sparseFirst = random.nextInt(rowCount - count + 1);
                 int gap = 1 << random.nextInt(10);
                 int[] rows = IntStream.range(0, count)
@@ -167,7 +175,8 @@ class ParquetRoundTripTest {
         Arrays.fill(
                 predictedFile,
                 0,
-                (int) pages.getExtent(pages.getColumnCount() - 1, pages.getRowGroupCount() - 1)
+                (int) pages.findExtents(pages.getColumnCount() - 1, 3999, 4000)
+                        .getLast()
                         .getEnd(),
                 (byte) 0);
         // The columns without NULL: a consecutive dictionary is read only for a page with NULL rows.
@@ -247,8 +256,9 @@ class ParquetRoundTripTest {
         ParquetWriter writer = new ParquetWriter(
                 output, List.of(new ColumnSchema("id", DataType.BIGINT)), Map.of(), new Layout(64, 0, true));
         ColumnVector ids = new LongColumn(random.longs(60_000).toArray(), null);
+        writer.setChildOffsets(offsets);
         writer.write(new Batch(60_000, List.of(ids)));
-        FileEntry.Builder entry = writer.finishIndexed(offsets);
+        FileEntry.Builder entry = writer.finishIndexed();
         byte[] file = output.toByteArray();
         assertThat(toList(openTable(file, entry).openColumn(0).read(0, 60_000), 0, 60_000))
                 .isEqualTo(toList(ids, 0, 60_000));
@@ -268,10 +278,10 @@ class ParquetRoundTripTest {
 
     @Test
     void refusesAnUnknownDirectoryVersion() {
-        byte[] root = {4, 0, 0, 0};
+        byte[] root = {5, 0, 0, 0};
         FileEntry.Builder entry =
                 FileEntry.newBuilder().setDirectoryChecksum(Checksums.computeCrc32(root, root.length));
-        assertThatThrownBy(() -> new DirectoryRoot(root, entry)).hasMessageContaining("page directory version 4");
+        assertThatThrownBy(() -> new DirectoryRoot(root, entry)).hasMessageContaining("page directory version 5");
     }
 
     @Test
@@ -347,24 +357,28 @@ class ParquetRoundTripTest {
         }
     }
 
-    /** The buffer holds 3 pages, and a row group 3 buffers. */
+    /** The buffer holds 3 pages, and a row group 3 buffers. An odd row count selects a child table. */
     private FileEntry.Builder writeIndexed(Table table, OutputStream output, Random random) throws IOException {
         ParquetWriter writer =
                 new ParquetWriter(output, table.columns, Map.of(), new Layout(320, 2 << 20, true, true, true));
         try (FileChannel spill = FileChannel.open(
                 Files.createTempFile(directory, "spill", ""), StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-
+            if (table.rows.rowCount() % 2 == 1) {
+                writer.setChildOffsets(
+                        IntStream.iterate(0, row -> row <= table.rows.rowCount(), row -> row + 1 + row % 211)
+                                .toArray());
+            }
             writer.setTemporaryFile(spill, 2500);
             for (int row = 0; row < table.rows.rowCount(); ) {
                 int count = Math.min(table.rows.rowCount() - row, random.nextInt(900));
                 writer.write(Batches.slice(table.rows, row, count));
                 row += count;
             }
-            return writer.finishIndexed(new int[0]);
+            return writer.finishIndexed();
         }
     }
 
-    private static ParquetTable openTable(byte[] file, FileEntry.Builder entry) throws IOException {
+    static ParquetTable openTable(byte[] file, FileEntry.Builder entry) throws IOException {
         int start = (int) entry.getDirectoryOffset();
         DirectoryRoot root =
                 new DirectoryRoot(Arrays.copyOfRange(file, start, start + entry.getDirectoryLength()), entry);
@@ -382,8 +396,12 @@ class ParquetRoundTripTest {
         return new ParquetTable(pages, new PageSource() {
             @Override
             public void readPage(int column, int rowGroup, long offset, int length, byte[] target) {
-                PageDirectory.Extent extent = pages.getExtent(column, rowGroup);
-                assertThat(offset).isBetween(extent.offset(), extent.offset() + extent.length() - length);
+                int firstPage = pages.getFirstPage(rowGroup);
+                assertThat(offset == pages.getDictionaryPage(column, rowGroup).offset()
+                                || IntStream.range(firstPage, pages.getFirstPage(rowGroup + 1))
+                                        .anyMatch(page ->
+                                                pages.getPage(column, page).offset() == offset))
+                        .isTrue();
                 System.arraycopy(file, (int) offset, target, 0, length);
             }
 
