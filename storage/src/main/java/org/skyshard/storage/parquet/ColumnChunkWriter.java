@@ -86,12 +86,12 @@ final class ColumnChunkWriter {
     }
 
     /** Compresses the floating-point column chunks that get no dictionary. */
-    void enableCompression(boolean allowsRepetitivePlanes) {
+    void enableCompression(SplitPageEncoder encoder) {
         Preconditions.checkArgument(
                 pageRowCount <= SplitPageEncoder.MAXIMUM_ROW_COUNT,
                 "pageRowCount=%s is too large to compress",
                 pageRowCount);
-        splitEncoder = new SplitPageEncoder(allowsRepetitivePlanes);
+        splitEncoder = encoder;
     }
 
     /** Starts a row group of a child table, whose parents start at the strictly ascending {@code firstRows}. */
@@ -113,8 +113,12 @@ final class ColumnChunkWriter {
                 && dictionary.tryBuild(words, valueCount);
         SharedCodes sharing = coded && valueCount == rowCount && !(vector instanceof BytesColumn) ? sharedCodes : null;
         SharedCodes.Source codeSource = sharing == null ? null : sharing.adoptCodes(dictionary, words);
-        PageEntry dictionaryPage =
-                coded ? writeDictionaryPage(values, valueCount, codeSource == null) : PageEntry.ABSENT;
+        AscendingCodes ascendingCodes = sharing == null || codeSource != null
+                ? null
+                : AscendingCodes.tryEncodeCodes(dictionary, rowCount, parentFirstRows, pageRowCount);
+        PageEntry dictionaryPage = coded
+                ? writeDictionaryPage(values, valueCount, codeSource == null && ascendingCodes == null)
+                : PageEntry.ABSENT;
         boolean isFloatingPoint = column.type() == DataType.REAL || column.type() == DataType.DOUBLE;
         SplitPageEncoder encoder =
                 isFloatingPoint && !coded && valueCount >= MIN_SPLIT_VALUE_COUNT ? splitEncoder : null;
@@ -146,12 +150,15 @@ final class ColumnChunkWriter {
             encodings.add(encoding);
             from = to;
         }
+        long size = output.getCount() - chunkOffset;
+        if (ascendingCodes != null) {
+            ascendingCodes.writePages(output, pages);
+        }
         if (codeSource != null) {
             codeSource.redirectPages(pages);
         } else if (sharing != null) {
-            sharing.addSource(dictionary, rowCount, pages);
+            sharing.addSource(dictionary, rowCount, size, pages);
         }
-        long size = output.getCount() - chunkOffset;
         ColumnMetaData metadata = new ColumnMetaData(
                         ParquetTypes.getPhysicalType(column.type()),
                         List.copyOf(encodings),

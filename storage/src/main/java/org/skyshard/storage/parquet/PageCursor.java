@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.parquet.directory.PageDirectory;
+import org.skyshard.storage.parquet.encoding.CodeBitmaps;
 import org.skyshard.storage.parquet.encoding.DefinitionLevels;
 import org.skyshard.storage.parquet.encoding.DeltaEncoding;
 import org.skyshard.storage.parquet.encoding.HybridEncoding;
@@ -92,7 +93,7 @@ final class PageCursor {
     }
 
     boolean isCoded() {
-        return entry.encoding() == Encoding.RLE_DICTIONARY;
+        return entry.isCoded();
     }
 
     boolean isSplit() {
@@ -125,7 +126,7 @@ final class PageCursor {
         int firstRowGroup = directory.findRowGroup(firstPage);
         for (int page = firstPage; page <= lastPage; page++) {
             PageEntry candidate = directory.getPage(column, page);
-            if (candidate.encoding() != Encoding.RLE_DICTIONARY
+            if (!candidate.isCoded()
                     || candidate.valueCount() < directory.getFirstRow(page + 1) - directory.getFirstRow(page)) {
                 return false;
             }
@@ -175,7 +176,11 @@ final class PageCursor {
             if (codes.length < entry.valueCount() + LittleEndian.PADDING) {
                 codes = new int[endRow - firstRow + LittleEndian.PADDING];
             }
-            HybridEncoding.decode(body, valuesOffset, entry.valueCount(), codes);
+            if (entry.encoding() == PageEntry.CODE_BITMAPS) {
+                CodeBitmaps.decodePage(body, entry.valueCount(), codes);
+            } else {
+                HybridEncoding.decode(body, valuesOffset, entry.valueCount(), codes);
+            }
         } else if (entry.encoding() == Encoding.DELTA_BINARY_PACKED) {
             decodedDeltas = LittleEndian.ensureCapacity(decodedDeltas, entry.valueCount() * Long.BYTES);
             DeltaEncoding.decode(body, valuesOffset, decodedDeltas);

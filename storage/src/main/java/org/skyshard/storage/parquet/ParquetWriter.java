@@ -32,6 +32,7 @@ import org.skyshard.storage.parquet.ColumnChunkWriter.WrittenChunk;
 import org.skyshard.storage.parquet.directory.DirectoryRoot;
 import org.skyshard.storage.parquet.encoding.ByteSink;
 import org.skyshard.storage.parquet.encoding.Checksums;
+import org.skyshard.storage.parquet.encoding.SplitPageEncoder;
 import org.skyshard.storage.proto.FileEntry;
 
 /**
@@ -109,7 +110,7 @@ public final class ParquetWriter {
         chunkWriter = new ColumnChunkWriter(this.output, layout.pageRowCount);
 
         if (layout.compressed) {
-            chunkWriter.enableCompression(true);
+            chunkWriter.enableCompression(new SplitPageEncoder(true, false));
         }
         this.output.write(MAGIC);
     }
@@ -131,7 +132,7 @@ public final class ParquetWriter {
      */
     public void setChildOffsets(int[] offsets) {
         childOffsets = offsets;
-        chunkWriter.enableCompression(layout.compressed);
+        chunkWriter.enableCompression(new SplitPageEncoder(layout.compressed, true));
     }
 
     /** Copies the batch's rows. */

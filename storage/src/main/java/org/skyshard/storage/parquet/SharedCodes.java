@@ -1,7 +1,5 @@
 package org.skyshard.storage.parquet;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,17 +26,13 @@ final class SharedCodes {
             this.pages = pages;
         }
 
-        /** Gives each of {@code equalPages} the offset of this chunk's page. */
+        /** Gives each of {@code equalPages} the body of this chunk's page. */
         void redirectPages(List<PageEntry> equalPages) {
             for (int index = 0; index < pages.size(); index++) {
                 PageEntry page = equalPages.get(index);
                 PageEntry source = pages.get(index);
-                checkState(
-                        page.length() == source.length() && page.checksum() == source.checksum(),
-                        "page %s differs from %s, whose codes it shares",
-                        page,
-                        source);
-                equalPages.set(index, page.withOffset(source.offset()));
+                equalPages.set(
+                        index, page.withBody(source.offset(), source.length(), source.checksum(), source.encoding()));
             }
         }
     }
@@ -56,10 +50,9 @@ final class SharedCodes {
         return null;
     }
 
-    /** Ignores a chunk whose codes take under 4 bits for each row. */
-    void addSource(WordDictionary dictionary, int rowCount, List<PageEntry> pages) {
-        if (sources.size() < MAXIMUM_SOURCE_COUNT
-                && pages.stream().mapToLong(PageEntry::length).sum() > rowCount / 2) {
+    /** Ignores a chunk whose Parquet pages, of {@code byteCount} bytes, take under 4 bits for each row. */
+    void addSource(WordDictionary dictionary, int rowCount, long byteCount, List<PageEntry> pages) {
+        if (sources.size() < MAXIMUM_SOURCE_COUNT && byteCount > rowCount / 2) {
             char[] codes = new char[rowCount];
             for (int row = 0; row < rowCount; row++) {
                 codes[row] = (char) dictionary.getCodes()[row];

@@ -17,7 +17,7 @@ import org.skyshard.storage.proto.FileEntryOrBuilder;
  * in docs/storage.md. Immutable.
  */
 public final class DirectoryRoot {
-    /** A plane may have several blocks, and columns may share data pages. Only child tables use either. */
+    /** Adds the encodings of child tables: blocks for each parent, unary codes, code bitmaps and shared pages. */
     private static final int FORMAT_VERSION = 4;
 
     private static final int FIRST_BLOCK_VERSION = 3;

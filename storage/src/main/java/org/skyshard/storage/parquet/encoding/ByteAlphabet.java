@@ -50,10 +50,15 @@ record ByteAlphabet(int bitWidth, int base, int firstSplit, int firstGap, int se
                 bytes[position + 5] & 0xFF);
     }
 
-    void writeTo(ByteSink output) {
+    HuffmanCode createCode() {
+        HuffmanCode huffmanCode = new HuffmanCode(HuffmanWeights.ONE_LENGTH);
         for (int field : new int[] {bitWidth, base, firstSplit, firstGap, secondSplit, secondGap}) {
-            output.writeByte(field);
+            huffmanCode.description.writeByte(field);
         }
+        for (int code = 0; code < 1 << bitWidth; code++) {
+            huffmanCode.addValue(getValue(code), code, bitWidth);
+        }
+        return huffmanCode;
     }
 
     int getValue(int code) {

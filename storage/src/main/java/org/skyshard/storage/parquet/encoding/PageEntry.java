@@ -15,6 +15,9 @@ public record PageEntry(
     /** Stands for the dictionary page of a column chunk that has none. */
     public static final PageEntry ABSENT = new PageEntry(0, 0, 0, 0, Encoding.PLAIN, 0, 0);
 
+    /** Denotes a page of {@link CodeBitmaps}. Parquet uses this constant for no values. */
+    public static final Encoding CODE_BITMAPS = Encoding.BIT_PACKED;
+
     public static final int STORED_BYTES = 40;
 
     public static PageEntry parse(byte[] bytes, int position) {
@@ -38,8 +41,12 @@ public record PageEntry(
         output.writeLong(Double.doubleToRawLongBits(maximum));
     }
 
-    public PageEntry withOffset(long newOffset) {
-        return new PageEntry(newOffset, length, checksum, valueCount, encoding, minimum, maximum);
+    public PageEntry withBody(long newOffset, int newLength, int newChecksum, Encoding newEncoding) {
+        return new PageEntry(newOffset, newLength, newChecksum, valueCount, newEncoding, minimum, maximum);
+    }
+
+    public boolean isCoded() {
+        return encoding == Encoding.RLE_DICTIONARY || encoding == CODE_BITMAPS;
     }
 
     public boolean hasRange() {

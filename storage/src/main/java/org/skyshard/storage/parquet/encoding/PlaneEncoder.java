@@ -8,7 +8,6 @@ import static org.skyshard.storage.parquet.encoding.SplitPageEncoder.RAW_BLOCK;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a plane as one Zstandard block or, if that costs less, with a block for each parent. Reusable, by one thread. */
@@ -17,19 +16,26 @@ final class PlaneEncoder {
     private static final int MINIMUM_COMPRESSED_COUNT = 128;
 
     /** One signed byte counts the alphabets of a page's eight planes. */
-    private static final int MAXIMUM_ALPHABET_COUNT = Byte.MAX_VALUE / Long.BYTES;
+    private static final int MAXIMUM_ALPHABET_BYTES = Byte.MAX_VALUE / Long.BYTES * ByteAlphabet.STORED_BYTES;
 
     /** A block's header, plus the bytes that it must save to repay its decoding time. */
     private static final int BLOCK_COST_BYTES = 12;
 
     private static final int COMPRESSED_BLOCK_COST_BYTES = 64;
 
-    /** Bytes {@code [start, end)} of the plane. Only a compressed block has an alphabet. */
+    /** A unary code decodes more slowly, so it must save a bit for this many values. */
+    private static final int VALUES_PER_SAVED_BIT = 3;
+
+    /** Bytes {@code [start, end)} of the plane. Only a compressed block has a code and a bit count. */
     private record Block(
-            int type, int start, int end, @Nullable ByteAlphabet alphabet) {
+            int type, int start, int end, @Nullable HuffmanCode code, int bitCount) {
+        Block(int type, int start, int end) {
+            this(type, start, end, null, 0);
+        }
+
         int getCostBytes() {
-            return alphabet != null
-                    ? COMPRESSED_BLOCK_COST_BYTES + (end - start) * alphabet.bitWidth() / Byte.SIZE
+            return code != null
+                    ? COMPRESSED_BLOCK_COST_BYTES + bitCount / Byte.SIZE
                     : BLOCK_COST_BYTES + (type == RAW_BLOCK ? end - start : 0);
         }
     }
@@ -37,10 +43,11 @@ final class PlaneEncoder {
     private final ByteSink frame;
     private final ByteSink alphabets;
     private final byte[] plane = new byte[SplitPageEncoder.MAXIMUM_ROW_COUNT];
-    private final long[] literals = new long[SplitPageEncoder.MAXIMUM_ROW_COUNT];
-    private final byte[] seen = new byte[256];
+    private final int[] frequencies = new int[256];
+    private final boolean allowsUnaryCodes;
 
-    PlaneEncoder(ByteSink frame, ByteSink alphabets) {
+    PlaneEncoder(ByteSink frame, ByteSink alphabets, boolean allowsUnaryCodes) {
+        this.allowsUnaryCodes = allowsUnaryCodes;
         this.frame = frame;
         this.alphabets = alphabets;
     }
@@ -74,15 +81,15 @@ final class PlaneEncoder {
 
     private List<Block> dividePlane(int count, int[] parentStarts) {
         List<Block> blocks = new ArrayList<>();
-        int alphabetCount = 0;
+        int alphabetBytes = 0;
         for (int index = 0, start = 0; index <= parentStarts.length; index++) {
             int end = index < parentStarts.length ? parentStarts[index] : count;
-            Block block = chooseBlock(start, end, alphabetCount < MAXIMUM_ALPHABET_COUNT);
+            Block block = chooseBlock(start, end, alphabetBytes + UnaryCode.STORED_BYTES <= MAXIMUM_ALPHABET_BYTES);
             if (!blocks.isEmpty() && canExtendBlock(blocks.getLast(), block)) {
                 Block previous = blocks.removeLast();
-                block = new Block(previous.type, previous.start, end, previous.alphabet);
-            } else if (block.alphabet != null) {
-                alphabetCount++;
+                block = new Block(previous.type, previous.start, end);
+            } else if (block.code != null) {
+                alphabetBytes += block.code.description.size();
             }
             blocks.add(block);
             start = end;
@@ -94,53 +101,56 @@ final class PlaneEncoder {
         return switch (block.type) {
             case RAW_BLOCK -> next.getCostBytes() >= next.end - next.start;
             case CONSTANT_BLOCK -> next.type == CONSTANT_BLOCK && plane[block.start] == plane[next.start];
-            default -> Objects.equals(block.alphabet, next.alphabet);
+            default -> false;
         };
     }
 
     private Block chooseBlock(int start, int end, boolean allowsAlphabet) {
         if (Arrays.equals(plane, start, end - 1, plane, start + 1, end)) {
-            return new Block(CONSTANT_BLOCK, start, end, null);
+            return new Block(CONSTANT_BLOCK, start, end);
         }
-        ByteAlphabet alphabet =
-                allowsAlphabet && end - start >= MINIMUM_COMPRESSED_COUNT ? findAlphabet(start, end) : null;
-        Block raw = new Block(RAW_BLOCK, start, end, null);
-        Block compressed = alphabet == null ? raw : new Block(COMPRESSED_BLOCK, start, end, alphabet);
+        Block raw = new Block(RAW_BLOCK, start, end);
+        int[] values = allowsAlphabet && end - start >= MINIMUM_COMPRESSED_COUNT ? countValues(start, end) : new int[0];
+        ByteAlphabet alphabet = values.length == 0 ? null : ByteAlphabet.findAlphabet(values);
+        if (alphabet == null) {
+            return raw;
+        }
+        int bitLimit = (end - start) * alphabet.bitWidth() - (end - start) / VALUES_PER_SAVED_BIT;
+        HuffmanCode unary = allowsUnaryCodes ? UnaryCode.findCode(values, frequencies) : null;
+        HuffmanCode code =
+                unary != null && unary.countBits(values, frequencies) < bitLimit ? unary : alphabet.createCode();
+        Block compressed = new Block(COMPRESSED_BLOCK, start, end, code, code.countBits(values, frequencies));
         return compressed.getCostBytes() < raw.getCostBytes() ? compressed : raw;
     }
 
-    /** The range has at least two distinct bytes. Returns null if it has too many. */
-    private @Nullable ByteAlphabet findAlphabet(int start, int end) {
-        Arrays.fill(seen, (byte) 0);
+    /** Sets {@link #frequencies}. Returns the distinct bytes in ascending order, or none if there are too many. */
+    private int[] countValues(int start, int end) {
+        Arrays.fill(frequencies, 0);
         int[] values = new int[1 << ByteAlphabet.MAXIMUM_BIT_WIDTH];
         int valueCount = 0;
         for (int index = start; index < end; index++) {
             int value = plane[index] & 0xFF;
-            if (seen[value] == 0) {
+            if (frequencies[value]++ == 0) {
                 if (valueCount == values.length) {
-                    return null;
+                    return new int[0];
                 }
-                seen[value] = 1;
                 values[valueCount++] = value;
             }
         }
         Arrays.sort(values, 0, valueCount);
-        return ByteAlphabet.findAlphabet(Arrays.copyOf(values, valueCount));
+        return Arrays.copyOf(values, valueCount);
     }
 
     /** Returns the size for the block's header. */
     private int writeContents(Block block) {
         int count = block.end - block.start;
-        if (block.alphabet == null) {
+        if (block.code == null) {
             frame.write(plane, block.start, block.type == RAW_BLOCK ? count : 1);
             return count;
         }
-        for (int index = 0; index < count; index++) {
-            literals[index] = plane[block.start + index] & 0xFF;
-        }
         int offset = frame.size();
-        HuffmanLiterals.encodeBlock(literals, count, block.alphabet, frame);
-        block.alphabet.writeTo(alphabets);
+        HuffmanLiterals.encodeBlock(plane, block.start, count, block.code, frame);
+        alphabets.writeBytes(block.code.description.toByteArray());
         return frame.size() - offset;
     }
 }

@@ -115,6 +115,11 @@ public final class SplitPageDecoder {
     /** Returns the value count. The bytes that unpacking overwrites before {@code offset} are saved at {@code freeOffset}. */
     private int decodeLiterals(int position, int size, int offset, int freeOffset) {
         int count = HuffmanLiterals.getValueCount(bytes, position);
+        if (bytes[alphabetOffset] == UnaryCode.MARKER) {
+            HuffmanLiterals.decodeUnaryBlock(bytes, position, position + size, alphabetOffset, offset);
+            alphabetOffset += UnaryCode.STORED_BYTES;
+            return count;
+        }
         ByteAlphabet alphabet = ByteAlphabet.parse(bytes, alphabetOffset);
         alphabetOffset += ByteAlphabet.STORED_BYTES;
         System.arraycopy(bytes, offset - LittleEndian.PADDING, bytes, freeOffset, LittleEndian.PADDING);

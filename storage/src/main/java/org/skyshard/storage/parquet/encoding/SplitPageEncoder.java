@@ -27,11 +27,12 @@ public final class SplitPageEncoder {
     public final ByteSink alphabets = new ByteSink();
 
     public final ByteSink frame = new ByteSink();
-    private final PlaneEncoder planeEncoder = new PlaneEncoder(frame, alphabets);
+    private final PlaneEncoder planeEncoder;
     private final boolean allowsRepetitivePlanes;
 
     /** With {@code allowsRepetitivePlanes}, the last planes become {@link RepetitivePlanes} if that halves them. */
-    public SplitPageEncoder(boolean allowsRepetitivePlanes) {
+    public SplitPageEncoder(boolean allowsRepetitivePlanes, boolean allowsUnaryCodes) {
+        planeEncoder = new PlaneEncoder(frame, alphabets, allowsUnaryCodes);
         this.allowsRepetitivePlanes = allowsRepetitivePlanes;
     }
 

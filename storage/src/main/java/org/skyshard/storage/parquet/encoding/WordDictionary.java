@@ -103,6 +103,17 @@ public final class WordDictionary {
         return true;
     }
 
+    /** Moves each entry to its index in the permutation {@code ranks}, and updates the first {@code count} codes. */
+    public void reorderEntries(char[] ranks, int count) {
+        long[] previousEntries = Arrays.copyOf(entries, size);
+        for (int code = 0; code < size; code++) {
+            entries[ranks[code]] = previousEntries[code];
+        }
+        for (int index = 0; index < count; index++) {
+            codes[index] = ranks[(int) codes[index]];
+        }
+    }
+
     public int getSize() {
         return size;
     }

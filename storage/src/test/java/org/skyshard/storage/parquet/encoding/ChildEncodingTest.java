@@ -42,15 +42,25 @@ class ChildEncodingTest {
             new ColumnSchema("flags", DataType.INTEGER));
 
     @ParameterizedTest
-    @CsvSource({"2000, 16, 4.9", "2000, 1, 4.9", "100, 1, 5.3", "3, 16, 7.6"})
+    @CsvSource({
+        "2000, 16, true, 4.9",
+        "2000, 1, true, 4.9",
+        "2000, 1, false, 4.9",
+        "100, 1, false, 5.3",
+        "3, 16, false, 7.6"
+    })
     void storesLightCurvesExactlyAndCompactly(
-            int maximumChildCount, int visitStride, double maximumPositionBytes, @TempDir Path directory)
+            int maximumChildCount,
+            int visitStride,
+            boolean isOrdered,
+            double maximumPositionBytes,
+            @TempDir Path directory)
             throws Exception {
         Random random = new Random(visitStride);
         int[] offsets = IntStream.iterate(
                         0, row -> row < ROW_COUNT - 50, row -> row + random.nextInt(maximumChildCount))
                 .toArray();
-        Batch rows = generateRows(offsets, visitStride, random);
+        Batch rows = generateRows(offsets, visitStride, isOrdered, random);
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         ParquetWriter writer =
                 new ParquetWriter(output, COLUMNS, Map.of(), new ParquetWriter.Layout(4096, 800_000, true));
@@ -80,6 +90,8 @@ class ChildEncodingTest {
                 .isSameAs(times.readCodes(9000, 1).entries());
         assertThat(times.readCodes(0, ROW_COUNT)).isNull();
         for (int page = 0; page < pages.getPageCount(); page++) {
+            assertThat(pages.getPage(0, page).encoding() == PageEntry.CODE_BITMAPS)
+                    .isEqualTo(isOrdered);
             long visitOffset = pages.getPage(0, page).offset();
             assertThat(pages.getPage(1, page).offset()).isEqualTo(visitOffset);
             assertThat(pages.getPage(2, page).offset() == visitOffset).isEqualTo(pages.findRowGroup(page) == 0);
@@ -89,15 +101,20 @@ class ChildEncodingTest {
         assertThat((double) entry.getColumns(7).getByteCount() / ROW_COUNT).isLessThan(0.5);
     }
 
-    private static Batch generateRows(int[] offsets, int visitStride, Random random) {
+    private static Batch generateRows(int[] offsets, int visitStride, boolean isOrdered, Random random) {
         BatchBuilder rows =
                 new BatchBuilder(COLUMNS.stream().map(ColumnSchema::type).toList());
         for (int parent = 0; parent < offsets.length; parent++) {
             double ra = random.nextDouble(200, 201);
             double flux = Math.exp(random.nextDouble(12));
+            int epoch = 0;
             while (rows.getRowCount() < (parent + 1 < offsets.length ? offsets[parent + 1] : ROW_COUNT)) {
-                // A third of the IDs in the range never occur.
-                int visit = random.nextInt(600) * 3 / 2 * visitStride;
+                // The order is not that of the IDs, and a few rows violate it. A third of the IDs never occur.
+                epoch += 1 + random.nextInt(5) / 4;
+                int visit = (isOrdered && random.nextInt(2000) > 0 ? epoch * 7 % 2500 : random.nextInt(600))
+                        * 3
+                        / 2
+                        * visitStride;
                 rows.appendObjects(
                         visit,
                         60_000 + visit / 7.0,

@@ -17,12 +17,14 @@ class SplitPageTest {
 
     @Test
     void zstandardAndOurDecoderReadRandomPlanes() {
-        SplitPageEncoder[] encoders = {new SplitPageEncoder(false), new SplitPageEncoder(true)};
+        SplitPageEncoder[] encoders = {
+            new SplitPageEncoder(false, true), new SplitPageEncoder(true, true), new SplitPageEncoder(true, false)
+        };
         Set<Integer> bitWidths = new HashSet<>();
         for (int attempt = 0; attempt < 3000; attempt++) {
             int count = attempt < 300 ? attempt : random.nextInt(256, attempt % 50 == 0 ? 8193 : 700);
             int width = random.nextBoolean() ? 4 : 8;
-            SplitPageEncoder encoder = encoders[random.nextInt(2)];
+            SplitPageEncoder encoder = encoders[random.nextInt(encoders.length)];
             int meanChildCount = 1 << random.nextInt(14);
             int[] parentStarts = IntStream.range(1, count)
                     .filter(_ -> random.nextInt(meanChildCount) == 0)
@@ -35,12 +37,16 @@ class SplitPageTest {
                 int[] values = drawByteValues();
                 int runLength = random.nextBoolean() ? 1 : random.nextInt(1, 2 << random.nextInt(10));
                 long value = values[0];
+                boolean isGeometric = random.nextBoolean();
                 for (int index = 0; index < count; index++) {
                     if (meanChildCount > 8 && Arrays.binarySearch(parentStarts, index) >= 0) {
                         values = drawByteValues();
                         value = values[0];
                     }
-                    value = random.nextInt(runLength) == 0 ? values[random.nextInt(values.length)] : value;
+                    int rank = isGeometric
+                            ? Integer.numberOfTrailingZeros(random.nextInt()) % values.length
+                            : random.nextInt(values.length);
+                    value = random.nextInt(runLength) == 0 ? values[rank] : value;
                     words[3 + index] |= value << 8 * plane;
                     split[4 + plane * count + index] = (byte) value;
                 }
@@ -55,14 +61,14 @@ class SplitPageTest {
                         ByteAlphabet.parse(encoder.alphabets.getArray(), 1).bitWidth());
             }
         }
-        assertThat(bitWidths).containsExactlyInAnyOrder(1, 2, 3, 4, 5, 6);
+        assertThat(bitWidths).containsExactlyInAnyOrder(UnaryCode.MARKER, 1, 2, 3, 4, 5, 6);
     }
 
     @Test
     void compressesLeadingBytesThatRepeat() {
         long[] words = new long[4096];
         Arrays.setAll(words, index -> index / 50 * 0x9E3779L << 40 | random.nextLong() >>> 24);
-        SplitPageEncoder encoder = new SplitPageEncoder(true);
+        SplitPageEncoder encoder = new SplitPageEncoder(true, false);
         encoder.encodePage(new ByteSink(), words, 0, words.length, Long.BYTES, new int[0]);
         assertThat((double) encoder.frame.size() / words.length).isBetween(5.0, 5.25);
     }

@@ -1,0 +1,77 @@
+package org.skyshard.storage.parquet.encoding;
+
+import static org.skyshard.storage.parquet.encoding.DecodeKernels.INTS;
+import static org.skyshard.storage.parquet.encoding.DecodeKernels.VECTORIZED;
+
+import jdk.incubator.vector.IntVector;
+
+/**
+ * Encodes dictionary codes as ascending runs: the first code and the byte count as varints, then a bitmap of the codes from
+ * the first on. Parquet has no such encoding, so only the page directory lists these pages.
+ */
+public final class CodeBitmaps {
+    /** A larger gap takes more bits than the header of a new run. */
+    private static final int MAXIMUM_GAP = 40;
+
+    /** For each byte, eight elements that start with the indexes of its set bits. */
+    private static final int[] BIT_INDEXES = createBitIndexes();
+
+    private CodeBitmaps() {}
+
+    public static void encodePage(char[] codes, int from, int to, ByteSink output) {
+        for (int start = from, end; start < to; start = end) {
+            end = start + 1;
+            while (end < to && codes[end] > codes[end - 1] && codes[end] - codes[end - 1] <= MAXIMUM_GAP) {
+                end++;
+            }
+            byte[] bitmap = new byte[(codes[end - 1] - codes[start]) / Byte.SIZE + 1];
+            for (int index = start; index < end; index++) {
+                int bit = codes[index] - codes[start];
+                bitmap[bit >>> 3] |= (byte) (1 << (bit & 7));
+            }
+            output.writeVarint(codes[start]);
+            output.writeVarint(bitmap.length);
+            output.writeBytes(bitmap);
+        }
+    }
+
+    /** {@code codes} needs {@link LittleEndian#PADDING} spare elements. */
+    public static void decodePage(byte[] page, int count, int[] codes) {
+        ByteCursor cursor = new ByteCursor(page, 0);
+        for (int decodedCount = 0; decodedCount < count; ) {
+            int firstCode = (int) cursor.readVarint();
+            int byteCount = (int) cursor.readVarint();
+            decodedCount = decodeRun(page, cursor.skip(byteCount), byteCount, firstCode, codes, decodedCount);
+        }
+    }
+
+    /** Returns the index after the last code. */
+    private static int decodeRun(byte[] page, int offset, int byteCount, int firstCode, int[] codes, int start) {
+        int end = start;
+        for (int index = 0; index < byteCount; index++) {
+            int bits = page[offset + index] & 0xFF;
+            int base = firstCode + index * Byte.SIZE;
+            if (VECTORIZED) {
+                IntVector.fromArray(INTS, BIT_INDEXES, bits * Byte.SIZE)
+                        .add(base)
+                        .intoArray(codes, end);
+            } else {
+                for (int lane = 0; lane < Byte.SIZE; lane++) {
+                    codes[end + lane] = BIT_INDEXES[bits * Byte.SIZE + lane] + base;
+                }
+            }
+            end += Integer.bitCount(bits);
+        }
+        return end;
+    }
+
+    private static int[] createBitIndexes() {
+        int[] indexes = new int[256 * Byte.SIZE + INTS.length()];
+        for (int bits = 0; bits < 256; bits++) {
+            for (int remaining = bits, lane = 0; remaining != 0; remaining &= remaining - 1, lane++) {
+                indexes[bits * Byte.SIZE + lane] = Integer.numberOfTrailingZeros(remaining);
+            }
+        }
+        return indexes;
+    }
+}
