@@ -75,8 +75,11 @@ public final class CoordinatorNode implements AutoCloseable {
                     throw new IllegalStateException("a coordinator holds no chunks");
                 });
         this.taskService = new TaskService(localExecutor);
-        this.preparer =
-                new QueryPreparer(runtime.getConfiguration(), runtime.getMembership(), runtime.getReleaseCatalog());
+        this.preparer = new QueryPreparer(
+                runtime.getConfiguration(),
+                runtime.getCounters(),
+                runtime.getMembership(),
+                runtime.getReleaseCatalog());
         QueryRunner runner = new QueryRunner(
                 runtime.getConfiguration(),
                 runtime.getCounters(),

@@ -52,7 +52,10 @@ public final class Planner {
 
     /** Plans one statement. Throws {@link SkyshardException} for invalid SQL. */
     public PlannedQuery plan(String sql, PlanningContext context) {
-        QueryText text = new QueryText(sql);
+        return plan(new QueryText(sql), context);
+    }
+
+    public PlannedQuery plan(QueryText text, PlanningContext context) {
         try {
             TableChange tableChange = TableStatement.extractChange(text);
             if (tableChange != null

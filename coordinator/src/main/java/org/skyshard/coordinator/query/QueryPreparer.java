@@ -6,8 +6,10 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseCatalog;
@@ -20,6 +22,8 @@ import org.skyshard.plan.Stage;
 import org.skyshard.planner.Planner;
 import org.skyshard.planner.api.PlannedQuery;
 import org.skyshard.planner.api.PlannerOptions;
+import org.skyshard.planner.api.PlanningContext;
+import org.skyshard.planner.cache.PlanCache;
 import org.skyshard.planner.syntax.QueryText;
 
 /** Plans queries against the cluster's releases. Thread-safe. */
@@ -37,10 +41,12 @@ public final class QueryPreparer {
     private final Membership membership;
     private final ReleaseCatalog catalog;
     private final Planner planner;
+    private final PlanCache planCache;
     private final TapSchemaCache tapSchema;
     private volatile @Nullable UserTables userTables;
 
-    public QueryPreparer(NodeConfiguration configuration, Membership membership, ReleaseCatalog catalog) {
+    public QueryPreparer(
+            NodeConfiguration configuration, Counters counters, Membership membership, ReleaseCatalog catalog) {
         this.membership = membership;
         this.catalog = catalog;
         planningThreads = new PlanningThreads(Math.clamp(
@@ -51,6 +57,7 @@ public final class QueryPreparer {
         tapSchema = new TapSchemaCache(catalog);
         planner = new Planner(
                 PlannerOptions.scaleTo(configuration.settings().getValue(NodeSettings.PLANNER_EXCHANGE_BYTES)));
+        planCache = new PlanCache(planner, configuration.memoryBytes() / 32, counters.getCounter("plan_cache_hits"));
     }
 
     /** Call this before the first query. The tables are results of jobs, which in turn need this preparer. */
@@ -74,7 +81,9 @@ public final class QueryPreparer {
             QueryRegistry.Registration registration)
             throws InterruptedException {
         if (request.sql().length() <= MAXIMUM_SHORT_TEXT_LENGTH) {
-            return planQuery(request, queryId, earlierVersions);
+            // Every attempt of a job needs the same plan, whatever its coordinator has cached.
+            return planQuery(
+                    request, queryId, earlierVersions, registration.isJob() ? planner::plan : planCache::planQuery);
         }
         PlanningThreads threads =
                 request.sql().length() <= MAXIMUM_MEDIUM_TEXT_LENGTH ? mediumTextThreads : planningThreads;
@@ -83,7 +92,7 @@ public final class QueryPreparer {
                     request.user(),
                     (double) estimateTokenCount(request.sql()) / (double) QueryText.MAXIMUM_TOKEN_COUNT,
                     registration.getTimeLimit(),
-                    () -> planQuery(request, queryId, earlierVersions),
+                    () -> planQuery(request, queryId, earlierVersions, planner::plan),
                     PreparedQuery::close);
         } catch (TimeoutException _) {
             throw registration.createTimeLimitError();
@@ -97,11 +106,15 @@ public final class QueryPreparer {
         return 2L * CharMatcher.anyOf(",()").countIn(sql);
     }
 
-    private PreparedQuery planQuery(QueryRequest request, String queryId, PinnedVersions earlierVersions) {
+    private PreparedQuery planQuery(
+            QueryRequest request,
+            String queryId,
+            PinnedVersions earlierVersions,
+            BiFunction<String, PlanningContext, PlannedQuery> planning) {
         QueryContext context = new QueryContext(
                 membership, catalog, tapSchema, getUserTables(), request, queryId, earlierVersions, new QuerySources());
         try {
-            PlannedQuery planned = planner.plan(request.sql(), context);
+            PlannedQuery planned = planning.apply(request.sql(), context);
             if (planned.tableChange() != null) {
                 request.role().checkPersonalTables();
             }

@@ -25,6 +25,7 @@ import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.ParameterTrace;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Simplifier;
@@ -348,8 +349,9 @@ final class GeometryBinder {
             throw new InvalidCallException(name + " takes " + expected + ", not " + count + " number(s)");
         }
         for (int index = 1; index < (name.equals("POLYGON") ? count : 2); index += 2) {
-            double dec = Constant.getNumber(numbers.get(index));
-            if (Math.abs(dec) > 90) {
+            if (ParameterTrace.evaluateGuarded(
+                    numbers.get(index), value -> Math.abs(Constant.getNumber(value)) > 90, Boolean::equals)) {
+                double dec = Constant.getNumber(numbers.get(index));
                 throw new InvalidCallException(name + " has declination " + dec + ", which is outside [-90, 90]");
             }
         }

@@ -9,6 +9,7 @@ import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.ParameterTrace;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
@@ -70,7 +71,17 @@ public final class Estimator {
     }
 
     /** Estimates the fraction of the relation's rows, or of a join's pairs, for which the condition is TRUE. */
+    @SuppressWarnings("ReferenceEquality")
     public double estimateSelectivity(Relation relation, Scalar condition) {
+        // A cached plan is correct for any selectivity, but efficient only near the one that it was chosen for.
+        // Other threads evaluate copies of the condition, and must not share this estimator.
+        return ParameterTrace.evaluateGuarded(
+                condition,
+                term -> (term == condition ? this : new Estimator()).computeSelectivity(relation, term),
+                (planned, actual) -> actual <= 4 * planned && actual >= planned / 16);
+    }
+
+    private double computeSelectivity(Relation relation, Scalar condition) {
         if (!(condition instanceof Call call)) {
             return condition.equals(Constant.TRUE) ? 1 : DEFAULT_SELECTIVITY;
         }

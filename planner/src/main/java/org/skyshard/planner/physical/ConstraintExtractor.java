@@ -26,6 +26,7 @@ import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Comparisons;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.ExpressionCodec;
+import org.skyshard.planner.scalar.ParameterTrace;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
@@ -43,6 +44,13 @@ final class ConstraintExtractor {
     }
 
     List<ScanConstraint> extract(Scalar condition) {
+        return ParameterTrace.deriveReplaceable(
+                condition,
+                this::extractConstraints,
+                constraint -> List.of(constraint.getTable(), constraint.getKindCase()));
+    }
+
+    private List<ScanConstraint> extractConstraints(Scalar condition) {
         List<ScanConstraint> constraints = new ArrayList<>();
         Map<Distribution.StoredColumn, ColumnRange> ranges = new LinkedHashMap<>();
         for (Scalar conjunct : Scalars.getConjuncts(condition)) {
@@ -97,6 +105,9 @@ final class ConstraintExtractor {
                     .filter(cones -> cones.stream().allMatch(Optional::isPresent))
                     .ifPresent(cones -> constraints.add(createRegions(
                             position, cones.stream().map(Optional::orElseThrow).toList())));
+        }
+        if (!constraints.isEmpty()) {
+            ParameterTrace.fixAllParameters();
         }
         return constraints;
     }
@@ -173,11 +184,11 @@ final class ConstraintExtractor {
     /** A disjunction has a constraint only if each disjunct has one of the same kind on the same table. */
     private void addUnions(List<Scalar> disjuncts, List<ScanConstraint> constraints) {
         List<ScanConstraint.Builder> unions = new ArrayList<>();
-        extract(disjuncts.getFirst()).stream()
+        extractConstraints(disjuncts.getFirst()).stream()
                 .filter(constraint -> constraint.hasIds() || constraint.hasOwnIds() || constraint.hasRegions())
                 .forEach(constraint -> unions.add(constraint.toBuilder()));
         for (int index = 1; index < disjuncts.size() && !unions.isEmpty(); index++) {
-            List<ScanConstraint> alternatives = extract(disjuncts.get(index));
+            List<ScanConstraint> alternatives = extractConstraints(disjuncts.get(index));
             unions.removeIf(union -> {
                 Optional<ScanConstraint> match = alternatives.stream()
                         .filter(other ->

@@ -73,7 +73,7 @@ record Fragment(PlanNode node, List<Column> columns, Distribution distribution) 
     }
 
     Fragment filter(Scalar condition) {
-        Filter.Builder filter = Filter.newBuilder().setCondition(ExpressionCodec.encode(condition, columns));
+        Filter.Builder filter = Filter.newBuilder().setCondition(ExpressionCodec.encodeReplaceable(condition, columns));
         return create(
                 createParent().setFilter(filter),
                 columns,
@@ -95,7 +95,7 @@ record Fragment(PlanNode node, List<Column> columns, Distribution distribution) 
             project.addExpressions(
                     merges
                             ? node.getProject().getExpressions(getIndex((Column) value))
-                            : ExpressionCodec.encode(value, columns));
+                            : ExpressionCodec.encodeReplaceable(value, columns));
         }
         PlanNode.Builder parent = PlanNode.newBuilder().addInputs(merges ? node.getInputs(0) : node);
         return create(parent.setProject(project), outputs, distribution.project(assignments));

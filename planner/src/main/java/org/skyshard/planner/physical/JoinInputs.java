@@ -140,7 +140,7 @@ record JoinInputs(Relation.Join join, JoinCondition condition, List<Fragment> le
     }
 
     private static Expression encodeCondition(List<Scalar> conjuncts, Fragment leftInput, Fragment rightInput) {
-        return ExpressionCodec.encode(
+        return ExpressionCodec.encodeReplaceable(
                 Scalars.conjoin(conjuncts), Relations.concatenate(leftInput.columns(), rightInput.columns()));
     }
 

@@ -1,5 +1,6 @@
 package org.skyshard.planner.scalar;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.ValueType;
 
@@ -31,9 +32,47 @@ public record Constant(ValueType type, @Nullable Object value) implements Scalar
 
     /** Returns the value of a numeric constant, or NaN for NULL and for any other expression. */
     public static double getNumber(Scalar scalar) {
-        return scalar instanceof Constant constant && constant.value instanceof Number number
+        return scalar instanceof Constant constant && constant.value() instanceof Number number
                 ? number.doubleValue()
                 : Double.NaN;
+    }
+
+    /** Reading a number makes a cached plan valid for that number only; see {@link ParameterTrace}. */
+    @Override
+    public @Nullable Object value() {
+        if (value instanceof Number) {
+            ParameterTrace.recordRead(this, value);
+        }
+        return value;
+    }
+
+    @Nullable
+    Object peekValue() {
+        return value;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Constant constant
+                && type == constant.type
+                && Objects.equals(getComparedValue(), constant.getComparedValue());
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * type.hashCode() + Objects.hashCode(getComparedValue());
+    }
+
+    @Override
+    public String toString() {
+        return type + " " + value();
+    }
+
+    private @Nullable Object getComparedValue() {
+        if (value instanceof Number) {
+            ParameterTrace.recordComparison(this, value);
+        }
+        return value;
     }
 
     public boolean isNull() {

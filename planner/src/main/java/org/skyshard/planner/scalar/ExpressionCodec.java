@@ -27,6 +27,11 @@ public final class ExpressionCodec {
         return expression.build();
     }
 
+    /** As {@link #encode}, for an expression of the plan that the planner never reads again. A cached plan can replace its literals. */
+    public static Expression encodeReplaceable(Scalar scalar, List<Column> inputColumns) {
+        return ParameterTrace.runEncoding(() -> encode(scalar, inputColumns));
+    }
+
     public static int getIndex(Column column, List<Column> columns) {
         int index = columns.indexOf(column);
         if (index < 0) {

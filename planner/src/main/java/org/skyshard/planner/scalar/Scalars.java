@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +23,21 @@ public final class Scalars {
         if (value.type() == Types.NULL) {
             return Constant.createNull(type);
         }
-        if (value instanceof Constant(ValueType source, Number number) && Types.isWidening(source, type)) {
-            return switch (type) {
-                case DOUBLE -> Constant.of(number.doubleValue());
-                case DECIMAL -> new Constant(type, BigInteger.valueOf(number.longValue()));
-                default -> new Constant(type, number);
-            };
+        if (value instanceof Constant constant
+                && constant.peekValue() instanceof Number
+                && Types.isWidening(value.type(), type)) {
+            return ParameterTrace.deriveConstant(
+                    value, source -> widenNumber((Number) Objects.requireNonNull(((Constant) source).value()), type));
         }
         return Call.of(Function.CAST, type, value);
+    }
+
+    private static Constant widenNumber(Number number, ValueType type) {
+        return switch (type) {
+            case DOUBLE -> Constant.of(number.doubleValue());
+            case DECIMAL -> new Constant(type, BigInteger.valueOf(number.longValue()));
+            default -> new Constant(type, number);
+        };
     }
 
     public static Scalar createPredicate(Function function, Scalar... arguments) {

@@ -37,8 +37,7 @@ public final class Simplifier {
             allConstant &= argument instanceof Constant;
         }
         if (allConstant) {
-            Expression folded = ConstantFolder.fold(ExpressionCodec.encode(call, List.of()));
-            return folded.hasLiteral() ? ExpressionCodec.decodeLiteral(folded.getLiteral(), call.type()) : call;
+            return ParameterTrace.deriveConstant(call, Simplifier::foldCall);
         }
         return switch (function) {
             case NOT -> simplifyNegation(call.getArgument(0));
@@ -58,6 +57,11 @@ public final class Simplifier {
             }
             default -> call;
         };
+    }
+
+    private static Scalar foldCall(Scalar call) {
+        Expression folded = ConstantFolder.fold(ExpressionCodec.encode(call, List.of()));
+        return folded.hasLiteral() ? ExpressionCodec.decodeLiteral(folded.getLiteral(), call.type()) : call;
     }
 
     private static Scalar simplifyNegation(Scalar operand) {

@@ -16,10 +16,13 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.UNSIGNED
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -44,6 +47,8 @@ public final class QueryText {
     /** Ends with EOF; has no comments or trailing semicolons. */
     private final List<Token> tokens = new ArrayList<>();
 
+    private final BitSet readTokenNumbers = new BitSet();
+
     public QueryText(String sql) {
         QueryLimits.LENGTH.check(sql.length());
         // The lexer needs a line end after "--".
@@ -59,11 +64,37 @@ public final class QueryText {
 
     /** Returns the value of a numeric literal of the syntax tree. */
     public BigDecimal getNumber(SqlNumericLiteral literal) {
-        return getNumber(literal.getValueAs(BigDecimal.class).intValue());
+        return getNumber(getTokenNumber(literal));
+    }
+
+    public static int getTokenNumber(SqlNumericLiteral literal) {
+        return literal.getValueAs(BigDecimal.class).intValue();
+    }
+
+    /** Returns the text of each number by its token number. */
+    public SortedMap<Integer, String> getNumberImages() {
+        SortedMap<Integer, String> images = new TreeMap<>();
+        for (int number = 1; number <= tokens.size(); number++) {
+            if (isNumber(getToken(number))) {
+                images.put(number, getToken(number).image);
+            }
+        }
+        return images;
+    }
+
+    /** Returns whether planning has depended on a number's text other than through {@link #peekNumber}. */
+    public boolean wasRead(int tokenNumber) {
+        return readTokenNumbers.get(tokenNumber);
     }
 
     /** Returns the number that a token number stands for, negated if that is negative. Token 0 is an implicit 1. */
     public BigDecimal getNumber(int tokenNumber) {
+        readTokenNumbers.set(Math.abs(tokenNumber));
+        return peekNumber(tokenNumber);
+    }
+
+    /** As {@link #getNumber(int)}, for a caller that itself records how a plan depends on the number. */
+    public BigDecimal peekNumber(int tokenNumber) {
         if (tokenNumber == 0) {
             return BigDecimal.ONE;
         }
@@ -192,6 +223,7 @@ public final class QueryText {
         int depth = 0;
         for (int number = first; number < tokens.size() && (depth >= 0 || number <= last); number++) {
             Token token = getToken(number);
+            readTokenNumbers.set(number);
             depth += token.kind == LPAREN ? 1 : token.kind == RPAREN ? -1 : 0;
             String lowerCase = token.image.toLowerCase(Locale.ROOT);
             boolean ignoresCase =

@@ -94,7 +94,9 @@ public final class Coercions {
         Call cast = Scalars.matchCall(value, Function.CAST);
         return cast != null
                 ? isNanLiteral(cast.getArgument(0))
-                : value instanceof Constant(var _, String text) && text.strip().equalsIgnoreCase("NaN");
+                : value.type() == ValueType.VARCHAR
+                        && value instanceof Constant(var _, String text)
+                        && text.strip().equalsIgnoreCase("NaN");
     }
 
     /** As {@link #compare}, for the operations in which a NaN literal means NULL. */

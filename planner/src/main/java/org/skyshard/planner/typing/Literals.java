@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.ParameterTrace;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Simplifier;
@@ -30,7 +31,7 @@ public final class Literals {
 
     public static Scalar bindLiteral(QueryText text, SqlLiteral literal) {
         if (literal instanceof SqlNumericLiteral number) {
-            return bindNumber(text.getNumber(number), number.isExact());
+            return ParameterTrace.bindNumber(text, number, value -> bindNumber(value, number.isExact()));
         }
         if (literal instanceof SqlUnknownLiteral timestamp) {
             Scalar value = Coercions.convertLiteral(Constant.of(timestamp.getValue()), ValueType.TIMESTAMP);

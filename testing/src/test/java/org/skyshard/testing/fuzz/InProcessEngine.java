@@ -3,14 +3,19 @@ package org.skyshard.testing.fuzz;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.planner.InMemoryRelease;
+import org.skyshard.planner.NumberMutator;
 import org.skyshard.planner.PlanRunner;
 import org.skyshard.planner.Planner;
 import org.skyshard.planner.SharedPlanRunner;
 import org.skyshard.planner.api.PlannerOptions;
+import org.skyshard.planner.api.PlanningContext;
+import org.skyshard.planner.cache.PlanCache;
 
 /** The planner and executor without a cluster. Each query gets its own thresholds, slices, flushes and memory limit. */
 final class InProcessEngine implements FuzzEngine {
@@ -53,10 +58,18 @@ final class InProcessEngine implements FuzzEngine {
     private QueryPlan planQuery(String sql, SplittableRandom random) {
         Planner planner =
                 new Planner(PlannerOptions.scaleTo(EXCHANGE_BYTES.get(random.nextInt(EXCHANGE_BYTES.size()))));
-        return planner.plan(
-                        uploadsTargets ? FuzzCatalog.referToUploadedTargets(sql) : sql,
-                        release.createPlanningContext(1 + random.nextInt(3), sql.hashCode() % 2 == 0))
-                .plan();
+        String statement = uploadsTargets ? FuzzCatalog.referToUploadedTargets(sql) : sql;
+        PlanningContext context = release.createPlanningContext(1 + random.nextInt(3), sql.hashCode() % 2 == 0);
+        PlanCache cache = new PlanCache(planner, 1 << 28, new LongAdder());
+        String similarStatement = NumberMutator.mutateNumbers(statement, new SplittableRandom(sql.hashCode()));
+        try {
+            // The second planning stores a template, which the statement then uses if it is valid for it.
+            var _ = cache.planQuery(similarStatement, context);
+            var _ = cache.planQuery(similarStatement, context);
+        } catch (SkyshardException _) {
+            // The mutation has made the statement invalid.
+        }
+        return cache.planQuery(statement, context).plan();
     }
 
     private InMemoryRelease.Table convertTable(FuzzCatalog.Table table, List<String> orderColumns) {

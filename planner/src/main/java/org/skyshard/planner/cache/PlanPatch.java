@@ -1,0 +1,60 @@
+package org.skyshard.planner.cache;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.executor.expression.Literals;
+import org.skyshard.plan.Literal;
+import org.skyshard.plan.ScanConstraint;
+
+/** Copies a message of a plan with some literals and constraints replaced. It shares all other parts with the original. */
+interface PlanPatch {
+    /** The keys of {@code replacements} are the Long or Double values of literals, and constraints. */
+    Message applyReplacements(Map<Object, Object> replacements);
+
+    /** {@code index} is ignored unless the field is repeated. */
+    record FieldPatch(FieldDescriptor field, int index, PlanPatch patch) {}
+
+    /** Returns null if the message has none of the keys. */
+    static @Nullable PlanPatch createPatch(Message message, Set<Object> keys) {
+        if (message instanceof ScanConstraint) {
+            return keys.contains(message)
+                    ? replacements -> (Message) Objects.requireNonNull(replacements.get(message))
+                    : null;
+        } else if (message instanceof Literal literal) {
+            Object key = literal.hasLongValue()
+                    ? (Object) literal.getLongValue()
+                    : literal.hasDoubleValue() ? (Object) literal.getDoubleValue() : literal;
+            return keys.contains(key) ? replacements -> Literals.toLiteral(replacements.get(key)) : null;
+        }
+        List<FieldPatch> patches = new ArrayList<>();
+        message.getAllFields().forEach((field, value) -> {
+            List<?> elements = value instanceof List<?> list ? list : List.of(value);
+            for (int index = 0; index < elements.size() && elements.get(index) instanceof Message element; index++) {
+                PlanPatch patch = createPatch(element, keys);
+                if (patch != null) {
+                    patches.add(new FieldPatch(field, index, patch));
+                }
+            }
+        });
+        return patches.isEmpty() ? null : replacements -> patchFields(message, patches, replacements);
+    }
+
+    private static Message patchFields(Message message, List<FieldPatch> patches, Map<Object, Object> replacements) {
+        Message.Builder builder = message.toBuilder();
+        for (FieldPatch patch : patches) {
+            Message value = patch.patch().applyReplacements(replacements);
+            if (patch.field().isRepeated()) {
+                builder.setRepeatedField(patch.field(), patch.index(), value);
+            } else {
+                builder.setField(patch.field(), value);
+            }
+        }
+        return builder.build();
+    }
+}
