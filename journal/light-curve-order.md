@@ -33,7 +33,7 @@ of the 20 million detections, with the scan's filter and its share of decoding. 
 | the 80 detection and join scans of `main` and `science` | 0.92 |
 | these 80 at 50 rows for each object | 0.99 |
 
-Only the last row includes the merge pass.
+Of this table, only the last row includes the merge pass.
 
 ## Decisions
 - **Runs come from the data, not from a plan property.** `ValueRuns` compares adjacent codes with `Arrays.mismatch`, at 0.3 ns a row, once for all scans that share the column, and gives
@@ -43,3 +43,9 @@ Only the last row includes the merge pass.
   would cover all rows, and each scan would still filter it, so by estimate it pays only when the selectivities of such scans sum to over 1.5. Of the 80, one needs a merge. It was not built.
 - **That merge is the price of `order_by`.** The LEAD over all bands costs 3.3 ns on a release in time order, and about 7 in band order.
 - A rank limit is a field of the window and the filter stays, so a worker that ignores the field returns the same rows.
+
+## Other checks, and what failed
+- With `-XX:UseAVX=2`, the 18 scans took 0.62 of their time.
+- With parents of up to 22,405 rows and all 80 scans in one pass, no sample fell in `scanLargeParent`, so each parent stayed in one batch.
+- At 50 rows for each object, six window and band scans together took 1.02, and LEAD over all bands 1.05, in two runs. Partitioning only segments of over 640 rows did not change that.
+- Evaluating the argument of an aggregate with `FILTER (WHERE band = ...)` only at the filter's rows gained nothing (7.5 and 7.4 ns), and was dropped.
