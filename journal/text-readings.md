@@ -28,17 +28,47 @@ Some files got a title as well. These files also guided the rules.
 | ranking, with a title | 2,094 | 1,134 | 479 | 481 |
 | agreement, with a title | 2,094 | 1,983 | 100 | 11 |
 
-Most remaining refusals are astropy's `fixed_width` with an unquoted `|` in a value, and `commented_header` without numbers or with a second comment of as many words.
+Most refusals were astropy's `fixed_width` with an unquoted `|` in a value, and `commented_header` without numbers or with a second comment of as many words.
 
 `TextTablePropertyTest` imitates 23 layouts. Its first run misread 63 of 20,000 files and refused 317 ordinary ones. Later runs of 100,000
 unseen seeds misread 4, 2 (in 200,000), 4, 0 and 1. Each of those was corrected, so unseen seeds probably still give about one. About 94.8% of the files load without options,
 4.5% with options that the error suggests, and 0.7% are refused without a suggestion that works.
 
+## A second corpus
+Other names, values and titles were written by astropy, pandas, R and STILTS, and in imitations of Excel, VizieR, SIMBAD and SkyServer. A third had no file name.
+The first 8,097 files gave 198 misreads and 311 refusals:
+
+| cause | correction |
+| --- | --- |
+| SIMBAD's header starts with `#`, VizieR's ASCII wraps its names, and both may end in a rule. | `KnownLayouts` reads them as themselves. Rules under a header's rule are skipped. |
+| TOPCAT's `\#` was kept, and so was every escape in a file of one column. | Its padding identifies the format. |
+| A title such as `Night 3, Keck` has a field for each column. | A header is spaced like its rows, so this is ambiguous. |
+| SkyServer's `#Table1` was a possible header, and `#Table2` was appended to the first table. | The first is ignored, and the second is an error. |
+| pandas' first NULL between single spaces follows the sample. | If the sample has only single spaces, each row is split in the way that gives a field for each column. |
+
+Two seeds guided the corrections. A third was run once:
+
+| 7,996 unseen files | right | refused | misread |
+| --- | --- | --- | --- |
+| ranking | 6,074 | 1,722 | 200 |
+| agreement | 7,899 | 93 | 4 |
+
+The property test's 100,000 seeds from 77,000,000, also run once, gave no misread and no refusal of an ordinary file; 5,024 other files were refused.
+
 ## Known limits
-- A single column named `RA, deg`, with decimal commas, has the bytes of two columns and loads as two.
-- STILTS's `# RA,_deg refs`, above rows that all have one quoted comma, is split at the commas.
-- pandas' `sep=' '` is refused if its first NULL follows row 200.
+These files have the bytes of another table, and load as that one:
+- R's unquoted `write.table` of row names and one column whose name has a space (all 4 misreads above).
+- A one-word title directly above one column of words.
+- A title above one underlined name in brackets, which is read as a unit.
+- Aligned text of very few rows in which names and values have the same number of words, such as ` name` above `η Car`.
 
 ## What failed
-The reader was meant to shrink by half, and grew from 2,264 to about 2,900 lines. The ranking itself was a small part. Most code decides which readings are
+The reader was meant to shrink by half, and grew from 2,264 to about 3,100 lines. The ranking itself was a small part. Most code decides which readings are
 implausible enough to drop, and that is needed for as long as files with titles load without options.
+
+Each of 858 conditions was disabled in turn against 41,000 files and the unit tests (at most 2,500 affected files each). Many changed no result alone, and about 60 were removed.
+Most had to return: together they misread 4 of 100,000 further seeds, and a file written by hand for a removed guard was usually misread, as
+`"Targets"` above a quoted CSV of two columns was. A corpus that does not need a condition is therefore weak evidence. Those files are now tests.
+
+Five tests in place of `SingleColumnRules` (underline, quotes or a delimiter in the name, no header, measurements, extension) saved about 80 lines. They refused 113 more of the 41,000 files
+and 14 unit tests' files, such as `spectral type` above `G2 V`, and misread pandas' `sep=' '` in a `.csv`. They were not kept.

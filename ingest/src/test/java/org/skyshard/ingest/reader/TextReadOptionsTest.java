@@ -40,6 +40,11 @@ class TextReadOptionsTest {
             ` a b~0  1.5~1  2.5` => format=csv delimiter=space header=true => [col1, a, b] [[0, null, 1.5], [1, null, 2.5]]
             ` a b~0  1.5~1  2.5` => delimiter=space header=true => [a, b] [[0, 1.5], [1, 2.5]]
             name       g mag~Leo Dwarf  12.5~UMa Dwarf  9.5 => format=fixed_width header=true => [name, g mag] [[Leo Dwarf, 12.5], [UMa Dwarf, 9.5]]
+            RA, deg~155,1~202,09 => delimiter=tab header=true => [RA, deg] [[155.1], [202.09]]
+            Night 3, Keck~note,flag~cloudy,STAR => delimiter=comma header=true skip_lines=1 => [note, flag] [[cloudy, STAR]]
+            SDSS quasars~~kind status~QSO done => delimiter=space header=true skip_lines=2 => [kind, status] [[QSO, done]]
+            Targets~~kind~galaxy => delimiter=tab header=true skip_lines=2 => [kind] [[galaxy]]
+            name~S~Vega => delimiter=tab header=false skip_lines=2 => [col1] [[Vega]]
             """)
     void loadsAnAmbiguousFileWithTheSuggestedOptions(String text, String options, String expected) {
         assertThatThrownBy(() -> readTable("t.txt", text, ReadOptions.NONE)).hasMessageContaining(" with " + options);
@@ -98,6 +103,35 @@ class TextReadOptionsTest {
             t.rst => Stars~===== ====~  Seq note~===== ====~        ok~    7  bad~===== ==== => [Seq, note] [[null, ok], [7, bad]]
             t.txt => bands~g;r~g;i => [bands] [[g;r], [g;i]]
             t.tsv => #RESOURCE=yCat_1~Sp\tn~MK\t ~---\t-~G2V\ta~#Table\tempty: => [Sp, n] [[G2V, a]]
+            t.txt => #Table\ta:~#---Details of Columns:~  Name (a4) (H1) Star~  Plx (mas) (F4.1) Parallax~---- ----~     Plx~Name (mas~---- ----~M 31  1.5~Vega~---- ---- => [Name, Plx] [[M 31, 1.5], [Vega, null]]
+            t.txt => C.D.S.  -  SIMBAD4~~Vmag < 3~--------~~Number of objects : 1~~# |identifier|Mag V~--|----------|-----~1 |* alf Lyr | 0.03~======== => [col1, identifier, Mag V] [[1, * alf Lyr, 0.03]]
+            t.csv => #Table1~class~STAR~QSO => [class] [[STAR], [QSO]]
+            t.txt => # RA,_deg note   ~  66.1    "a, \\#2" => [RA,_deg, note] [[66.1, a, #2]]
+            t.txt => # name   ~  "Li\\'s " => [name] [[Li's ]]
+            t.txt => Targets~| id | bands |~|  1 |  G|IR | => [id, bands] [[1, G|IR]]
+            t.txt => Targets~| kind |~| star | => [kind] [[star]]
+            t.txt => symbol~b~|z| => [symbol] [[b], [|z|]]
+            t.dat => # "Period in days"~58.5 => [Period in days] [[58.5]]
+            t.dat => # survey status~"sdss iv" done~des done => [survey, status] [[sdss iv, done], [des, done]]
+            t => SDSS quasars~"site";"note"~"Keck";"ok" => [site, note] [[Keck, ok]]
+            t.txt => Targets~=======~id ra~1 2.5 => [id, ra] [[1, 2.5]]
+            t.csv => Project:,Survey,,~,,,~a,b,c,d~w,x,y,z => [a, b, c, d] [[w, x, y, z]]
+            t.csv => Project,Survey~~Name,Kind,Site~Vega,A,Keck => [Name, Kind, Site] [[Vega, A, Keck]]
+            t.txt => # data v2~  ra  dec~  1.5 2.5 => [ra, dec] [[1.5, 2.5]]
+            t.txt => # ra,dec~  1.5,20 => [ra, dec] [[1.5, 20]]
+            t.tsv => a;b\tc~x;y\tz => [a;b, c] [[x;y, z]]
+            t.csv => Name;RA, deg~Vega;1,5 => [Name, RA, deg] [[Vega, 1.5]]
+            t.csv => star, day~Vega, 5 => [star, day] [[Vega, 5]]
+            t.txt => ~     ra_str  n~03 12 00.92 23~16 38 17.36  5 => [ra_str, n] [[03 12 00.92, 23], [16 38 17.36, 5]]
+            t => bibcode~good~see it~needs work~too faint => [bibcode] [[good], [see it], [needs work], [too faint]]
+            t => # status Name~G2V "BD+20 307" => [status, Name] [[G2V, BD+20 307]]
+            t.csv => Mass, kg~1~2 => [Mass, kg] [[1], [2]]
+            t.csv => a,b|c~x,y|z => [a, b|c] [[x, y|z]]
+            t.txt => | "a" | "id" |~| "x" | "NA" | => [a, id] [[x, NA]]
+            t.csv => "Targets"~"star","mag"~"Vega",1.5~"Deneb",2.5 => [star, mag] [[Vega, 1.5], [Deneb, 2.5]]
+            t.csv => Survey,,~Targets,,~Name,Kind,Site~Vega,A,Keck => [Name, Kind, Site] [[Vega, A, Keck]]
+            t.txt => Stars by type~kind mag~A 1.5 => [kind, mag] [[A, 1.5]]
+            t.tsv => Targets~~name~------~Vega => [name] [[Vega]]
             """)
     void needsNoOption(String name, String text, String expected) {
         assertThat(readTable(name, text, ReadOptions.NONE)).isEqualTo(expected);
@@ -110,6 +144,16 @@ class TextReadOptionsTest {
             t.txt => :table.~:row.Vega~:etable. => markup
             t.txt => n object mag~1 NGC 224 3.4~2 NGC 598 5.7 => header=false
             t.txt => !id ra~1 10.5 => QDP
+            t.csv => #Table1~kind,band~STAR,g~#Table2~name,value~query,x => a second table starts at line 4
+            t.csv => Name;RA,deg~Vega;1,5 => ambiguous
+            t.txt => Time flux~~s Jy~1.5 2.5 => ambiguous
+            t.txt => host galaxy type~early type spiral => ambiguous
+            t.txt => ab cd~-- --~xx yy => ambiguous
+            t.txt => star  kind~Alpha Cen  dwarf~Beta Pic  giant~Tau Ceti  dwarf => line 2 has 3 fields
+            t.txt => Positions of stars~1.5  2.5~3.5  4.5 => header=false
+            t.txt => a b c~1.5,  2.5~3.5,  4.5 => header=false
+            t.txt => Bright stars~1 2.5 3.5~2 3.5 4.5 => ambiguous
+            t.txt => photometry~night one log~star count~Vega 3~Deneb 4 => ambiguous
             """)
     void namesWhatItCannotRead(String name, String text, String message) {
         assertThatThrownBy(() -> readTable(name, text, ReadOptions.NONE)).hasMessageContaining(message);
@@ -120,6 +164,20 @@ class TextReadOptionsTest {
         String text = "name    mag~------- ---~" + "NGC 224 3.4~".repeat(300) + "Andromeda 3";
         assertThatThrownBy(() -> readTable("t.txt", text, ReadOptions.NONE))
                 .hasMessageContaining("line 303 is not aligned");
+    }
+
+    @Test
+    void readsEmptyFieldsAndPaddingAfterSingleSpacedRows() {
+        String text = "id mag name~" + "1 2.5 a~".repeat(300) + "2  \"NA\"~ 3.5 b~3 4.5 ~  4   5.5  c";
+        assertThat(readTable("t.txt", text, ReadOptions.NONE))
+                .endsWith("[2, null, NA], [null, 3.5, b], [3, 4.5, null], [4, 5.5, c]]");
+    }
+
+    @Test
+    void readsATildeAmongNumbersAsNull() {
+        TableFile file = TableFile.wrapBytes("mag|note\n1.5|~\n~|a".getBytes(StandardCharsets.UTF_8), "t");
+        assertThat(CsvFormatTest.getRows(TableFiles.readTable(file, Long.MAX_VALUE)))
+                .hasToString("[[1.5, ~], [null, a]]");
     }
 
     static ReadOptions parseOptions(String text) {

@@ -218,6 +218,34 @@ class TapClientsTest {
         }
     }
 
+    /** Without the option, white space gives a second reading of three columns. */
+    @Test
+    void appliesTheFixedWidthFormatInTheCommandAndTheConsole() throws Exception {
+        Path file = Files.writeString(
+                directory.resolve("aligned.txt"), "name       g mag\nLeo Dwarf  12.5\nUMa Dwarf  9.5\n");
+        String sql = "SELECT * FROM TAP_UPLOAD.upload WHERE name = 'Leo Dwarf'";
+        assertThat(runCommand(
+                                "query",
+                                "--url",
+                                url,
+                                "--upload=upload=" + file,
+                                "--upload-option=format=fixed_width",
+                                sql)
+                        .getSuccessfulOutput()
+                        .lines())
+                .containsExactly("name,g mag", "Leo Dwarf,12.5");
+        try (Browser browser = new Browser(url, directory)) {
+            browser.waitForText("#cluster-summary", "workers");
+            browser.findElement("#upload-file").sendKeys(file.toString());
+            browser.typeText("#upload-options [name=format]", "fixed_width");
+            browser.typeText("#sql", sql);
+            browser.clickElement("#run");
+            browser.waitForText("#result-status", "1 row");
+            assertThat(browser.findElement("#table").getText())
+                    .isEqualToNormalizingWhitespace("name g mag Leo Dwarf 12.5");
+        }
+    }
+
     @Test
     void servesTheConsole() throws Exception {
         try (Browser browser = new Browser(url, directory)) {

@@ -34,7 +34,7 @@ public final class TextValues {
     private static final String NULL_INITIALS =
             NULL_SPELLINGS.stream().map(text -> text.substring(0, 1)).distinct().collect(Collectors.joining());
     private static final Set<String> NON_TEXT_NULL_SPELLINGS =
-            Set.of("null", "none", "nan", "-nan", "+nan", "na", "n/a", "nat", "-", "--", "---");
+            Set.of("null", "none", "nan", "-nan", "+nan", "na", "n/a", "nat", "-", "--", "---", "~");
     private static final Set<String> INFINITY_SPELLINGS =
             Set.of("inf", "+inf", "-inf", "infinity", "+infinity", "-infinity");
     private static final int LONGEST_NULL_SPELLING = 4;

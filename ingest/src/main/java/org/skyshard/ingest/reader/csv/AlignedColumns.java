@@ -24,6 +24,16 @@ record AlignedColumns(long firstLineNumber, List<Span> spans, boolean hasRule) {
 
     private static final Splitter WORD_SPLITTER = Splitter.on(' ').omitEmptyStrings();
 
+    static AlignedColumns parseRule(Line rule) {
+        return new AlignedColumns(rule.number(), findSpans(List.of(rule.text())), true);
+    }
+
+    /** Returns the cells between the pipes of {@code header}. */
+    static AlignedColumns parseBorders(Line header) {
+        return parseRule(new Line(
+                header.number(), header.text().strip().replace(' ', '-').replace('|', ' ')));
+    }
+
     /** Returns null unless {@code lines} are aligned under the first of them. */
     static @Nullable AlignedColumns findColumns(List<Line> lines) {
         List<String> texts = lines.stream().map(Line::text).toList();
@@ -101,7 +111,10 @@ record AlignedColumns(long firstLineNumber, List<Span> spans, boolean hasRule) {
             Span left = joined.getLast();
             Span both = new Span(left.start(), right.end());
             boolean isNumeric = data.stream()
-                    .allMatch(row -> TextValues.isNumber(left.getCell(row).strip()));
+                            .allMatch(
+                                    row -> TextValues.isNumber(left.getCell(row).strip()))
+                    && !data.stream()
+                            .allMatch(row -> row.substring(left.start()).matches(HeaderRows.SEXAGESIMAL + "( .*)?"));
             boolean isPartial = (right.getWords(names).isEmpty()
                                     || data.stream()
                                             .allMatch(row -> right.getWords(row).isEmpty()))
@@ -139,6 +152,41 @@ record AlignedColumns(long firstLineNumber, List<Span> spans, boolean hasRule) {
                 && (cells.stream().noneMatch(cell -> cell.startsWith(" "))
                         || cells.stream().allMatch(cell -> cell.stripTrailing().length() == span.end() - span.start())
                         || cells.stream().skip(1).allMatch(cell -> TextValues.isNumber(cell.strip())));
+    }
+
+    /** In a padded line that is aligned with the header, a further pipe is part of a value. A line without borders stays a single field. */
+    CsvRow parseBorderedLine(String line) {
+        if (!spans.isEmpty()
+                && line.length()
+                        == spans.size()
+                                + 1
+                                + spans.stream()
+                                        .mapToInt(span -> span.end() - span.start())
+                                        .sum()
+                && spans.stream()
+                        .allMatch(span -> line.startsWith("| ", span.start() - 1)
+                                && line.startsWith(" |", span.end() - 1)
+                                && !span.getCell(line).strip().matches("\"[^\"]*\""))) {
+            return new CsvRow(
+                    0,
+                    spans.stream()
+                            .map(span -> TextValues.stripSpaces(span.getCell(line)))
+                            .toList(),
+                    new BitSet());
+        }
+        if (line.length() < 2 || !line.startsWith("|") || !line.endsWith("|")) {
+            return new CsvRow(0, List.of(line), new BitSet());
+        }
+        String cells = line.substring(1, line.length() - 1);
+        return cells.contains("\"")
+                ? CsvRow.parseLine(0, cells, Delimiter.PIPE)
+                : new CsvRow(
+                        0,
+                        Splitter.on('|')
+                                .splitToStream(cells)
+                                .map(TextValues::stripSpaces)
+                                .toList(),
+                        new BitSet());
     }
 
     /** Cuts at the longest run of spaces between two columns. A line without one such run stays a single field. */

@@ -36,6 +36,8 @@ final class CommentedHeaders {
         boolean spacesMarkProse =
                 sample.typedColumns.isEmpty() && !sample.rows.isEmpty() && !firstRowText.contains(", ");
         List<CsvRow> rows = comments.stream()
+                // SDSS's SkyServer writes this comment above the header.
+                .filter(comment -> !comment.text().equals("Table1"))
                 .filter(comment -> !spacesMarkProse || !comment.text().contains(", "))
                 .map(comment -> CsvRow.parseLine(
                         comment.number(),

@@ -8,6 +8,7 @@ import java.util.List;
  * @param names the header as the file has it
  * @param units by column index; may be shorter than the names
  * @param lastLineNumber the last line before the data
+ * @param hasRule whether that line is a rule, so that another may close the table
  * @param hasTsvEscapes whether quoted values may have the escapes of {@link TsvEscapes}
  */
 public record CsvHeader(
@@ -17,6 +18,7 @@ public record CsvHeader(
         List<String> units,
         long lastLineNumber,
         SkippedRows skippedRows,
+        boolean hasRule,
         boolean hasTsvEscapes) {
     /** Which rows are not data although they have a field for each column. Each constant includes the previous one. */
     enum SkippedRows {
@@ -38,6 +40,7 @@ public record CsvHeader(
                 List.of(),
                 names.lineNumber(),
                 SkippedRows.NONE,
+                false,
                 false);
     }
 

@@ -37,6 +37,16 @@ public final class CsvHeaderDetector {
     }
 
     private Reading selectReading() {
+        return KnownLayouts.findReading(text).filter(this::matchesOptions).orElseGet(this::findAgreedReading);
+    }
+
+    private boolean matchesOptions(Reading reading) {
+        Character declared = options.getDeclaredDelimiter();
+        return options.header() == null
+                && (declared == null || declared == reading.getDelimiter().character());
+    }
+
+    private Reading findAgreedReading() {
         List<Reading> candidates = selectByColumnNames(new Dialects(file, text).listConsistentReadings());
         ExclusionRules rules = new ExclusionRules(file, text);
         Map<List<List<String>>, Reading> tables = new LinkedHashMap<>();
@@ -107,13 +117,18 @@ public final class CsvHeaderDetector {
                 // A writer that quotes every name also quotes every string, and so does not mark escapes by quotes.
                 && names.quoted().cardinality() < Math.max(1, names.getPopulatedCount())
                 && !TsvEscapes.hasOtherQuoting(reading.sample().rows);
+        boolean isSingleSpaced = reading.getDelimiter().kind() == Delimiter.Kind.WHITESPACE
+                && text.lines().size() > CsvSample.MAXIMUM_ROW_COUNT
+                && reading.getRows().stream()
+                        .noneMatch(row -> text.getLine(row.lineNumber()).matches(" .*|.*(  |\t).*|.* "));
         return new CsvHeader(
-                reading.getDelimiter(),
+                isSingleSpaced ? reading.getDelimiter().withFieldCount(columnNames.size()) : reading.getDelimiter(),
                 names,
                 columnNames,
                 reading.units(),
                 reading.lastLineNumber(),
                 skippedRows,
+                reading.isUnderlined() && text.getLine(reading.lastLineNumber()).matches("[-=+|,;\\s]+"),
                 hasEscapes);
     }
 }

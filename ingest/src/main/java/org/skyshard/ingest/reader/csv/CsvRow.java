@@ -6,6 +6,8 @@ import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CommentStrategy;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.Reader;
 import java.io.StringReader;
 import java.util.ArrayList;
@@ -57,7 +59,9 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
         if (delimiter.kind() == Kind.WHITESPACE || delimiter.hasBackslashQuotes()) {
             return new BackslashQuoteReader(text, delimiter.hasBackslashQuotes());
         }
-        return delimiter.isSpace() ? text : new DittoMarkReader(text, delimiter.character());
+        return delimiter.isSpace() || delimiter.columns() != null
+                ? text
+                : new DittoMarkReader(text, delimiter.character());
     }
 
     /** Returns false if text follows a closing quote. */
@@ -137,11 +141,14 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
         private static final Splitter TAB_SPLITTER =
                 Splitter.on('\t').trimResults(CharMatcher.is('\u00a0')).omitEmptyStrings();
         /** TOPCAT's ASCII format indents every row. Astropy and pandas neither indent nor escape. */
-        private static final Pattern TOPCAT_ESCAPE = Pattern.compile("\\\\(['\\\\])");
+        private static final Pattern TOPCAT_ESCAPE = Pattern.compile("\\\\(['#\\\\])");
+
+        private static final Pattern HORIZONTAL_BORDER = Pattern.compile("[=\\s]*|\\s*\\+[-=][-=+]*\\+\\s*");
 
         private final Delimiter delimiter;
         private List<String> fields = new ArrayList<>();
         private BitSet quotedFields = new BitSet();
+        private final IntList emptyIndexes = new IntArrayList();
         private boolean isIndented;
 
         Handler(Delimiter delimiter) {
@@ -152,6 +159,7 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
         protected void handleBegin(long lineNumber) {
             fields = new ArrayList<>(fields.size());
             quotedFields = new BitSet();
+            emptyIndexes.clear();
             isIndented = false;
         }
 
@@ -159,15 +167,15 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
         protected void handleField(int index, char[] buffer, int offset, int length, boolean quoted) {
             String field = length == 0 ? "" : new String(buffer, offset, length);
             if (delimiter.columns() != null) {
-                fields.addAll(
-                        field.stripLeading().startsWith("#")
-                                ? List.of(field.strip())
-                                : delimiter.columns().splitLine(field));
+                splitLine(field, delimiter.columns());
             } else if (quoted) {
                 quotedFields.set(fields.size());
                 fields.add(isIndented ? TOPCAT_ESCAPE.matcher(field).replaceAll("$1") : field);
             } else if (delimiter.kind() == Kind.WHITESPACE) {
                 isIndented |= index == 0 && length == 0;
+                if (length == 0 && delimiter.fieldCount() > 0) {
+                    emptyIndexes.add(fields.size() + emptyIndexes.size());
+                }
                 TAB_SPLITTER.split(field).forEach(fields::add);
             } else if (delimiter.kind() != Kind.SPACES || length > 0) {
                 String value = TextValues.stripSpaces(field);
@@ -177,32 +185,33 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
 
         @Override
         protected CsvRow buildRecord() {
-            if (delimiter.kind() == Kind.BORDERED) {
-                removeBorders();
-            }
-            if (delimiter.kind() == Kind.BORDERED
-                            && fields.size() == 1
-                            && fields.getFirst().matches("\\+[-=][-=+]*\\+")
-                    || delimiter.kind() == Kind.FIXED_WIDTH && fields.stream().allMatch(field -> field.matches("=+"))) {
-                // A horizontal border, as STILTS and reStructuredText draw it, is an empty row.
-                fields.clear();
+            if (fields.size() + emptyIndexes.size() == delimiter.fieldCount()) {
+                emptyIndexes.forEach(this::insertEmptyField);
             }
             return new CsvRow(getStartingLineNumber(), fields.isEmpty() ? List.of("") : fields, quotedFields);
         }
 
-        private void removeBorders() {
-            if (fields.size() > 1 && fields.getLast().isEmpty() && !quotedFields.get(fields.size() - 1)) {
-                fields.removeLast();
+        private void insertEmptyField(int index) {
+            for (int column = fields.size(); column >= index; column--) {
+                quotedFields.set(column, column > index && quotedFields.get(column - 1));
             }
-            if (fields.size() > 1 && fields.getFirst().isEmpty() && !quotedFields.get(0)) {
-                quotedFields = quotedFields.get(1, fields.size());
-                fields.removeFirst();
+            fields.add(index, "");
+        }
+
+        /** A horizontal border, as STILTS and reStructuredText draw it, is an empty row. */
+        private void splitLine(String line, AlignedColumns columns) {
+            if (line.stripLeading().startsWith("#")) {
+                fields.add(line.strip());
+            } else if (HORIZONTAL_BORDER.matcher(line).matches()) {
+                fields.add("");
+            } else if (delimiter.kind() == Kind.FIXED_WIDTH) {
+                fields.addAll(columns.splitLine(line));
+            } else {
+                CsvRow row = columns.parseBorderedLine(line.strip());
+                fields.addAll(row.fields);
                 // As after a quote, # after the border starts no comment, and empty cells are a row.
-                quotedFields.set(
-                        0,
-                        quotedFields.get(0)
-                                || fields.getFirst().startsWith("#")
-                                || fields.stream().allMatch(String::isEmpty));
+                quotedFields.set(0, row.startsWithHash() || row.getPopulatedCount() == 0);
+                quotedFields.or(row.quoted);
             }
         }
     }

@@ -29,7 +29,7 @@ public final class CsvRows implements AutoCloseable {
     private final Iterator<CsvRow> rows;
     private final List<String> names;
 
-    /** The line of a VizieR comment that starts another table, or 0. */
+    /** The line of a VizieR or SkyServer comment that starts another table, or 0. */
     private long nextTableLineNumber;
 
     public CsvRows(TableFile file, CsvHeader header, FileSplit split) throws IOException {
@@ -101,7 +101,9 @@ public final class CsvRows implements AutoCloseable {
         boolean isComplete = fields.size() == header.names().fields().size();
         if (row.startsWithHash()) {
             if (nextTableLineNumber == 0
-                    && HeaderRows.startsVizierTable(String.join("\t", fields).substring(1))) {
+                    && (fields.getFirst().equals("#Table2")
+                            || HeaderRows.startsVizierTable(
+                                    String.join("\t", fields).substring(1)))) {
                 nextTableLineNumber = getLineNumber(row);
             }
             return nextTableLineNumber > 0 || isComment(row, isComplete);
@@ -109,7 +111,8 @@ public final class CsvRows implements AutoCloseable {
         if (header.skippedRows() == SkippedRows.NONE && isComplete && fields.size() > 1) {
             return false;
         }
-        return fields.getFirst().isEmpty()
+        return header.hasRule() && HeaderRows.isLongRule(row, names.size())
+                || fields.getFirst().isEmpty()
                         && row.getPopulatedCount() == 0
                         && row.quoted().isEmpty()
                 || fields.size() > 1 && fields.equals(header.names().fields()) && row.getPopulatedCount() > 0;

@@ -54,12 +54,10 @@ final class CsvSample {
                 .toList();
         if (lastCount > 1
                 && (lastRows.size() > 1
-                        || rows.getLast().getField(0).equals("1")
-                                && rows.getLast().quoted().get(0))
-                && (HeaderRows.hasKnownName(lastRows.getLast())
-                        || lastRows.size() == 1
-                        || lastRows.getFirst().hasNumber()
-                                && !lastRows.getLast().hasNumber())) {
+                        ? rows.getLast().hasNumber() && !lastRows.getLast().hasNumber()
+                                || HeaderRows.hasKnownName(lastRows.getLast())
+                        : rows.getLast().getField(0).equals("1")
+                                && rows.getLast().quoted().get(0))) {
             return lastCount;
         }
         Multiset<Integer> counts = HashMultiset.create();
@@ -87,15 +85,15 @@ final class CsvSample {
     /** Returns whether the row cannot be a header, because it has values or, in a table of only text, a designation. */
     boolean isData(CsvRow row) {
         boolean hasValues = countValues(row) > 0 && countValues(row) >= countLabels(row);
-        // Astropy and STILTS write a NULL as two quotes. In a header, only R's first name is empty.
-        boolean hasQuotedNull = (delimiter.isSpace() || fieldCount == 1)
+        // Astropy and STILTS write a NULL as two quotes. Only R quotes an empty name, and it quotes the values under it
+        // too.
+        boolean hasQuotedNull = delimiter.isSpace()
                 && row.quoted().stream()
                         .anyMatch(column -> row.getField(column).isEmpty()
                                 && (column > 0
-                                        || fieldCount == 1
                                         || rows.stream()
-                                                .anyMatch(other -> other.lineNumber() > row.lineNumber()
-                                                        && !other.quoted().get(0))));
+                                                .anyMatch(
+                                                        other -> !other.quoted().get(0))));
         return (hasValues || hasQuotedNull || typedColumns.isEmpty() && hasDesignation(row))
                 && !row.getField(0).matches(HeaderRows.FIRST_NAME)
                 && !HeaderRows.isPandasRange(row);

@@ -7,9 +7,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param options the read options that select it
  * @param columns the character offsets of a fixed-width table's columns, or null
+ * @param fieldCount with {@link Kind#WHITESPACE}, a row keeps its empty fields if single spaces give this many, as pandas writes a NULL
  */
 record Delimiter(
-        Kind kind, char character, String options, @Nullable AlignedColumns columns, boolean hasBackslashQuotes) {
+        Kind kind,
+        char character,
+        String options,
+        @Nullable AlignedColumns columns,
+        boolean hasBackslashQuotes,
+        int fieldCount) {
     enum Kind {
         /** One character, so that two of them enclose an empty field. */
         CHARACTER,
@@ -26,21 +32,28 @@ record Delimiter(
     static final Delimiter TAB = new Delimiter(Kind.CHARACTER, '\t', "delimiter=tab");
     static final Delimiter SEMICOLON = new Delimiter(Kind.CHARACTER, ';', "delimiter=semicolon");
     static final Delimiter PIPE = new Delimiter(Kind.CHARACTER, '|', "format=csv delimiter=pipe");
-    static final Delimiter BORDERED_PIPE = new Delimiter(Kind.BORDERED, '|', "delimiter=pipe");
     static final Delimiter WHITESPACE = new Delimiter(Kind.WHITESPACE, ' ', "delimiter=space");
     static final Delimiter SINGLE_SPACE = new Delimiter(Kind.CHARACTER, ' ', "format=csv delimiter=space");
     static final Delimiter SPACES = new Delimiter(Kind.SPACES, ' ', "format=ecsv");
 
     private Delimiter(Kind kind, char character, String options) {
-        this(kind, character, options, null, false);
+        this(kind, character, options, null, false, 0);
     }
 
     Delimiter withBackslashQuotes() {
-        return new Delimiter(kind, character, options, columns, true);
+        return new Delimiter(kind, character, options, columns, true, fieldCount);
+    }
+
+    Delimiter withFieldCount(int count) {
+        return new Delimiter(kind, character, options, columns, hasBackslashQuotes, count);
+    }
+
+    static Delimiter createBordered(AlignedColumns columns) {
+        return new Delimiter(Kind.BORDERED, '|', "delimiter=pipe", columns, false, 0);
     }
 
     static Delimiter createFixedWidth(AlignedColumns columns) {
-        return new Delimiter(Kind.FIXED_WIDTH, ' ', "format=fixed_width", columns, false);
+        return new Delimiter(Kind.FIXED_WIDTH, ' ', "format=fixed_width", columns, false, 0);
     }
 
     boolean isSpace() {

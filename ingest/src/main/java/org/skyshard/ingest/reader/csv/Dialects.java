@@ -2,6 +2,8 @@ package org.skyshard.ingest.reader.csv;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.skyshard.ingest.reader.csv.Reading.Form;
 import org.skyshard.ingest.reader.csv.TextSample.Line;
@@ -12,6 +14,8 @@ import org.skyshard.ingest.reader.input.TableFile;
 /** The dialects that the read options allow, and the constraints that each puts on a reading. */
 final class Dialects {
     private static final int MAXIMUM_FIXED_WIDTH_TITLE_COUNT = 10;
+    private static final Predicate<String> BORDERED_LINE =
+            Pattern.compile("\\s*(\\|.*\\||\\+[-=+]*\\+)\\s*").asMatchPredicate();
 
     private final TableFile file;
     private final ReadOptions options;
@@ -37,7 +41,7 @@ final class Dialects {
                         Delimiter.COMMA,
                         Delimiter.TAB,
                         Delimiter.SEMICOLON,
-                        !isCsv && hasBorders() ? Delimiter.BORDERED_PIPE : Delimiter.PIPE,
+                        isCsv ? Delimiter.PIPE : selectPipeDelimiter(),
                         Delimiter.WHITESPACE,
                         Delimiter.SINGLE_SPACE)
                 .filter(delimiter ->
@@ -48,12 +52,21 @@ final class Dialects {
                 .toList();
     }
 
-    private boolean hasBorders() {
-        List<String> lines = Stream.concat(text.comments().stream(), text.lines().stream())
-                .map(line -> line.text().strip())
-                .filter(line -> line.contains("|"))
+    /** Under its titles, every line of a table with borders has them. A title needs padded cells, since values may be enclosed in pipes. */
+    private Delimiter selectPipeDelimiter() {
+        List<Line> lines = text.lines().stream()
+                .dropWhile(line -> !line.text().contains("|"))
                 .toList();
-        return !lines.isEmpty() && lines.stream().allMatch(line -> line.startsWith("|") && line.endsWith("|"));
+        boolean hasBorders = !lines.isEmpty()
+                && lines.stream().allMatch(line -> BORDERED_LINE.test(line.text()))
+                && text.comments().stream()
+                        .allMatch(line -> !line.text().contains("|") || BORDERED_LINE.test(line.text()))
+                && (lines.size() == text.lines().size()
+                        || lines.size() > 1
+                                && lines.stream()
+                                        .limit(2)
+                                        .anyMatch(line -> line.text().matches("\\s*\\|( |:?--).*")));
+        return hasBorders ? Delimiter.createBordered(AlignedColumns.parseBorders(lines.getFirst())) : Delimiter.PIPE;
     }
 
     private List<Reading> listReadings(Delimiter delimiter) {
@@ -71,7 +84,10 @@ final class Dialects {
                 : 0;
         for (int index = 0; index < endIndex; index++) {
             AlignedColumns columns = AlignedColumns.findColumns(lines.subList(index, lines.size()));
-            if (columns != null) {
+            // Without reStructuredText's top border, one run of equals signs may underline a title.
+            if (columns != null
+                    && (columns.spans().size() > 1
+                            || index > 0 && lines.get(index - 1).text().startsWith("="))) {
                 List<Reading> readings = new ArrayList<>(listReadings(Delimiter.createFixedWidth(columns)));
                 List<Line> titles = lines.subList(0, index);
                 readings.removeIf(reading -> titles.stream()
@@ -97,22 +113,23 @@ final class Dialects {
             return reading.form() == Form.ROW
                     && !reading.isSingleColumn()
                     && reading.isRectangular()
-                    && names.fields().lastIndexOf("") <= 0
                     && !reading.isUnderlined()
-                    && reading.getRows().stream().noneMatch(row -> row.hasUnquotedField(".*,"))
+                    && names.fields().lastIndexOf("") <= 0
                     && !HeaderRows.isProse(text.getLine(names.lineNumber()))
+                    && !names.hasUnquotedField(".*[,;|\t].*")
+                    && reading.getRows().stream()
+                            .noneMatch(row ->
+                                    (names.getField(0) + row.getField(0)).isEmpty() || row.hasUnquotedField(".*,"))
                     && reading.getRows().stream()
                             .anyMatch(row -> row.getPopulatedCount() > 1
                                     || row.getWidth()
                                             != reading.getRows().getFirst().getWidth())
                     && reading.getRows().stream()
-                            .anyMatch(row -> row.fields().contains("")
+                            .anyMatch(row -> row.hasUnquotedField("")
                                             && row.quoted().stream()
                                                     .noneMatch(column ->
                                                             row.getField(column).isEmpty())
-                                    || names.getField(0).isEmpty())
-                    && reading.getRows().stream().noneMatch(row -> (names.getField(0) + row.getField(0)).isEmpty())
-                    && !names.hasUnquotedField(".*[,;|\t].*");
+                                    || names.getField(0).isEmpty());
         }
         if (options.getDeclaredDelimiter() != null) {
             return true;
@@ -133,7 +150,6 @@ final class Dialects {
         }
         if (delimiter.isSpace()) {
             return delimiter.columns() != null
-                            && (delimiter.columns().hasRule() || !names.hasUnquotedField(".*[,;|](?! ).*"))
                     || !names.hasUnquotedField(
                             reading.form() == Form.NONE
                                     ? ".*[;|].*|.*,(?!\\d).*|.*\\D,.*"
@@ -149,6 +165,7 @@ final class Dialects {
         Delimiter expected =
                 !file.hasExtension("csv") ? Delimiter.TAB : hasCommas ? Delimiter.SEMICOLON : Delimiter.COMMA;
         boolean sharesDelimiter = Stream.of(",", ";", "\\|", "\t")
+                .filter(delimiter -> !delimiter.equals(",") || !HeaderRows.hasOnlyUnitCommas(names.getField(0)))
                 .map(delimiter -> ".*" + delimiter + ".*")
                 .anyMatch(pattern -> names.hasUnquotedField(pattern)
                         && (reading.getRows().isEmpty()

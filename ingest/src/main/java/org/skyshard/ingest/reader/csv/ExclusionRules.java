@@ -21,7 +21,7 @@ final class ExclusionRules {
     boolean excludesReading(Reading reading, Reading other) {
         Delimiter delimiter = reading.getDelimiter();
         Delimiter otherDelimiter = other.getDelimiter();
-        if (delimiter.equals(otherDelimiter)) {
+        if (delimiter.equals(otherDelimiter) || maySplitUnits(reading)) {
             return false;
         }
         if (reading.isSelfIdentifying() || other.isSelfIdentifying()) {
@@ -34,51 +34,50 @@ final class ExclusionRules {
             return !takesPrecedence(other, reading);
         }
         if (reading.isSingleColumn() || other.isSingleColumn()) {
-            Reading single = reading.isSingleColumn() ? reading : other;
-            boolean isDeclared =
-                    file.hasExtension("[ct]sv|rdb") && !single.getDelimiter().equals(Delimiter.SEMICOLON);
+            boolean isDeclared = file.hasExtension("[ct]sv|rdb");
             return reading.isSingleColumn()
                     ? new SingleColumnRules(text, isDeclared, reading, other).compareReadings() == Result.SINGLE_COLUMN
                     : new SingleColumnRules(text, isDeclared, other, reading).compareReadings() == Result.TABLE;
         }
+        boolean hasStrongerDelimiter = !delimiter.isSpace() && otherDelimiter.isSpace();
         if (!reading.isRectangular()) {
-            return !other.isRectangular() && !delimiter.isSpace() && otherDelimiter.isSpace();
+            return !other.isRectangular() && hasStrongerDelimiter;
         }
+        boolean mayDiscardRows = reading.startsAfter(other) && !reading.isConfirmed();
         if (!other.isRectangular()) {
-            return !reading.startsAfter(other)
-                    || reading.isConfirmed()
-                    || !delimiter.isSpace() && otherDelimiter.isSpace() && !other.isConfirmed();
+            return !mayDiscardRows || otherDelimiter.isSpace() && !other.isConfirmed();
         }
-
         boolean splitsSameNames = delimiter.isSpace()
                 && otherDelimiter.isSpace()
                 && reading.names().lineNumber() == other.names().lineNumber();
-        if (!splitsSameNames
-                && reading.isConfirmed() != other.isConfirmed()
-                && (reading.isConfirmed() || !other.startsAfter(reading))) {
-            return reading.isConfirmed()
-                    && (reading.hasTypedColumn() || !reading.startsAfter(other) || !delimiter.isSpace());
+        if (!splitsSameNames && reading.isConfirmed() != other.isConfirmed()) {
+            return reading.isConfirmed();
         }
         if (other.startsAfter(reading)) {
             // The title of the other reading is a complete row of this one.
-            return !other.isConfirmed()
-                            && (!delimiter.isSpace() || otherDelimiter.isSpace() && reading.form() != Form.NONE)
-                    || reading.isConfirmed() && otherDelimiter.isSpace() && !HeaderRows.hasKnownName(other.names());
-        }
-        if (reading.startsAfter(other) && !reading.isConfirmed()) {
-            return false;
+            return otherDelimiter.isSpace()
+                    && (!other.isConfirmed() || reading.isConfirmed() && !HeaderRows.hasKnownName(other.names()));
         }
         // Spaces, and commas that a space or a fraction follows, also occur inside fields.
-        return otherDelimiter.isSpace()
-                ? !delimiter.isSpace() && !reading.names().hasUnquotedField(".*  .*") && !hasStrayQuote(reading)
-                        || delimiter.equals(Delimiter.WHITESPACE) && options.delimiter() != null
-                        || delimiter.columns() != null
-                                && options.delimiter() == null
-                                && reading.names().getField(0).isEmpty()
-                                && reading.getRows().getFirst().getField(0).equals("0")
-                : otherDelimiter.equals(Delimiter.COMMA)
-                        && !delimiter.isSpace()
-                        && !reading.names().hasUnquotedField(".*,\\S.*");
+        return !mayDiscardRows
+                && (otherDelimiter.isSpace()
+                        ? hasStrongerDelimiter && !reading.names().hasUnquotedField(".*  .*")
+                                || (options.delimiter() != null
+                                        ? delimiter.equals(Delimiter.WHITESPACE)
+                                        : delimiter.columns() != null
+                                                && reading.names().getField(0).isEmpty())
+                        : otherDelimiter.equals(Delimiter.COMMA)
+                                && !delimiter.isSpace()
+                                && !reading.names().hasUnquotedField(".*,\\S.*"));
+    }
+
+    /** "RA, deg" above "155,1" may be one column with a decimal comma. */
+    private boolean maySplitUnits(Reading reading) {
+        return reading.getDelimiter().equals(Delimiter.COMMA)
+                && !reading.isSingleColumn()
+                && HeaderRows.hasOnlyUnitCommas(text.getLine(reading.names().lineNumber()))
+                && reading.getRows().stream()
+                        .noneMatch(row -> text.getLine(row.lineNumber()).matches(".*(\\.\\d+,|,\\d+\\.|\\D,|,\\D).*"));
     }
 
     /** Returns whether {@code reading} has no data, and its header is a row of {@code other}. */
@@ -87,30 +86,25 @@ final class ExclusionRules {
     }
 
     /**
-     * A delimiter between names that no space follows is not prose. It splits its line in preference to spaces, and that line is no title.
-     * If the extension declares it, it also precedes a single column.
+     * A line with a delimiter that no space follows is no title. It is not split at spaces or, if the extension declares it, at other delimiters.
+     * In a .csv file, a capitalized line above it is a title.
      */
     private boolean takesPrecedence(Reading reading, Reading other) {
         char character = reading.getDelimiter().character();
-        if (character == ' '
-                || reading.isSingleColumn()
-                || reading.form() != Form.ROW
-                || !reading.isRectangular()
-                || hasStrayQuote(reading)
-                || character != '\t'
-                        && text.getLine(reading.names().lineNumber()).contains(character + " ")) {
-            return false;
-        }
+        boolean isDelimited = character != ' '
+                && !reading.isSingleColumn()
+                && reading.form() == Form.ROW
+                && reading.isRectangular()
+                && !text.getLine(reading.names().lineNumber()).contains(character + " ");
+        boolean isCsv = character == ',' && file.hasExtension("csv");
+        // Spreadsheets also write semicolons and tabs to .csv files.
         boolean isDeclared =
-                character == ',' && file.hasExtension("csv") || character == '\t' && file.hasExtension("tsv");
-        return other.startsAfter(reading)
-                || other.getDelimiter().isSpace() && !reading.startsAfter(other)
-                || isDeclared
-                        && (other.isSingleColumn() && !other.names().getField(0).matches("\\p{Ll}.*")
-                                || !reading.startsAfter(other));
-    }
-
-    private static boolean hasStrayQuote(Reading reading) {
-        return reading.getRows().stream().anyMatch(row -> row.hasUnquotedField(".* \"[^\"]+"));
+                isCsv && other.getDelimiter().character() == '|' || character == '\t' && file.hasExtension("tsv");
+        return isDelimited
+                && (other.startsAfter(reading)
+                        || (other.getDelimiter().isSpace() || isDeclared) && !reading.startsAfter(other)
+                        || isCsv
+                                && other.isSingleColumn()
+                                && !other.names().getField(0).matches("\\p{Ll}.*"));
     }
 }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.skyshard.ingest.reader.csv.CommentedHeaders.NumberedHeader;
 import org.skyshard.ingest.reader.csv.Reading.Form;
@@ -73,7 +72,6 @@ final class HeaderFinder {
                 .filter(comment -> labelCount == 0
                         ? !comment.isSingleColumn()
                                 || !comment.names().getField(0).contains(" ")
-                                || comment.names().quoted().get(0)
                                 || HeaderRows.isEntityName(comment.names().getField(0))
                         : labelCount == 1 && HeaderRows.hasKnownName(comment.names()) && !HeaderRows.hasKnownName(row))
                 .filter(comment -> !comment.names().fields().equals(row.fields()))
@@ -91,11 +89,13 @@ final class HeaderFinder {
                 && text.lines().stream().allMatch(line -> line.text().matches("  \\S.*"));
         return !isHeaderDeclared
                 && !HeaderRows.hasKnownName(row)
-                && (sample.delimiter.isSpace() && row.getField(0).isEmpty()
-                        || comment.names().getField(0).matches(HeaderRows.FIRST_NAME)
+                && (comment.names().getField(0).matches(HeaderRows.FIRST_NAME)
+                        || HeaderRows.hasKnownName(comment.names())
                         || isIndented
-                        || row.getWidth() < comment.names().getWidth()
-                        || !row.hasDistinctFields()
+                        || !comment.names().quoted().isEmpty()
+                        || sample.hasRecurringField(row)
+                        || (sample.delimiter.isSpace() ? row.getPopulatedCount() : row.getWidth())
+                                < comment.names().getWidth()
                         || HeaderRows.hasCatalogNumber(row));
     }
 
@@ -106,31 +106,31 @@ final class HeaderFinder {
                 + 1
                 + (int) rows.stream()
                         .skip(index + 1L)
-                        .takeWhile(next -> next.fields().size() != sample.fieldCount
-                                || next.getWidth() < sample.typedColumns.length()
-                                        && sample.countValues(next) == 0
-                                        && next.quoted().isEmpty())
+                        .takeWhile(next -> next.fields().size() != sample.fieldCount)
                         .count();
         if (nextIndex == rows.size() || HeaderRows.hasKnownName(row) && !isProse(row)) {
             return List.of();
         }
         CsvRow next = rows.get(nextIndex);
         boolean isCaption = isCaption(row);
-        if (!isCaption && sample.countLabels(next) == 0
+        // A header is delimited and spaced like its rows.
+        boolean isDetached = isSentence(row)
+                && row.quoted().isEmpty()
+                && getText(row).matches("\\p{Lu}.* .*")
+                && sample.fieldCount > 1
+                && (isAfterEmptyRow(next) || !isSentence(next));
+        if (!isCaption && !isDetached && sample.countLabels(next) == 0
                 || index > MAXIMUM_TITLE_COUNT
                 || nextIndex > index + 1 && isInsideTable(nextIndex)) {
             return List.of();
         }
         return listReadingsFrom(nextIndex).stream()
-                .filter(later -> later.form() != Form.NONE && later.names().hasDistinctFields())
+                .filter(later -> later.form() != Form.NONE)
                 .filter(later -> later.form() == Form.ROW || !HeaderRows.hasOnlyUnits(later.names()))
-                .filter(later -> isCaption
-                        ? later.isConfirmed()
-                                || later.form() != Form.ROW
-                                || isProse(row)
-                                || (isAfterEmptyRow(next) || sample.fieldCount > 1)
-                                        && text.getLine(row.lineNumber()).contains(" ")
-                        : sample.countLabels(later.names()) > 1 || HeaderRows.hasKnownName(later.names()))
+                .filter(later -> isDetached
+                        || (isCaption
+                                ? later.isConfirmed() || isProse(row) || isAfterEmptyRow(next) || sample.fieldCount > 1
+                                : sample.countLabels(later.names()) > 1 || HeaderRows.hasKnownName(later.names())))
                 .toList();
     }
 
@@ -140,9 +140,9 @@ final class HeaderFinder {
                 || isCaption(row)
                         && later.isConfirmed()
                         && (isProse(row)
-                                || later.form() == Form.ROW
-                                        && sample.countLabels(later.names()) > 0
-                                        && isAfterEmptyRow(later.names()));
+                                || sample.countLabels(later.names()) > 0
+                                        && isAfterEmptyRow(later.names())
+                                        && !HeaderRows.hasOnlyUnits(later.names()));
     }
 
     /** A caption starts with a capitalized word, and has no other one unless it is prose. */
@@ -173,7 +173,9 @@ final class HeaderFinder {
                 .max()
                 .orElseThrow();
         int firstIndex = (int) rows.stream()
-                .takeWhile(row -> row.fields().size() < width || row.getWidth() > width || isLongRule(row))
+                .takeWhile(row -> row.fields().size() < width
+                        || row.getWidth() > width
+                        || HeaderRows.isLongRule(row, sample.fieldCount))
                 .count();
         int index = firstIndex
                 + (int) rows.stream()
@@ -187,11 +189,6 @@ final class HeaderFinder {
         if (sample.isData(row)) {
             return isTitle(rows.getFirst()) || firstIndex > 0 && hasRowNames(rows.get(firstIndex - 1)) ? firstIndex : 0;
         }
-        boolean isConfirmed = sample.countLabels(row) > 0
-                || HeaderRows.hasKnownName(row)
-                        && (isAfterEmptyRow(row)
-                                || rows.subList(0, index).stream().allMatch(this::isTitle))
-                || hasRowNames(rows.get(index - 1));
         boolean hasOnlyTitles = rows.subList(0, index).stream().allMatch(this::isTitle)
                 && (index == firstIndex
                         || listCommentReadings(rows.get(firstIndex).lineNumber())
@@ -200,6 +197,9 @@ final class HeaderFinder {
                                         || isAfterEmptyRow(row)
                                         || rows.get(index - 1).getField(0).contains(" "))
                                 && !HeaderRows.isEntityName(rows.getFirst().getField(0)));
+        boolean isConfirmed = sample.countLabels(row) > 0
+                || HeaderRows.hasKnownName(row)
+                        && (isAfterEmptyRow(row) || rows.stream().limit(index).allMatch(this::isTitle));
         return (isConfirmed || hasOnlyTitles) && (!isInsideTable(index) || hasRowNames(rows.get(index - 1)))
                 ? index
                 : 0;
@@ -209,18 +209,19 @@ final class HeaderFinder {
     private boolean isInsideTable(int index) {
         CsvRow row = rows.get(index);
         long labelCount = sample.countLabels(row);
-        if (!sample.delimiter.isSpace() || HeaderRows.hasKnownName(row) || (isAfterEmptyRow(row) && labelCount > 0)) {
-            return false;
-        }
-        return row.hasNumber()
-                || (labelCount < 2
-                        && rows.subList(0, index).stream()
-                                .anyMatch(title ->
-                                        text.getLine(title.lineNumber()).contains("  ")));
+        return sample.delimiter.isSpace()
+                && !HeaderRows.hasKnownName(row)
+                && !(labelCount > 0 && isAfterEmptyRow(row))
+                && (row.hasNumber()
+                        || labelCount < 2
+                                && rows.stream()
+                                        .limit(index)
+                                        .anyMatch(title ->
+                                                text.getLine(title.lineNumber()).contains("  ")));
     }
 
     private boolean isTitle(CsvRow row) {
-        return row.getPopulatedCount() <= 1 || isSentence(row);
+        return row.getPopulatedCount() <= 1 || row.getField(0).endsWith(":") || isSentence(row);
     }
 
     /** Returns whether a space follows each delimiter between the row's fields, as in prose. */
@@ -276,17 +277,18 @@ final class HeaderFinder {
         }
         CsvRow row = next.getFirst();
         Reading decorated;
-        boolean isCertain = isHeaderDeclared || sample.countLabels(row) > 0;
+        boolean isCertain;
+        boolean isHeaderPart = isHeaderDeclared || sample.countLabels(row) > 0;
         if (mayBeRule(row, names)) {
             decorated = createRowReading(
                     names,
                     List.of(),
-                    next.size() > 1 && !isLongRule(row) && isLongRule(next.get(1)) ? next.get(1) : row);
-            isCertain |= isCertainRule(row);
+                    next.size() > 1 && HeaderRows.isLongRule(next.get(1), sample.fieldCount) ? next.get(1) : row);
+            isCertain = isHeaderPart || isCertainRule(row);
         } else if (next.size() > 1
                 && !row.hasNumber()
                 && mayBeRule(next.get(1), names)
-                && (isCertain || isCertainRule(next.get(1)) || HeaderRows.hasOnlyUnits(row))) {
+                && (isHeaderPart || isCertainRule(next.get(1)))) {
             decorated = createRowReading(names, HeaderRows.parseUnits(row), next.get(1));
             if (!isHeaderDeclared && isCaption(names) && !HeaderRows.hasOnlyUnits(row)) {
                 Reading titled = createRowReading(row, List.of(), next.get(1));
@@ -300,10 +302,10 @@ final class HeaderFinder {
         } else if (HeaderRows.isRdbTypeRow(row)
                 && sample.delimiter.equals(Delimiter.TAB)
                 && (sample.fieldCount > 1
-                        || file.hasExtension("rdb")
-                        || sample.countLabels(row) > 0 && !isCaption(names))) {
+                        || !file.hasExtension("tsv")
+                                && (row.getField(0).endsWith("S") || sample.countLabels(row) > 0))) {
             decorated = createRowReading(names, List.of(), row);
-            isCertain = sample.countLabels(row) > 0 || file.hasExtension("rdb");
+            isCertain = sample.countLabels(row) > 0 && !isCaption(names) || file.hasExtension("rdb");
         } else {
             boolean hasUnits = HeaderRows.isUnitRow(row, sample)
                     && !HeaderRows.hasKnownName(row)
@@ -330,11 +332,6 @@ final class HeaderFinder {
                 lastRow.getLastLineNumber());
     }
 
-    private boolean isLongRule(CsvRow row) {
-        return HeaderRows.isRule(row, sample.fieldCount)
-                && row.fields().stream().anyMatch(field -> !field.matches("-{0,3}"));
-    }
-
     /** One or two hyphens are a NULL, unless they differ in length or underline the whole table. */
     private boolean mayBeRule(CsvRow row, CsvRow names) {
         return HeaderRows.isRule(row, sample.fieldCount)
@@ -347,16 +344,15 @@ final class HeaderFinder {
     }
 
     private boolean isCertainRule(CsvRow row) {
-        boolean isPadded =
-                rows.stream().anyMatch(other -> text.getLine(other.lineNumber()).matches(" .*|.*  .*"));
-        return isLongRule(row)
+        return HeaderRows.isLongRule(row, sample.fieldCount)
                 || text.isVizier()
-                || sample.delimiter.equals(Delimiter.BORDERED_PIPE)
+                || sample.delimiter.kind() == Delimiter.Kind.BORDERED
                         && !text.getLine(row.lineNumber()).matches("\\| *-\\s*\\||(\\| +--? +)+\\|")
                 || hasEqualLineLengths(row)
-                        && (isPadded
-                                || !sample.typedColumns.isEmpty()
-                                || Set.copyOf(row.fields()).size() > 1);
+                        && (!sample.typedColumns.isEmpty()
+                                || rows.stream()
+                                        .anyMatch(other ->
+                                                text.getLine(other.lineNumber()).matches(" .*|.*  .*")));
     }
 
     private boolean hasEqualLineLengths(CsvRow rule) {

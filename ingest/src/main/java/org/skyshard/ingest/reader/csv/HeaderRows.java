@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader.csv;
 
+import com.google.common.base.Splitter;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -10,6 +11,8 @@ import java.util.stream.IntStream;
 final class HeaderRows {
     /** A name with which a header starts far more often than a row or a sentence does. */
     static final String FIRST_NAME = "(?i)(.*[_ ])?(id|name)|type|class|band|filter";
+
+    static final String SEXAGESIMAL = "[-+]?\\d\\d [0-5]\\d [0-5]\\d(\\.\\d*)?";
 
     private static final Predicate<String> RULE = compilePredicate("[-=]*|:?-+:?");
     private static final Predicate<String> UNIT =
@@ -59,6 +62,17 @@ final class HeaderRows {
                 && (isEntityName(words.getLast()) || words.getLast().matches("(?i)date|time"));
     }
 
+    /** Returns whether the line has commas, and a space and a unit follow each, as in "RA, deg". */
+    static boolean hasOnlyUnitCommas(String line) {
+        return line.contains(",")
+                && Splitter.on(',')
+                        .splitToStream(line)
+                        .skip(1)
+                        .allMatch(suffix -> suffix.matches(" (?!mag).*")
+                                && UNIT.or(POSSIBLE_UNIT)
+                                        .test(suffix.substring(1).split("[\\s;|]", 2)[0]));
+    }
+
     static boolean isCatalogPrefix(String field) {
         return CATALOG_PREFIX.test(field);
     }
@@ -70,7 +84,7 @@ final class HeaderRows {
 
     static boolean hasProse(CsvRow row) {
         List<String> words = row.fields().size() == 1 ? List.of(row.getField(0).split(" ", -1)) : row.fields();
-        return words.stream().anyMatch(PROSE_WORD)
+        return row.quoted().isEmpty() && words.stream().anyMatch(PROSE_WORD)
                 || words.size() > 1 && CAPTION_NOUN.test(words.getLast()) && !KNOWN_NAME.test(words.getFirst());
     }
 
@@ -100,6 +114,11 @@ final class HeaderRows {
         return row.quoted().isEmpty()
                 && (row.fields().stream().allMatch(RULE)
                         || row.fields().size() < fieldCount && row.getField(0).matches("-[-+]+-"));
+    }
+
+    /** Up to three hyphens may be a NULL. */
+    static boolean isLongRule(CsvRow row, int fieldCount) {
+        return isRule(row, fieldCount) && row.fields().stream().anyMatch(field -> !field.matches("-{0,3}"));
     }
 
     static boolean isRdbTypeRow(CsvRow row) {

@@ -58,7 +58,7 @@ record Reading(CsvSample sample, Form form, CsvRow names, List<String> units, lo
     /** Borders and a rule with a segment for each column show the columns by themselves. */
     boolean isSelfIdentifying() {
         AlignedColumns columns = getDelimiter().columns();
-        return getDelimiter().equals(Delimiter.BORDERED_PIPE)
+        return getDelimiter().kind() == Delimiter.Kind.BORDERED
                 || columns != null
                         && columns.hasRule()
                         && sample.rows.stream().noneMatch(row -> row.hasUnquotedField("\".*\""));

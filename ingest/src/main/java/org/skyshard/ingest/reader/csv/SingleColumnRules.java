@@ -18,9 +18,6 @@ record SingleColumnRules(TextSample text, boolean isDeclared, Reading single, Re
     }
 
     Result compareReadings() {
-        if (table.form() == Form.NUMBERED_COMMENTS) {
-            return Result.TABLE;
-        }
         if (single.isUnderlined()
                 && !table.isUnderlined()
                 && !(table.isConfirmed()
@@ -33,12 +30,7 @@ record SingleColumnRules(TextSample text, boolean isDeclared, Reading single, Re
         if (table.startsAfter(single)) {
             return table.form() == Form.NONE ? compareWithHeaderless() : compareWithTitled();
         }
-        if (!isSpace()) {
-            return table.form() == Form.NONE && table.sample().typedColumns.isEmpty() && isDeclared
-                    ? Result.BOTH
-                    : Result.TABLE;
-        }
-        return compareSplitName();
+        return isSpace() ? compareSplitName() : Result.TABLE;
     }
 
     /** The single column's name would be a title above rows without a header. */
@@ -53,21 +45,18 @@ record SingleColumnRules(TextSample text, boolean isDeclared, Reading single, Re
     private Result compareWithTitled() {
         String name = single.names().getField(0);
         boolean isName = HeaderRows.isEntityName(name) && !name.matches(".* (of|by|for|the|per) .*");
-        boolean isSeparated = single.form() != Form.COMMENT
-                && text.getLine(table.names().lineNumber() - 1).isEmpty()
+        boolean isSeparated = text.getLine(table.names().lineNumber() - 1).isEmpty()
                 && !text.getLine(table.names().lineNumber() + 1).isEmpty();
         boolean isConfirmed = HeaderRows.hasKnownName(table.names())
                 || table.isUnderlined()
                 || table.hasTypedColumn() && (!isSpace() || table.sample().hasMeasurements());
-        if (isSpace() && hasQuotes()) {
+        if (hasQuotes()) {
             return Result.TABLE;
         }
-        if (isDeclared && !table.isRectangular() && (isSpace() || !isConfirmed)) {
-            return Result.SINGLE_COLUMN;
-        }
-        boolean isIdentifier = name.matches("\\p{Ll}\\S*") && single.form() == Form.ROW;
+
+        boolean isIdentifier = name.matches("\\p{Ll}\\S*");
         if (isConfirmed) {
-            return isName || isIdentifier && isSpace() && !HeaderRows.hasKnownName(table.names())
+            return isName || isIdentifier && !isSeparated && isSpace() && !HeaderRows.hasKnownName(table.names())
                     ? Result.BOTH
                     : Result.TABLE;
         }
@@ -75,7 +64,12 @@ record SingleColumnRules(TextSample text, boolean isDeclared, Reading single, Re
             return isSpace() && table.names().fields().size() == 2 ? Result.BOTH : Result.TABLE;
         }
         boolean isSingle = isName
-                || isIdentifier && (isDeclared || table.sample().hasRecurringField(table.names()))
+                || isIdentifier
+                        && (isDeclared
+                                || isSpace()
+                                        && !table.hasTypedColumn()
+                                        && table.sample().rows.indexOf(table.names()) > 1
+                                || table.sample().hasRecurringField(table.names()))
                 || isSpace() && (isDeclared || !table.isRectangular() && !name.contains(" "));
         return isSingle ? Result.SINGLE_COLUMN : Result.BOTH;
     }
@@ -84,10 +78,7 @@ record SingleColumnRules(TextSample text, boolean isDeclared, Reading single, Re
     private Result compareSplitName() {
         List<String> words = table.names().fields();
         boolean isPadded = text.lines().stream().anyMatch(line -> line.text().startsWith(" "));
-        if (hasQuotes()
-                || !single.isUnderlined()
-                        && (table.isUnderlined()
-                                || isPadded && table.isRectangular() && !HeaderRows.isNounPhrase(words))) {
+        if (hasQuotes() || !single.isUnderlined() && isPadded && !HeaderRows.isNounPhrase(words)) {
             return Result.TABLE;
         }
         boolean isHeaderless = table.form() == Form.NONE;
@@ -106,9 +97,7 @@ record SingleColumnRules(TextSample text, boolean isDeclared, Reading single, Re
                 && HeaderRows.isNounPhrase(words)
                 && (table.getRows().stream().anyMatch(row -> row.fields().size() == 1)
                         || words.getFirst().matches("(?i)common|main|spectral|morphological")
-                        || hasDesignations()
-                                && HeaderRows.isEntityName(words.getFirst())
-                                && HeaderRows.hasKnownName(table.names()))) {
+                        || hasDesignations() && HeaderRows.isEntityName(words.getFirst()))) {
             return Result.SINGLE_COLUMN;
         }
         boolean isText = table.sample().typedColumns.isEmpty();
@@ -146,7 +135,6 @@ record SingleColumnRules(TextSample text, boolean isDeclared, Reading single, Re
                         .allMatch(value -> TextValues.isNullValue(value)
                                 || TextValues.inferType(value) == DataType.TIMESTAMP
                                 || TextValues.isNumber(value.replace(',', '.'))
-                                || value.matches("[-+]?\\d\\d [0-5]\\d [0-5]\\d(\\.\\d*)?")
-                                        && table.form() == Form.NONE);
+                                || value.matches(HeaderRows.SEXAGESIMAL) && table.form() == Form.NONE);
     }
 }
