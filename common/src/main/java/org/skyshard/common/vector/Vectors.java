@@ -103,7 +103,7 @@ public final class Vectors {
         };
     }
 
-    static boolean hasMissingRow(int[] rows, int offset, int count) {
+    public static boolean hasMissingRow(int[] rows, int offset, int count) {
         int signs = 0;
         for (int index = 0; index < count; index++) {
             signs |= rows[offset + index];

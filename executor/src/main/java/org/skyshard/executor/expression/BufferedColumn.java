@@ -1,8 +1,9 @@
 package org.skyshard.executor.expression;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.common.DataType;
+import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.BytesColumn;
@@ -13,21 +14,29 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.expression.graph.InputNode;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.CompressKernels;
 import org.skyshard.executor.operator.Selection;
 
 /** One column of a {@link ViewBuffer}. Selected rows are compressed directly into its arrays. */
 final class BufferedColumn {
+    private final InputNode source;
     private final int capacity;
     private final ColumnVector values;
     private long @Nullable [] nulls;
     private @Nullable BytesDictionary dictionary;
 
-    BufferedColumn(DataType type, int capacity) {
+    /** Present if the rows are stored as codes, and not in {@link #values}. */
+    private @Nullable DictionaryCodes codes;
+
+    private int[] codeArray = new int[0];
+
+    BufferedColumn(InputNode source, int capacity) {
+        this.source = source;
         this.capacity = capacity;
         int length = capacity + ArrayLease.PADDING;
-        values = switch (type) {
+        values = switch (source.type) {
             case BOOLEAN -> new BooleanColumn(Bitmaps.allocate(length), null);
             case SMALLINT, INTEGER, VARCHAR, BINARY -> new IntColumn(new int[length], null);
             case BIGINT, TIMESTAMP -> new LongColumn(new long[length], null);
@@ -37,14 +46,26 @@ final class BufferedColumn {
         };
     }
 
-    /** Returns false if {@code source} has another dictionary than the buffered rows. */
-    boolean acceptsVector(ColumnVector source) {
-        return dictionary == null || dictionary == ((BytesColumn) source).dictionary();
+    /** Returns false if the source's current batch has another dictionary than the buffered rows, of which there are some. */
+    boolean acceptsRows(Selection rows) {
+        if (codes != null) {
+            DictionaryCodes sourceCodes = source.findCodes();
+            return sourceCodes != null && sourceCodes.entries() == codes.entries();
+        }
+        return dictionary == null || dictionary == ((BytesColumn) source.evaluate(rows)).dictionary();
     }
 
-    /** Stores the selected ones of the {@code rowCount} rows of {@code source}, from row {@code offset} on. */
-    void appendRows(ColumnVector source, Selection rows, int rowCount, int offset) {
-        switch (source) {
+    /** Stores rows of the source's current batch, from row {@code offset} on. */
+    void appendRows(Selection rows, int offset) {
+        int rowCount = source.graph.getRowCount();
+        DictionaryCodes sourceCodes = offset == 0 || codes != null ? source.findCodes() : null;
+        if (sourceCodes != null) {
+            codeArray = IntArrays.ensureCapacity(codeArray, capacity + ArrayLease.PADDING);
+            CompressKernels.compressValues(sourceCodes.codes(), rows, rowCount, codeArray, offset);
+            codes = new DictionaryCodes(codeArray, sourceCodes.entries(), sourceCodes.entryCount());
+            return;
+        }
+        switch (source.evaluate(rows)) {
             case FloatColumn(float[] array) ->
                 CompressKernels.compressValues(array, rows, rowCount, ((FloatColumn) values).values(), offset);
             case DoubleColumn(double[] array) ->
@@ -74,6 +95,12 @@ final class BufferedColumn {
         }
     }
 
+    @Nullable
+    DictionaryCodes findCodes() {
+        return codes;
+    }
+
+    /** Requires that {@link #findCodes} returns null. */
     ColumnVector getVector() {
         return switch (values) {
             case IntColumn column ->
@@ -88,6 +115,7 @@ final class BufferedColumn {
     }
 
     void clearRows() {
+        codes = null;
         nulls = null;
         dictionary = null;
         if (values instanceof BooleanColumn column) {

@@ -1,18 +1,22 @@
 package org.skyshard.executor.expression;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.executor.expression.graph.InputNode;
 import org.skyshard.executor.expression.graph.KernelNode;
 import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.expression.graph.ParentMapping;
-import org.skyshard.executor.kernel.Kernel;
+import org.skyshard.executor.kernel.LookupKernels;
 import org.skyshard.executor.kernel.Operation;
+import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.CompressKernels;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowBatch.Runs;
 import org.skyshard.executor.operator.RowSelection;
@@ -31,6 +35,7 @@ final class CompactGraph extends NodeCopier {
     private static final double MINIMUM_SHARED_NANOS = 0.3;
 
     private final RowIndexes input = new RowIndexes();
+    private final List<CompactInputNode> codedInputs = new ArrayList<>();
     private final Node sourceRows;
     private final RowView view;
     private final ReleaseSchedule schedule;
@@ -80,6 +85,57 @@ final class CompactGraph extends NodeCopier {
             }
             markComplete();
             return buffer.compressRows(shared, input.sourceSelection, source.graph.getRowCount());
+        }
+    }
+
+    /** An input column at the compact rows. */
+    private final class CompactInputNode extends KernelNode {
+        private final InputNode source;
+        private final VectorBuffer codeBuffer = buffer.createScratch();
+        private @Nullable DictionaryCodes codes;
+
+        CompactInputNode(InputNode source) {
+            super(
+                    CompactGraph.this.graph,
+                    source,
+                    new Operation(
+                            (values, rowCount, output) -> output.gatherRows(
+                                    source.evaluate(input.sourceSelection), ((IntColumn) values[0]).values(), rowCount),
+                            source.type,
+                            GATHER_NANOS),
+                    new Node[] {sourceRows});
+            this.source = source;
+        }
+
+        @Override
+        public Node findSoleInput() {
+            return this;
+        }
+
+        @Override
+        public @Nullable DictionaryCodes findCodes() {
+            DictionaryCodes all = codes == null ? source.findCodes() : null;
+            if (all != null) {
+                int[] selected = codeBuffer.getInts(input.getRowCount() + ArrayLease.PADDING);
+                CompressKernels.compressValues(
+                        all.codes(), input.sourceSelection, source.graph.getRowCount(), selected, 0);
+                codes = new DictionaryCodes(selected, all.entries(), all.entryCount());
+                codedInputs.add(this);
+            }
+            return codes;
+        }
+
+        @Override
+        public ColumnVector compute(Selection rows, @Nullable ColumnVector previous) {
+            DictionaryCodes selected = source.isComplete() ? null : findCodes();
+            if (selected != null) {
+                markComplete();
+                return LookupKernels.lookUpCodes(selected.entries(), selected.codes(), input.getRowCount(), buffer);
+            }
+            return rows.getCount() < input.getRowCount()
+                    ? super.compute(rows, previous)
+                    : buffer.compressRows(
+                            source.evaluate(input.sourceSelection), input.sourceSelection, source.graph.getRowCount());
         }
     }
 
@@ -135,6 +191,11 @@ final class CompactGraph extends NodeCopier {
     }
 
     void releaseVectors() {
+        for (CompactInputNode node : codedInputs) {
+            node.codes = null;
+            node.codeBuffer.release();
+        }
+        codedInputs.clear();
         schedule.releaseAfter(0);
         graph.releaseScratch();
     }
@@ -155,19 +216,6 @@ final class CompactGraph extends NodeCopier {
 
     @Override
     Node copyInput(InputNode source) {
-        Kernel kernel = (arguments, rowCount, output) -> output.gatherRows(
-                source.evaluate(input.sourceSelection), ((IntColumn) arguments[0]).values(), rowCount);
-        return new KernelNode(
-                graph, source, new Operation(kernel, source.type, GATHER_NANOS), new Node[] {sourceRows}) {
-            @Override
-            public ColumnVector compute(Selection rows, @Nullable ColumnVector previous) {
-                return rows.getCount() < input.getRowCount()
-                        ? super.compute(rows, previous)
-                        : buffer.compressRows(
-                                source.evaluate(input.sourceSelection),
-                                input.sourceSelection,
-                                source.graph.getRowCount());
-            }
-        };
+        return new CompactInputNode(source);
     }
 }

@@ -45,6 +45,9 @@ abstract class NodeCopier {
                 case ParentNode parent -> new ParentNode(graph, getParentMapping(parent.mapping), parent.arguments[0]);
                 default -> copyInput((InputNode) source);
             };
+            if (source instanceof KernelNode kernel) {
+                ((KernelNode) copy).dictionaryResults = kernel.dictionaryResults;
+            }
             copies.put(source, copy);
         }
         return copy;

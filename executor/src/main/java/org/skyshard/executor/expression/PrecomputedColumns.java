@@ -2,7 +2,6 @@ package org.skyshard.executor.expression;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +15,7 @@ import org.skyshard.executor.expression.Arithmetic.WithConstant;
 import org.skyshard.executor.expression.graph.ConstantNode;
 import org.skyshard.executor.expression.graph.KernelNode;
 import org.skyshard.executor.expression.graph.Node;
-import org.skyshard.executor.kernel.BufferPool;
 import org.skyshard.executor.kernel.Operation;
-import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.plan.Function;
 
 /**
@@ -100,22 +97,10 @@ public final class PrecomputedColumns {
     private synchronized @Nullable LookupColumn computeColumn(Node node, List<Object> description, int rowCount) {
         if (!columns.containsKey(description) && rowCount > 0 && valueCount + rowCount <= MAXIMUM_VALUE_COUNT) {
             valueCount += rowCount;
-            columns.put(
-                    description,
-                    new LookupColumn(Vectors.copyRange(computeValues(node, rowCount), 0, rowCount), rowCount));
+            ColumnVector values = node.computeFromLeaves(
+                    leaf -> leaf.signature instanceof LookupColumn column ? column.values() : null, rowCount);
+            columns.put(description, new LookupColumn(Vectors.copyRange(values, 0, rowCount), rowCount));
         }
         return columns.get(description);
-    }
-
-    private static ColumnVector computeValues(Node node, int rowCount) {
-        if (node.signature instanceof LookupColumn column) {
-            return column.values();
-        }
-        if (node instanceof ConstantNode constant) {
-            return new ConstantNode(node.graph, node.type, constant.value).getVector(rowCount);
-        }
-        ColumnVector[] arguments = new ColumnVector[node.arguments.length];
-        Arrays.setAll(arguments, index -> computeValues(node.arguments[index], rowCount));
-        return ((KernelNode) node).operation.kernel().apply(arguments, rowCount, new VectorBuffer(new BufferPool()));
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.expression.graph.InputNode;
 import org.skyshard.executor.expression.graph.Node;
@@ -70,6 +71,12 @@ final class ViewBuffer extends NodeCopier {
         }
 
         @Override
+        public @Nullable DictionaryCodes findDictionaryCodes(int index) {
+            BufferedColumn column = columns[index];
+            return column == null ? null : column.findCodes();
+        }
+
+        @Override
         public long @Nullable [] findRunValues(int index) {
             return columns[index] == null ? parentIds : null;
         }
@@ -91,7 +98,7 @@ final class ViewBuffer extends NodeCopier {
         for (int index = 0; index < columns.length; index++) {
             InputNode node = sourceNodes[index];
             if (node.columnIndex != idColumn || node.type != DataType.BIGINT) {
-                columns[index] = new BufferedColumn(node.type, CAPACITY);
+                columns[index] = new BufferedColumn(node, CAPACITY);
             }
         }
     }
@@ -102,11 +109,8 @@ final class ViewBuffer extends NodeCopier {
 
     /** Returns false if the buffer must be flushed before it receives these rows. */
     boolean acceptsRows(Selection selection) {
-        for (int index = 0; index < columns.length; index++) {
-            BufferedColumn column = columns[index];
-            if (column != null
-                    && isString(sourceNodes[index])
-                    && !column.acceptsVector(sourceNodes[index].evaluate(selection))) {
+        for (BufferedColumn column : columns) {
+            if (column != null && rowCount > 0 && !column.acceptsRows(selection)) {
                 return false;
             }
         }
@@ -118,12 +122,12 @@ final class ViewBuffer extends NodeCopier {
         try (ArrayLease lease = new ArrayLease()) {
             SelectedRuns runs = sourceMapping.findSelectedRuns(selection, lease);
             for (int index = 0; index < columns.length; index++) {
-                InputNode source = sourceNodes[index];
+
                 BufferedColumn column = columns[index];
                 if (column == null) {
-                    appendParentIds(source, runs);
+                    appendParentIds(sourceNodes[index], runs);
                 } else {
-                    column.appendRows(source.evaluate(selection), selection, source.graph.getRowCount(), rowCount);
+                    column.appendRows(selection, rowCount);
                 }
             }
             parentMapping.appendRuns(sourceMapping, runs);
@@ -162,15 +166,13 @@ final class ViewBuffer extends NodeCopier {
     @Override
     Node copyInput(InputNode source) {
         sources.add(source);
-        return graph.getInputNode(sources.size() - 1, source.type);
+        InputNode copy = (InputNode) graph.getInputNode(sources.size() - 1, source.type);
+        copy.usesCodes = true;
+        return copy;
     }
 
     @Override
     ParentMapping getParentMapping(ParentMapping source) {
         return parentMapping;
-    }
-
-    private static boolean isString(Node node) {
-        return node.type == DataType.VARCHAR || node.type == DataType.BINARY;
     }
 }

@@ -2,9 +2,14 @@ package org.skyshard.executor.fragment;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.chunk.ColumnReader;
+import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
@@ -24,6 +29,19 @@ public final class TableRowBatch implements RowBatch {
 
     /** From this length on, decoding one parent ID for each run is faster than decoding all. */
     private static final int MINIMUM_MEAN_RUN_LENGTH = 24;
+
+    /** Fewer rows do not repay copying a dictionary. */
+    private static final int MINIMUM_CODED_ROW_COUNT = 512;
+
+    /** The results for a larger dictionary would not stay in the cache. */
+    private static final int MAXIMUM_ENTRY_COUNT = 1 << 15;
+
+    private final Map<Integer, DictionaryCodes> codesByColumn = new HashMap<>();
+
+    /** The columns without usable codes in the current range, and those for which that holds until the table is detached. */
+    private final BitSet uncodedColumns = new BitSet();
+
+    private final BitSet largeDictionaryColumns = new BitSet();
 
     private @Nullable TableData table;
     private long firstRowId;
@@ -60,6 +78,8 @@ public final class TableRowBatch implements RowBatch {
     public void detachTable() {
         openColumns.stream().forEach(index -> getReader(index).detach());
         openColumns.clear();
+        codesByColumn.clear();
+        largeDictionaryColumns.clear();
         table = null;
         failure = null;
         decodeNanos = 0;
@@ -71,6 +91,8 @@ public final class TableRowBatch implements RowBatch {
         allRows.setAll(rowCount);
         idRuns = runs;
         runIds = null;
+        codesByColumn.clear();
+        uncodedColumns.and(largeDictionaryColumns);
     }
 
     public int getTableRowCount() {
@@ -108,12 +130,37 @@ public final class TableRowBatch implements RowBatch {
             Arrays.setAll(rowIds, row -> firstRowId + firstRow + row);
             return new LongColumn(rowIds, null);
         }
+        return decodeColumn(
+                index,
+                reader -> rows.getCount() == getRowCount()
+                        ? reader.read(firstRow, getRowCount())
+                        : reader.readRows(firstRow, getRowCount(), rows.getRows(), rows.getCount()));
+    }
+
+    @Override
+    public @Nullable DictionaryCodes findDictionaryCodes(int index) {
+        DictionaryCodes codes = codesByColumn.get(index);
+        if (codes != null
+                || index == ROW_ID_COLUMN
+                || uncodedColumns.get(index)
+                || getRowCount() < MINIMUM_CODED_ROW_COUNT) {
+            return codes;
+        }
+        codes = decodeColumn(index, reader -> Optional.ofNullable(reader.readCodes(firstRow, getRowCount())))
+                .orElse(null);
+        if (codes == null || codes.entryCount() > MAXIMUM_ENTRY_COUNT) {
+            uncodedColumns.set(index);
+            largeDictionaryColumns.set(index, codes != null);
+            return null;
+        }
+        codesByColumn.put(index, codes);
+        return codes;
+    }
+
+    private <T> T decodeColumn(int index, Function<ColumnReader, T> decoder) {
         long startNanos = System.nanoTime();
         try {
-            ColumnReader reader = getReader(index);
-            return rows.getCount() == getRowCount()
-                    ? reader.read(firstRow, getRowCount())
-                    : reader.readRows(firstRow, getRowCount(), rows.getRows(), rows.getCount());
+            return decoder.apply(getReader(index));
         } catch (RuntimeException exception) {
             failure = exception;
             throw exception;

@@ -21,48 +21,104 @@ public final class BitmapKernels {
     private BitmapKernels() {}
 
     static void testRange(float[] values, float minimum, float maximum, int rowCount, long[] bitmap) {
-        int wordCount = rowCount >>> 6;
-        for (int word = 0; word < wordCount; word++) {
+        int endRow = rowCount & -Long.SIZE;
+        if (maximum == Float.POSITIVE_INFINITY) {
+            testLowerBound(values, 1, minimum, endRow, bitmap);
+        } else if (minimum == Float.NEGATIVE_INFINITY) {
+            testLowerBound(values, -1, -maximum, endRow, bitmap);
+        } else {
+            testBothBounds(values, minimum, maximum, endRow, bitmap);
+        }
+        if (endRow < rowCount) {
+            long bits = 0;
+            for (int row = endRow; row < rowCount; row++) {
+                bits |= (values[row] >= minimum && values[row] <= maximum ? 1L : 0L) << row;
+            }
+            bitmap[endRow >>> 6] = bits;
+        }
+    }
+
+    /** Tests {@code value * sign >= bound}. */
+    private static void testLowerBound(float[] values, float sign, float bound, int endRow, long[] bitmap) {
+        FloatVector signs = FloatVector.broadcast(FLOATS, sign);
+        FloatVector bounds = FloatVector.broadcast(FLOATS, bound);
+        for (int row = 0; row < endRow; row += Long.SIZE) {
             long bits = 0;
             for (int lane = 0; lane < Long.SIZE; lane += FLOATS.length()) {
-                int row = (word << 6) + lane;
-                FloatVector vector = FloatVector.fromArray(FLOATS, values, row);
-                bits |= vector.compare(VectorOperators.GE, minimum)
-                                .and(vector.compare(VectorOperators.LE, maximum))
+                bits |= FloatVector.fromArray(FLOATS, values, row + lane)
+                                .mul(signs)
+                                .compare(VectorOperators.GE, bounds)
                                 .toLong()
                         << lane;
             }
-            bitmap[word] = bits;
+            bitmap[row >>> 6] = bits;
         }
-        if ((rowCount & 63) != 0) {
+    }
+
+    private static void testBothBounds(float[] values, float minimum, float maximum, int endRow, long[] bitmap) {
+        FloatVector minima = FloatVector.broadcast(FLOATS, minimum);
+        FloatVector maxima = FloatVector.broadcast(FLOATS, maximum);
+        for (int row = 0; row < endRow; row += Long.SIZE) {
             long bits = 0;
-            for (int row = wordCount << 6; row < rowCount; row++) {
-                bits |= (values[row] >= minimum && values[row] <= maximum ? 1L : 0L) << row;
+            for (int lane = 0; lane < Long.SIZE; lane += FLOATS.length()) {
+                FloatVector vector = FloatVector.fromArray(FLOATS, values, row + lane);
+                bits |= vector.compare(VectorOperators.GE, minima)
+                                .and(vector.compare(VectorOperators.LE, maxima))
+                                .toLong()
+                        << lane;
             }
-            bitmap[wordCount] = bits;
+            bitmap[row >>> 6] = bits;
         }
     }
 
     static void testRange(double[] values, double minimum, double maximum, int rowCount, long[] bitmap) {
-        int wordCount = rowCount >>> 6;
-        for (int word = 0; word < wordCount; word++) {
+        int endRow = rowCount & -Long.SIZE;
+        if (maximum == Double.POSITIVE_INFINITY) {
+            testLowerBound(values, 1, minimum, endRow, bitmap);
+        } else if (minimum == Double.NEGATIVE_INFINITY) {
+            testLowerBound(values, -1, -maximum, endRow, bitmap);
+        } else {
+            testBothBounds(values, minimum, maximum, endRow, bitmap);
+        }
+        if (endRow < rowCount) {
+            long bits = 0;
+            for (int row = endRow; row < rowCount; row++) {
+                bits |= (values[row] >= minimum && values[row] <= maximum ? 1L : 0L) << row;
+            }
+            bitmap[endRow >>> 6] = bits;
+        }
+    }
+
+    /** Tests {@code value * sign >= bound}. */
+    private static void testLowerBound(double[] values, double sign, double bound, int endRow, long[] bitmap) {
+        DoubleVector signs = DoubleVector.broadcast(DOUBLES, sign);
+        DoubleVector bounds = DoubleVector.broadcast(DOUBLES, bound);
+        for (int row = 0; row < endRow; row += Long.SIZE) {
             long bits = 0;
             for (int lane = 0; lane < Long.SIZE; lane += DOUBLES.length()) {
-                int row = (word << 6) + lane;
-                DoubleVector vector = DoubleVector.fromArray(DOUBLES, values, row);
-                bits |= vector.compare(VectorOperators.GE, minimum)
-                                .and(vector.compare(VectorOperators.LE, maximum))
+                bits |= DoubleVector.fromArray(DOUBLES, values, row + lane)
+                                .mul(signs)
+                                .compare(VectorOperators.GE, bounds)
                                 .toLong()
                         << lane;
             }
-            bitmap[word] = bits;
+            bitmap[row >>> 6] = bits;
         }
-        if ((rowCount & 63) != 0) {
+    }
+
+    private static void testBothBounds(double[] values, double minimum, double maximum, int endRow, long[] bitmap) {
+        DoubleVector minima = DoubleVector.broadcast(DOUBLES, minimum);
+        DoubleVector maxima = DoubleVector.broadcast(DOUBLES, maximum);
+        for (int row = 0; row < endRow; row += Long.SIZE) {
             long bits = 0;
-            for (int row = wordCount << 6; row < rowCount; row++) {
-                bits |= (values[row] >= minimum && values[row] <= maximum ? 1L : 0L) << row;
+            for (int lane = 0; lane < Long.SIZE; lane += DOUBLES.length()) {
+                DoubleVector vector = DoubleVector.fromArray(DOUBLES, values, row + lane);
+                bits |= vector.compare(VectorOperators.GE, minima)
+                                .and(vector.compare(VectorOperators.LE, maxima))
+                                .toLong()
+                        << lane;
             }
-            bitmap[wordCount] = bits;
+            bitmap[row >>> 6] = bits;
         }
     }
 
@@ -196,14 +252,14 @@ public final class BitmapKernels {
         }
     }
 
-    /** Tests bit {@code code + 1} of {@code table}. */
-    static void lookUpTable(long[] table, int[] codes, int rowCount, long[] bitmap) {
+    /** Tests bit {@code code + offset} of {@code table}. */
+    static void lookUpTable(long[] table, int offset, int[] codes, int rowCount, long[] bitmap) {
         Prefetch.loadArray(table, rowCount);
         for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
             long bits = 0;
             int endRow = Math.min(rowCount, firstRow + Long.SIZE);
             for (int row = firstRow; row < endRow; row++) {
-                int index = codes[row] + 1;
+                int index = codes[row] + offset;
                 bits |= (table[index >>> 6] >>> index & 1) << row;
             }
             bitmap[firstRow >>> 6] = bits;

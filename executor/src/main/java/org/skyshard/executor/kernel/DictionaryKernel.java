@@ -128,7 +128,7 @@ public final class DictionaryKernel implements Kernel {
         if (combinationCount <= Integer.SIZE) {
             BitmapKernels.lookUpSmallTable((int) table[0], codes, rowCount, bitmap);
         } else {
-            BitmapKernels.lookUpTable(table, codes, rowCount, bitmap);
+            BitmapKernels.lookUpTable(table, 1, codes, rowCount, bitmap);
         }
         return bitmap;
     }

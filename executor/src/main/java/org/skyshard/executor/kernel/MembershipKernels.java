@@ -57,7 +57,7 @@ public final class MembershipKernels {
                 indexes[row] = (int) (index | (index | size - 1 - index) >> 63);
             }
             long[] bitmap = output.getBitmap(rowCount);
-            BitmapKernels.lookUpTable(table, indexes, rowCount, bitmap);
+            BitmapKernels.lookUpTable(table, 1, indexes, rowCount, bitmap);
             Nulls.clearRows(bitmap, column.nulls(), rowCount);
             return new BooleanColumn(bitmap, null);
         };

@@ -59,7 +59,7 @@ public final class PredicateKernels {
         return create(
                 SCALAR_NANOS,
                 (arguments, rowCount, bitmap) ->
-                        BitmapKernels.lookUpTable(table, ((IntColumn) arguments[0]).values(), rowCount, bitmap));
+                        BitmapKernels.lookUpTable(table, 1, ((IntColumn) arguments[0]).values(), rowCount, bitmap));
     }
 
     public static Operation createIsNotNull() {

@@ -2,6 +2,7 @@ package org.skyshard.executor.operator;
 
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.vector.ColumnVector;
 
 /** One query's view of a batch: columns that are computed on demand and shared between queries, and its selection. */
@@ -56,6 +57,11 @@ public interface RowBatch {
 
     /** Returns the value of each of {@link #getRuns} if the column is a BIGINT without NULLs and that is cheaper than {@link #getColumn}. */
     default long @Nullable [] findRunValues(int index) {
+        return null;
+    }
+
+    /** Returns the codes of a numeric column at all rows, if it has a small dictionary and no NULLs. */
+    default @Nullable DictionaryCodes findDictionaryCodes(int index) {
         return null;
     }
 

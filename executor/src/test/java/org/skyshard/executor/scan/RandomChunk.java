@@ -1,5 +1,6 @@
 package org.skyshard.executor.scan;
 
+import com.google.common.collect.Lists;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.ChunkData;
 import org.skyshard.common.chunk.ColumnReader;
+import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.chunk.MemoryTableData;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.BatchSource;
@@ -42,6 +44,7 @@ final class RandomChunk implements ChunkData, FragmentContext {
     static final List<ValueType> TYPES = Stream.concat(
                     Stream.of(ValueType.BIGINT, ValueType.INTEGER), RandomExpressions.TYPES.stream())
             .toList();
+    private static final int DICTIONARY_ROW_COUNT = 4000;
     private static final List<DataType> DATA_TYPES =
             TYPES.stream().map(PlanTypes::toDataType).toList();
 
@@ -51,9 +54,11 @@ final class RandomChunk implements ChunkData, FragmentContext {
     final Map<String, Integer> readCounts = new HashMap<>();
 
     int largestReadCount;
+    int codedReadCount;
     String corruptColumn = "";
     int idColumn;
     private final int[] childOffsets;
+    private final Map<String, DictionaryCodes> dictionaries = new HashMap<>();
     private final Map<String, TableData> tables = new HashMap<>();
     private final MemoryBudget memory = new MemoryBudget(Long.MAX_VALUE, null);
     private final RandomExpressions values;
@@ -165,6 +170,20 @@ final class RandomChunk implements ChunkData, FragmentContext {
         rows.get(table).add(row);
     }
 
+    /** Unlike a stored dictionary, this one also has an entry for NULL, since every random column has NULLs. */
+    private static DictionaryCodes encodeColumn(List<List<Object>> groupRows, int columnIndex) {
+        List<List<Object>> entries = groupRows.stream()
+                .map(row -> row.subList(columnIndex, columnIndex + 1))
+                .distinct()
+                .toList();
+        return new DictionaryCodes(
+                groupRows.stream()
+                        .mapToInt(row -> entries.indexOf(row.subList(columnIndex, columnIndex + 1)))
+                        .toArray(),
+                Batches.fromRows(List.of(DATA_TYPES.get(columnIndex)), entries).getColumn(0),
+                entries.size());
+    }
+
     private TableData createTable(String name, List<List<Object>> tableRows) {
         TableData data = new MemoryTableData(DATA_TYPES, List.of(Batches.fromRows(DATA_TYPES, tableRows)));
         return new TableData() {
@@ -185,6 +204,26 @@ final class RandomChunk implements ChunkData, FragmentContext {
                         largestReadCount = Math.max(largestReadCount, rowCount);
                         readCounts.merge(column, rowCount, Integer::sum);
                         return data.openColumn(columnIndex).read(firstRow, rowCount);
+                    }
+
+                    @Override
+                    public DictionaryCodes readCodes(int firstRow, int rowCount) {
+                        int group = firstRow / DICTIONARY_ROW_COUNT;
+                        if (group != (firstRow + rowCount - 1) / DICTIONARY_ROW_COUNT) {
+                            return null;
+                        }
+                        codedReadCount++;
+                        DictionaryCodes all = dictionaries.computeIfAbsent(
+                                column + "." + group,
+                                _ -> encodeColumn(
+                                        Lists.partition(tableRows, DICTIONARY_ROW_COUNT)
+                                                .get(group),
+                                        columnIndex));
+                        int offset = firstRow % DICTIONARY_ROW_COUNT;
+                        return new DictionaryCodes(
+                                Arrays.copyOfRange(all.codes(), offset, offset + rowCount),
+                                all.entries(),
+                                all.entryCount());
                     }
 
                     // Gives the other rows wrong values.

@@ -227,7 +227,8 @@ class SharedScanTest {
             }
         }
 
-        SharedScan scan = new SharedScanExecutor(random.nextInt(40, 700));
+        // Only large batches read dictionary codes.
+        SharedScan scan = new SharedScanExecutor(random.nextInt(40, 700) + (parentCount == 150 ? 600 : 0));
         List<FragmentInstance> instances = queries.stream().map(Query::instance).toList();
         int boundary = random.nextInt(Math.min(parentCount, 300) + 1);
         List<Slice> slices =
@@ -305,9 +306,12 @@ class SharedScanTest {
                     createTest(Function.EQUAL, remainder, 0L),
                     createTest(Function.GREATER, ID, random.nextLong(1500, 3000)));
             PlanNode children = plans.addFilter(createFilter(createScan(CHILD), condition));
-            PlanNode rows = plans.addProject(
-                    random.nextBoolean() ? plans.joinInputs(children, plans.createTable(PARENT), 0) : children,
-                    List.of(ID, TEXT));
+            PlanNode joined = switch (random.nextInt(3)) {
+                case 0 -> plans.joinInputs(children, plans.createTable(PARENT), 0);
+                case 1 -> plans.joinInputs(children, plans.createTable(DIMENSION), 1);
+                default -> children;
+            };
+            PlanNode rows = plans.addProject(joined, List.of(ID, TEXT));
             Multiset<List<Object>> counts;
             try {
                 counts = normalizeRows(new ReferenceExecutor(chunk).execute(rows));
@@ -329,6 +333,26 @@ class SharedScanTest {
         scan.execute(chunk, new Slice(PARENT, 100, 900, true), instances);
 
         expectedGroups.forEach(Query::verifyOutput);
+        assertThat(chunk.codedReadCount).isPositive();
+    }
+
+    /** Each query adds its filter to the shared row tests, whose results for the dictionary exist already. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void updatesDictionaryResultsWhenAQueryAttaches(int seed) {
+        RandomChunk chunk = new RandomChunk(new Random(seed), 60);
+        SharedScan scan = Fragments.createSharedScan();
+        for (long limit = 3; limit < 25; limit += 4) {
+            PlanNode root = createJoin(
+                    createScan(CHILD),
+                    createFilter(createScan(DIMENSION), createTest(Function.LESS, ID, limit)),
+                    createKeys(JoinType.INNER, 1, 1));
+            Query query = Query.start(chunk, Stage.Kind.CHUNKS, root);
+            scan.execute(chunk, new Slice(PARENT, 0, 60, true), List.of(query.instance()));
+            query.verifyOutput(new ReferenceExecutor(chunk).execute(root));
+            query.close();
+        }
+        assertThat(chunk.codedReadCount).isPositive();
     }
 
     @Test

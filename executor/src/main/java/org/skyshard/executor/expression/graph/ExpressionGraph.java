@@ -26,6 +26,9 @@ import org.skyshard.executor.operator.Selection;
  * exists returns it, so every query that uses it shares its result.
  */
 public final class ExpressionGraph {
+    /** Bounds the memory of {@link DictionaryResults}. */
+    private static final int MAXIMUM_DICTIONARY_RESULT_COUNT = 256;
+
     public final BufferPool pool;
 
     /** Has the {@link Node#releaseIndex} of each node that may hold arrays, so that releasing loads no other node into the cache. */
@@ -36,6 +39,8 @@ public final class ExpressionGraph {
 
     /** By the node that looks the rows up. */
     final Map<Node, RowTests> rowTests = new HashMap<>();
+
+    final List<DictionaryResults> dictionaryResults = new ArrayList<>();
 
     private final Map<NodeKey, Node> nodes = new HashMap<>();
     private final Map<Object, Object> sharedValues = new HashMap<>();
@@ -171,13 +176,23 @@ public final class ExpressionGraph {
         if (variableCount == 0) {
             return foldConstants(signature, operation, arguments);
         }
-        return new KernelNode(
+        KernelNode node = new KernelNode(
                 this,
                 signature,
                 appliesToEntries
                         ? DictionaryKernel.wrap(operation, Arrays.copyOf(variables, variableCount))
                         : operation,
                 arguments);
+        // A cheap test of looked-up values is faster than looking bits up, and other nodes may need those values.
+        double savedNanos = node.type == DataType.BOOLEAN ? node.ownNanosPerRow : node.nanosPerRow;
+        if (savedNanos >= Operation.SCALAR_NANOS / 2
+                && dictionaryResults.size() < MAXIMUM_DICTIONARY_RESULT_COUNT
+                && node.findSoleInput() instanceof InputNode column) {
+            column.usesCodes = true;
+            node.dictionaryResults = new DictionaryResults(node);
+            dictionaryResults.add(node.dictionaryResults);
+        }
+        return node;
     }
 
     private Node foldConstants(Object signature, Operation operation, Node[] arguments) {

@@ -3,9 +3,11 @@ package org.skyshard.executor.expression.graph;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.kernel.LookupKernels;
 import org.skyshard.executor.operator.RowBatch.Runs;
 import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.RunKernels;
@@ -23,6 +25,10 @@ public final class InputNode extends Node {
     private static final int MINIMUM_SPARSE_ROW_DISTANCE = 128;
 
     public final int columnIndex;
+
+    /** Whether an expression of this column has {@link DictionaryResults}. */
+    public boolean usesCodes;
+
     private int denseReadCount;
 
     private record RunValuesKey(int columnIndex) {}
@@ -38,12 +44,30 @@ public final class InputNode extends Node {
         if (runValues != null) {
             return expandRunValues(runValues, rows);
         }
+        DictionaryCodes codes = findCodes();
+        if (codes != null) {
+            markComplete();
+            return LookupKernels.lookUpCodes(codes.entries(), codes.codes(), graph.getRowCount(), buffer);
+        }
         denseReadCount = previous != null ? DENSE_READ_COUNT : Math.max(0, denseReadCount - 1);
         if (denseReadCount == 0 && rows.getCount() < graph.getAvailableRows().getCount()) {
             return graph.getInput().getColumn(columnIndex, rows);
         }
         markComplete();
         return graph.getInput().getColumn(columnIndex);
+    }
+
+    @Override
+    public @Nullable Node findSoleInput() {
+        return switch (type) {
+            case SMALLINT, INTEGER, BIGINT, TIMESTAMP, REAL, DOUBLE -> this;
+            default -> null;
+        };
+    }
+
+    @Override
+    public @Nullable DictionaryCodes findCodes() {
+        return usesCodes ? graph.getInput().findDictionaryCodes(columnIndex) : null;
     }
 
     /** Returns the value of each run. The column is a BIGINT that has runs and no NULLs. */

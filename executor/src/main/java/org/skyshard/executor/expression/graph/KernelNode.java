@@ -1,11 +1,15 @@
 package org.skyshard.executor.expression.graph;
 
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.kernel.Kernel;
+import org.skyshard.executor.kernel.LookupKernels;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.operator.Selection;
+import org.skyshard.plan.Function;
 
 /**
  * Applies a kernel, either to whole vectors or to a compact copy of the required rows. On whole vectors the kernel also
@@ -15,7 +19,16 @@ public class KernelNode extends Node {
     /** After a failure on whole vectors, this many computations use the compact copy. */
     private static final int COMPACT_ONLY_COUNT = 64;
 
+    /** A larger tree is not evaluated for dictionary entries, where a repeated subexpression is computed repeatedly. */
+    private static final int MAXIMUM_TREE_SIZE = 64;
+
+    /** For a smaller fraction of the rows, computing a compact copy is faster than looking all rows up. */
+    private static final double MINIMUM_LOOKUP_FRACTION = 0.1;
+
     public final Operation operation;
+    public @Nullable DictionaryResults dictionaryResults;
+    private final int treeSize;
+    private final @Nullable Node soleInput;
     private final double kernelDenseFraction;
     private @Nullable VectorAssembler assembler;
     private int compactOnlyCount;
@@ -26,6 +39,21 @@ public class KernelNode extends Node {
         this.operation = operation;
         kernelDenseFraction = getDenseFraction(operation.nanosPerRow(), arguments.length);
         kernel = operation.kernel();
+        int size = 1;
+        for (Node argument : arguments) {
+            size += argument instanceof KernelNode node ? node.treeSize : 0;
+        }
+        treeSize = Math.min(size, MAXIMUM_TREE_SIZE);
+        // A computed string counts toward its query's limit of text, so no unrequested one may be built.
+        soleInput =
+                treeSize == MAXIMUM_TREE_SIZE || canFail || (type == DataType.VARCHAR && signature instanceof Function)
+                        ? null
+                        : findCommonInput(arguments);
+    }
+
+    @Override
+    public @Nullable Node findSoleInput() {
+        return soleInput;
     }
 
     /** The new kernel computes the same values from other nodes. */
@@ -36,6 +64,11 @@ public class KernelNode extends Node {
 
     @Override
     public ColumnVector compute(Selection rows, @Nullable ColumnVector previous) {
+        ColumnVector lookedUp = lookUpResults(rows);
+        if (lookedUp != null) {
+            markComplete();
+            return lookedUp;
+        }
         ColumnVector[] values = new ColumnVector[inputs.length];
         boolean argumentsComplete = true;
         for (int index = 0; index < inputs.length; index++) {
@@ -61,6 +94,35 @@ public class KernelNode extends Node {
             }
         }
         return computeCompact(values, rows, previous, previous == null);
+    }
+
+    private static @Nullable Node findCommonInput(Node[] arguments) {
+        Node common = null;
+        for (Node argument : arguments) {
+            if (!(argument instanceof ConstantNode)) {
+                Node input = argument.findSoleInput();
+                if (input == null || (common != null && common != input)) {
+                    return null;
+                }
+                common = input;
+            }
+        }
+        return common;
+    }
+
+    /** Returns the values at all rows, or null if there are no {@link DictionaryResults} for this batch. */
+    private @Nullable ColumnVector lookUpResults(Selection rows) {
+        if (dictionaryResults == null
+                || soleInput == null
+                || rows.getCount() < MINIMUM_LOOKUP_FRACTION * graph.getRowCount()) {
+            return null;
+        }
+        DictionaryCodes codes = soleInput.findCodes();
+        if (codes == null) {
+            return null;
+        }
+        ColumnVector results = dictionaryResults.findResults(codes, rows.getCount());
+        return results == null ? null : LookupKernels.lookUpCodes(results, codes.codes(), graph.getRowCount(), buffer);
     }
 
     private ColumnVector computeCompact(

@@ -1,10 +1,14 @@
 package org.skyshard.executor.expression.graph;
 
+import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.kernel.BufferPool;
 import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.Selection;
@@ -162,6 +166,34 @@ public abstract class Node {
         // Counting this as a request for all rows would make the expectation permanent.
         requestedRowCount -= availableRowCount;
         return evaluate(graph.getAvailableRows());
+    }
+
+    /** Returns the numeric input column if the node is one, or applies only kernels to that one and to constants. */
+    public @Nullable Node findSoleInput() {
+        return null;
+    }
+
+    /** Returns the codes of an input column in the current batch, if it has a dictionary that some expression uses. */
+    public @Nullable DictionaryCodes findCodes() {
+        return null;
+    }
+
+    /**
+     * Computes a tree of kernels and constants outside any batch, in new arrays.
+     *
+     * @param leafValues returns the {@code rowCount} values of a leaf, and null for any other node
+     */
+    public final ColumnVector computeFromLeaves(Function<Node, @Nullable ColumnVector> leafValues, int rowCount) {
+        ColumnVector leaf = leafValues.apply(this);
+        if (leaf != null) {
+            return leaf;
+        }
+        if (this instanceof ConstantNode constant) {
+            return new ConstantNode(graph, type, constant.value).getVector(rowCount);
+        }
+        ColumnVector[] values = new ColumnVector[arguments.length];
+        Arrays.setAll(values, index -> arguments[index].computeFromLeaves(leafValues, rowCount));
+        return ((KernelNode) this).operation.kernel().apply(values, rowCount, new VectorBuffer(new BufferPool()));
     }
 
     /** Returns the TRUE rows of a BOOLEAN node; bits outside {@code rows} are arbitrary. */
