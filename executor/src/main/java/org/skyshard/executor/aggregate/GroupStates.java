@@ -4,15 +4,20 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.aggregate.accumulator.Accumulator;
 import org.skyshard.executor.aggregate.accumulator.AggregateLayout;
+import org.skyshard.executor.aggregate.accumulator.CellAggregator;
+import org.skyshard.executor.aggregate.accumulator.CellBatch;
 import org.skyshard.executor.aggregate.accumulator.CountAccumulator;
+import org.skyshard.executor.aggregate.accumulator.Grouping;
 import org.skyshard.executor.aggregate.accumulator.ResultBatch;
 import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;
 import org.skyshard.executor.api.ExecutionContext;
@@ -31,13 +36,14 @@ final class GroupStates {
     private final Accumulator[] accumulators;
     private final CountAccumulator sharedCounts = new CountAccumulator();
     private final GroupAssigner assigner;
+    private @Nullable CellAggregator cellAggregator;
     private int capacity = 1;
     private long rowCount;
 
     GroupStates(AggregateLayout layout) {
         this.layout = layout;
         table = new CachedGroupTable(layout.getKeyTypes());
-        assigner = new GroupAssigner(layout, table);
+        assigner = new GroupAssigner(layout, table, this::reserveGroups);
         accumulators = new Accumulator[layout.getStates().size()];
         Arrays.setAll(accumulators, index -> layout.getStates().get(index).createAccumulator(capacity));
         sharedCounts.resize(capacity);
@@ -60,7 +66,10 @@ final class GroupStates {
     }
 
     long getRetainedBytes() {
-        long bytes = table.getRetainedBytes() + sharedCounts.getRetainedBytes();
+        long bytes = table.getRetainedBytes()
+                + sharedCounts.getRetainedBytes()
+                + assigner.getRetainedBytes()
+                + (cellAggregator == null ? 0 : cellAggregator.getRetainedBytes());
         for (Accumulator accumulator : accumulators) {
             bytes += accumulator.getRetainedBytes();
         }
@@ -70,16 +79,34 @@ final class GroupStates {
     void addRows(RowBatch batch) {
         rowCount += batch.getSelection().getCount();
         try (ArrayLease lease = new ArrayLease()) {
-            GroupAssigner.Assignment assignment = assigner.assignGroups(batch, lease);
-            reserveGroups();
-            if (accumulators.length > 0) {
-                assignment.grouping().shareCounts(sharedCounts);
+            switch (assigner.assignGroups(batch, lease)) {
+                case GroupAssigner.ByGroup(InputRows rows, Grouping grouping) -> addByGroup(batch, rows, grouping);
+                case GroupAssigner.ByCell(CellBatch cells) -> addByCell(batch, cells, lease);
             }
-            for (int state = 0; state < accumulators.length; state++) {
-                layout.getStates()
-                        .get(state)
-                        .addRows(accumulators[state], batch, assignment.rows(), assignment.grouping());
-            }
+        }
+    }
+
+    private void addByGroup(RowBatch batch, InputRows rows, Grouping grouping) {
+        reserveGroups();
+        if (accumulators.length > 0) {
+            grouping.shareCounts(sharedCounts);
+        }
+        for (int state = 0; state < accumulators.length; state++) {
+            layout.getStates().get(state).addRows(accumulators[state], batch, rows, grouping);
+        }
+    }
+
+    private void addByCell(RowBatch batch, CellBatch cells, ArrayLease lease) {
+        reserveGroups();
+        if (cellAggregator == null) {
+            cellAggregator = new CellAggregator(layout, accumulators, sharedCounts);
+        }
+        cellAggregator.addRows(batch, cells, lease);
+    }
+
+    private void drainCells() {
+        if (cellAggregator != null) {
+            cellAggregator.drainCells();
         }
     }
 
@@ -106,6 +133,7 @@ final class GroupStates {
 
     /** Passes the keys and serialized states to the consumer, in batches of bounded size. */
     void writeStates(Consumer<Batch> consumer) {
+        drainCells();
         for (int first = 0; first < getGroupCount(); ) {
             StateWriter[] writers = new StateWriter[accumulators.length];
             Arrays.setAll(writers, _ -> new StateWriter());
@@ -126,6 +154,7 @@ final class GroupStates {
 
     /** Passes the keys and results downstream, until it is satisfied. */
     void emitResults(Operator downstream, ExecutionContext context) {
+        drainCells();
         for (int first = 0; first < getGroupCount() && !downstream.isSatisfied(); first += Batch.TARGET_ROW_COUNT) {
             context.checkCancelled();
             int[] groups = Indexes.createSequence(first, Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - first));

@@ -8,6 +8,7 @@ import org.skyshard.executor.expression.graph.ConstantNode;
 import org.skyshard.executor.expression.graph.ExpressionGraph;
 import org.skyshard.executor.expression.graph.InputNode;
 import org.skyshard.executor.expression.graph.Node;
+import org.skyshard.executor.expression.graph.ParentNode;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowBatch.Runs;
 import org.skyshard.executor.operator.Selection;
@@ -105,6 +106,11 @@ public class RowView implements RowBatch {
     @Override
     public @Nullable Runs getRuns(int index) {
         return columns[index] instanceof InputNode input ? graph.getInput().getRuns(input.columnIndex) : null;
+    }
+
+    @Override
+    public @Nullable Runs findConstantRuns(int index) {
+        return columns[index] instanceof ParentNode parent ? parent.mapping.getRuns() : null;
     }
 
     @Override

@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.operator.ArrayLease;
-import org.skyshard.executor.operator.CompressKernels;
 import org.skyshard.executor.operator.Selection;
 
 /** A {@link GroupTable} for input that repeats its keys, with a {@link DenseGroupCache} when the keys allow one. */
@@ -14,8 +13,8 @@ public final class CachedGroupTable {
     /** The cost of creating a cache, beyond that for each group, in rows that it would have to serve. */
     private static final int CACHE_CREATION_ROW_COUNT = 1024;
 
-    /** From this fraction of selected rows on, computing the cells of all rows costs less than gathering the keys. */
-    private static final double MINIMUM_DENSE_FRACTION = 0.3;
+    /** The cost of adding one group to a new cache, in rows that {@link #findCells} would have to serve. */
+    private static final int EXTENSION_ROWS_PER_GROUP = 32;
 
     /** These first rows give the ranges of a cache that serves the rest of a large first batch. */
     private static final int FIRST_SAMPLE_ROW_COUNT = 256;
@@ -27,6 +26,11 @@ public final class CachedGroupTable {
     private int groupCountAtCacheCreation;
     private int groupCountAtLastAttempt;
     private int cacheBackoff;
+
+    /** The rows of the batches for which {@link #findCells} has failed with the current cache. */
+    private long rejectedRowCount;
+
+    private boolean hasUnboundedKeys;
 
     public CachedGroupTable(List<DataType> keyTypes) {
         table = new GroupTable(keyTypes);
@@ -60,15 +64,12 @@ public final class CachedGroupTable {
             replaceCache();
         }
         DenseGroupCache cache = denseCache;
-        if (cache == null || count < MINIMUM_DENSE_FRACTION * rowCount) {
+        if (cache == null) {
             insertRows(keys, selection.getRows(), count, groupIds);
             return;
         }
         try (ArrayLease lease = new ArrayLease()) {
-            int[] cells = cache.computeCells(keys, rowCount, lease);
-            if (count < rowCount) {
-                CompressKernels.compressValues(cells, selection, rowCount, cells, 0);
-            }
+            int[] cells = cache.computeCells(keys, selection, rowCount, lease);
             int[] misses = lease.takeInts(count);
             int missCount = cache.findGroups(cells, count, groupIds, misses);
             if (missCount > 0) {
@@ -76,6 +77,24 @@ public final class CachedGroupTable {
             }
         }
         reviewCache();
+    }
+
+    /** Returns the cells of the selected rows in the cache, or null unless it has at most {@code cellLimit} and all rows are within its ranges. */
+    public @Nullable KeyCells findCells(
+            List<ColumnVector> keys, Selection selection, int rowCount, long cellLimit, ArrayLease lease) {
+        if (rejectedRowCount > (long) EXTENSION_ROWS_PER_GROUP * table.getGroupCount()) {
+            extendCache();
+        }
+        DenseGroupCache cache = denseCache;
+        if (cache == null || hasUnboundedKeys || cache.getCellCount() > cellLimit) {
+            return null;
+        }
+        int[] cells = cache.computeCells(keys, selection, rowCount, lease);
+        if (DenseKernels.arePositive(cells, selection.getCount())) {
+            return new KeyCells(cells, cache.getCellCount(), cache);
+        }
+        rejectedRowCount += selection.getCount();
+        return null;
     }
 
     /**
@@ -156,6 +175,21 @@ public final class CachedGroupTable {
         }
     }
 
+    /** Unlike {@link #replaceCache}, keeps the cache if its outliers are too distant to include. */
+    private void extendCache() {
+        int groupCount = table.getGroupCount();
+        DenseGroupCache extended = groupCount > groupCountAtCacheCreation
+                ? DenseGroupCache.createCache(getKeys(groupCount), groupCount, table.getInterners(), 1.0 / 4)
+                : null;
+        hasUnboundedKeys = extended == null;
+        rejectedRowCount = 0;
+        if (extended != null) {
+            denseCache = extended;
+            groupCountAtCacheCreation = groupCount;
+            uncachedRowCount = 0;
+        }
+    }
+
     private void replaceCache() {
         int groupCount = table.getGroupCount();
 
@@ -172,6 +206,8 @@ public final class CachedGroupTable {
         cacheBackoff = denseCache != null ? 0 : Math.min(cacheBackoff + 1, Integer.SIZE - 2);
         groupCountAtCacheCreation = denseCache != null ? groupCount : 0;
         uncachedRowCount = 0;
+        rejectedRowCount = 0;
+        hasUnboundedKeys = false;
         groupCountAtLastAttempt = groupCount;
         table.setSparse(denseCache == null);
         if (denseCache != null) {

@@ -16,6 +16,8 @@ import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Prefetch;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.BlendKernels;
+import org.skyshard.executor.operator.CompressKernels;
+import org.skyshard.executor.operator.Selection;
 
 /**
  * Caches the group IDs of a table whose keys are small integers, whatever their type, or lie on a {@link KeyGrid}: bin numbers, rounded values, detectors, interned
@@ -28,6 +30,9 @@ final class DenseGroupCache {
     private static final int CELLS_PER_GROUP = 32;
     private static final int MINIMUM_CELL_LIMIT = 1 << 12;
     private static final int MAXIMUM_DICTIONARY_SIZE = 256;
+
+    /** From this fraction of selected rows on, computing the cells of all rows costs less than gathering the keys. */
+    private static final double MINIMUM_DENSE_FRACTION = 0.2;
 
     private final BytesInterner[] interners;
     private final DenseKernels.Dimension[] dimensions;
@@ -134,6 +139,18 @@ final class DenseGroupCache {
         return computeCells(gatheredKeys, count, lease);
     }
 
+    /** As the other overloads, for the selected ones of {@code rowCount} rows. */
+    int[] computeCells(List<ColumnVector> keys, Selection selection, int rowCount, ArrayLease lease) {
+        if (selection.getCount() < MINIMUM_DENSE_FRACTION * rowCount) {
+            return computeCells(keys, selection.getRows(), selection.getCount(), lease);
+        }
+        int[] cells = computeCells(keys, rowCount, lease);
+        if (selection.getCount() < rowCount) {
+            CompressKernels.compressValues(cells, selection, rowCount, cells, 0);
+        }
+        return cells;
+    }
+
     /** Looks up the cells, which it makes zero outside the ranges. Lists the positions that miss, and returns their count. */
     int findGroups(int[] cells, int count, int[] groupIds, int[] misses) {
         DenseKernels.zeroNegatives(cells, count);
@@ -171,6 +188,10 @@ final class DenseGroupCache {
     /** Returns the number of cells that are not empty. No two have the same group. */
     int getStoredGroupCount() {
         return storedGroupCount;
+    }
+
+    int getCellCount() {
+        return cellGroups.length;
     }
 
     long getRetainedBytes() {

@@ -50,6 +50,11 @@ public interface RowBatch {
         return null;
     }
 
+    /** Returns runs in each of which the column is constant, if some are known without evaluating it. */
+    default @Nullable Runs findConstantRuns(int index) {
+        return null;
+    }
+
     /** Returns the value for the key, computed once for all queries that consume this batch: for example, group IDs. */
     default <T> T getShared(Object key, Class<T> type, Supplier<T> supplier) {
         return supplier.get();

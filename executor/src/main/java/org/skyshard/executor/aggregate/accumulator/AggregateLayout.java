@@ -5,6 +5,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.skyshard.common.DataType;
+import org.skyshard.executor.aggregate.input.InputRows;
+import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.PlanNode;
@@ -23,6 +25,11 @@ public final class AggregateLayout {
     private final int scatterPassCount;
     private final int argumentCount;
     private final int argumentBytes;
+    private final boolean hasSimpleSums;
+    private final boolean isCombinable;
+    private final List<Integer> keyColumns;
+    private final int passesSavedOverCells;
+    private final boolean skipsEmptyWords;
 
     public AggregateLayout(PlanNode node) {
         aggregate = node.getAggregate();
@@ -43,13 +50,23 @@ public final class AggregateLayout {
                 .flatMap(state -> state.getArgumentTypes().stream())
                 .toList();
         argumentCount = argumentTypes.size();
+        hasSimpleSums = states.stream().anyMatch(state -> state.countSimpleSums() > 0);
+        isCombinable = states.stream().allMatch(StateDefinition::isCombinable);
+        keyColumns = List.copyOf(aggregate.getKeyColumnsList());
+        passesSavedOverCells = states.stream()
+                        .mapToInt(state -> state.countSimpleSums() > 0
+                                ? state.countSimpleSums()
+                                : state.estimateScatterPassCount())
+                        .sum()
+                - argumentCount;
+        skipsEmptyWords = states.stream().allMatch(StateDefinition::skipsEmptyWords);
         argumentBytes = argumentTypes.stream()
                 .mapToInt(type -> NARROW_TYPES.contains(type) ? Integer.BYTES : Long.BYTES)
                 .sum();
     }
 
     public List<Integer> getKeyColumns() {
-        return aggregate.getKeyColumnsList();
+        return keyColumns;
     }
 
     public List<DataType> getKeyTypes() {
@@ -78,6 +95,29 @@ public final class AggregateLayout {
     /** Returns the scalar passes that rows in runs save: those that update states, less those that gather arguments. */
     public int getPassesSavedByRuns() {
         return scatterPassCount - argumentCount;
+    }
+
+    /** As {@link #getPassesSavedByRuns}, compared with a {@link CellAggregator}. */
+    public int getPassesSavedOverCells() {
+        return passesSavedOverCells;
+    }
+
+    /** Returns true if a {@link CellAggregator} can pack some sum with the row count. */
+    public boolean hasSimpleSums() {
+        return hasSimpleSums;
+    }
+
+    /** Returns true if all states have a bounded size. */
+    public boolean isCombinable() {
+        return isCombinable;
+    }
+
+    /** Returns the positions that are cheapest to aggregate if the batch's selected rows form {@code runCount} runs. */
+    public InputRows selectRunRows(RowBatch batch, int runCount) {
+        return skipsEmptyWords
+                        && Grouping.areRunsLong(runCount, batch.getSelection().getCount())
+                ? InputRows.createForLongRuns(batch)
+                : InputRows.createForRuns(batch);
     }
 
     /** Returns the size of one row's arguments, over all states. */

@@ -12,6 +12,7 @@ import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;
 import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.plan.AggregateCall;
 
 /** Counts the rows in which no argument is NULL. Other accumulators use it for their own row counts. */
@@ -106,6 +107,10 @@ public final class CountAccumulator implements Accumulator {
         allocateCounts()[group]++;
     }
 
+    void addCount(int group, long count) {
+        allocateCounts()[group] += count;
+    }
+
     long getCount(int group) {
         return (counts.length == 0 ? 0 : counts[group]) + (sharedCounts == null ? 0 : sharedCounts.getCount(group));
     }
@@ -168,12 +173,16 @@ public final class CountAccumulator implements Accumulator {
         if (Bitmaps.countBits(valid, count) == (inversion == 0 ? 0 : count)) {
             return;
         }
-        int[] groupIds = grouping.getGroupIds();
-        long[] output = allocateCounts();
-        for (int word = 0; word < Bitmaps.getWordCount(count); word++) {
-            long bits = (valid[word] ^ inversion) & -1L >>> Math.max(0, (word + 1 << 6) - count);
-            for (; bits != 0; bits &= bits - 1) {
-                output[groupIds[(word << 6) + Long.numberOfTrailingZeros(bits)]] += inversion | 1;
+        try (ArrayLease lease = new ArrayLease()) {
+            RowSelection positions = new RowSelection(lease);
+            int[] groups = grouping.gatherGroups(
+                    inversion == 0
+                            ? positions.setBitmap(valid, count)
+                            : positions.setDifference(positions.setAll(count), valid, count),
+                    lease);
+            long[] output = allocateCounts();
+            for (int i = 0, end = positions.getCount(); i < end; i++) {
+                output[groups[i]] += inversion | 1;
             }
         }
     }

@@ -6,6 +6,7 @@ import org.skyshard.common.vector.Prefetch;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.executor.operator.ArrayLease;
+import org.skyshard.executor.operator.Selection;
 
 /**
  * Assigns the positions of {@code InputRows} to groups: either one group ID for each position, or one for each run of
@@ -16,6 +17,7 @@ import org.skyshard.executor.operator.ArrayLease;
 public final class Grouping {
 
     private static final int SHORT_RUN_LENGTH = 4;
+    private static final int LONG_RUN_LENGTH = 80;
     private static final int[] NO_RUNS = {};
 
     private final int count;
@@ -26,6 +28,12 @@ public final class Grouping {
     private boolean mayOverlap;
     private int @Nullable [] groupIds;
     private @Nullable CountAccumulator sharedCounts;
+
+    /** If not empty, the group of a position is {@code cellGroups[cells[position]]}. */
+    private int[] cells = NO_RUNS;
+
+    private int[] cellGroups = NO_RUNS;
+    private ArrayLease idLease = ArrayLease.UNPOOLED;
 
     private Grouping(int count, int[] runStarts, int[] runEnds, int[] runGroups, int runCount) {
         this.count = count;
@@ -38,6 +46,20 @@ public final class Grouping {
     public static Grouping createFromIds(int[] groupIds, int count) {
         Grouping grouping = new Grouping(count, NO_RUNS, NO_RUNS, NO_RUNS, 0);
         grouping.groupIds = groupIds;
+        return grouping;
+    }
+
+    /** Loads group IDs only on demand. {@code counts} will include the positions, as after {@link #shareCounts}. */
+    static Grouping createFromCells(CellBatch batch, CountAccumulator counts, ArrayLease lease) {
+        Grouping grouping = new Grouping(batch.count, NO_RUNS, NO_RUNS, NO_RUNS, 0);
+        if (batch.groups == null) {
+            grouping.groupIds = batch.cells;
+        } else {
+            grouping.cells = batch.cells;
+            grouping.cellGroups = batch.groups.getGroups();
+        }
+        grouping.sharedCounts = counts;
+        grouping.idLease = lease;
         return grouping;
     }
 
@@ -60,6 +82,15 @@ public final class Grouping {
         Grouping grouping = new Grouping(count, starts, ends, Indexes.getIdentity(count), count);
         grouping.mayOverlap = true;
         return grouping;
+    }
+
+    /** Returns true if that many runs are, on average, long enough to reduce each one in vector registers. */
+    public static boolean areRunsLong(int runCount, int positionCount) {
+        return (long) LONG_RUN_LENGTH * runCount <= positionCount;
+    }
+
+    boolean hasLongRuns() {
+        return hasRuns() && !mayOverlap && areRunsLong(runCount, count);
     }
 
     /** Returns true if the runs are so many that a scalar pass over the positions costs less than vector steps for each run. */
@@ -119,7 +150,9 @@ public final class Grouping {
 
     /** Returns the group of each position, unless runs overlap. */
     int[] getGroupIds() {
-        if (groupIds == null) {
+        if (groupIds == null && cells.length > 0) {
+            groupIds = Indexes.gatherElements(cellGroups, cells, count, idLease.takeInts(count));
+        } else if (groupIds == null) {
             int[] expanded = new int[count];
             for (int run = 0; run < runCount; run++) {
                 Arrays.fill(expanded, runStarts[run], runEnds[run], runGroups[run]);
@@ -127,6 +160,17 @@ public final class Grouping {
             groupIds = expanded;
         }
         return groupIds;
+    }
+
+    /** Returns the group of each selected position, in an array of the lease. */
+    int[] gatherGroups(Selection positions, ArrayLease lease) {
+        int selectedCount = positions.getCount();
+        int[] elements = Indexes.gatherElements(
+                cells.length > 0 ? cells : getGroupIds(),
+                positions.getRows(),
+                selectedCount,
+                lease.takeInts(selectedCount));
+        return cells.length > 0 ? Indexes.gatherElements(cellGroups, elements, selectedCount, elements) : elements;
     }
 
     /** Visits every pair of a group and one of its positions. For the rare paths. */

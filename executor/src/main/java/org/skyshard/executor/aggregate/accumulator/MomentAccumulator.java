@@ -6,9 +6,11 @@ import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.executor.aggregate.input.Addends;
 import org.skyshard.executor.aggregate.input.BitRanks;
 import org.skyshard.executor.aggregate.input.InputRows;
+import org.skyshard.executor.aggregate.input.RealValues;
 import org.skyshard.executor.aggregate.state.ExactSums;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;
@@ -61,8 +63,40 @@ final class MomentAccumulator implements Accumulator {
             List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
         if (argumentCount == 1 && arguments.getFirst() instanceof BooleanColumn indicators) {
             addIndicators(indicators, rows, grouping, valid, lease);
-            return;
+        } else if (grouping.hasLongRuns()
+                && argumentCount == 1
+                && (arguments.getFirst() instanceof FloatColumn
+                        || (arguments.getFirst() instanceof DoubleColumn && neededProducts == 0))) {
+            addLongRuns(arguments, rows, grouping, valid, lease);
+        } else {
+            addBlocks(arguments, rows, grouping, valid, lease);
         }
+    }
+
+    private void addLongRuns(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
+        RunPieces pieces = new RunPieces(grouping, valid, lease);
+        RealValues values = RealValues.gatherColumn(arguments.getFirst(), rows, lease);
+        PieceAdder adder = values.hasFloats()
+                ? new FloatPieceAdder(values.floats(), sums[0], neededProducts == 0 ? null : sums[1])
+                : new DoublePieceAdder(values.doubles(), sums[0]);
+        long[] remaining = null;
+        while (pieces.loadNextPiece()) {
+            int count = adder.addPiece(pieces);
+            if (count != PieceAdder.REJECTED) {
+                counts.addCount(pieces.group, count);
+            } else {
+                remaining = remaining == null ? new long[valid.length] : remaining;
+                pieces.markPositions(remaining);
+            }
+        }
+        if (remaining != null) {
+            addBlocks(arguments, rows, grouping, remaining, lease);
+        }
+    }
+
+    private void addBlocks(
+            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
         SumAdder adder = SumAdder.create(grouping, lease);
         List<List<Addends>> components = gatherArguments(arguments, rows, valid, lease);
         for (int argument = 0; argument < argumentCount; argument++) {
@@ -202,18 +236,19 @@ final class MomentAccumulator implements Accumulator {
                 }
                 sums[index].addCounts(grouping.getRunGroups(), oneCounts);
             } else {
-                sums[index].addOnes(grouping.getGroupIds(), ones.getBitmap(), rows.getCount());
+                sums[index].addOnes(grouping.gatherGroups(ones, lease), ones.getCount());
             }
         }
     }
 
     private void flagInfinities(int argument, Addends addends, Grouping grouping) {
-        grouping.visitPositions((group, i) -> {
-            if (Double.isInfinite(addends.getValue(i))) {
-                int flag = addends.getValue(i) > 0 ? POSITIVE_INFINITY : NEGATIVE_INFINITY;
-                addFlags(group, flag << INFINITY_FLAG_BITS * argument);
-            }
-        });
+        grouping.visitPositions((group, i) -> flagInfinity(argument, group, addends.getValue(i)));
+    }
+
+    void flagInfinity(int argument, int group, double value) {
+        if (Double.isInfinite(value)) {
+            addFlags(group, (value > 0 ? POSITIVE_INFINITY : NEGATIVE_INFINITY) << INFINITY_FLAG_BITS * argument);
+        }
     }
 
     private void addFlags(int group, int flags) {

@@ -51,7 +51,7 @@ final class RowSumAdder extends SumAdder {
         }
     }
 
-    private static void scatterDigits(long[] values, int count, int[] groupIds, int start, long[] limb) {
+    static void scatterDigits(long[] values, int count, int[] groupIds, int start, long[] limb) {
         for (int i = 0; i < count; i++) {
             limb[groupIds[start + i]] += values[i];
         }

@@ -28,8 +28,10 @@ public final class StateDefinition {
     private final Signature signature;
     private final List<AggregateCall> calls = new ArrayList<>();
     private final int firstCallIndex;
+    private final boolean hasStateColumn;
 
-    private StateDefinition(Signature signature, int firstCallIndex) {
+    private StateDefinition(Signature signature, int firstCallIndex, boolean hasStateColumn) {
+        this.hasStateColumn = hasStateColumn;
         this.signature = signature;
         this.firstCallIndex = firstCallIndex;
     }
@@ -39,8 +41,8 @@ public final class StateDefinition {
         Map<Signature, StateDefinition> definitions = new HashMap<>();
         List<StateDefinition> result = new ArrayList<>(calls.size());
         for (AggregateCall call : calls) {
-            StateDefinition definition =
-                    definitions.computeIfAbsent(createSignature(call), key -> new StateDefinition(key, result.size()));
+            StateDefinition definition = definitions.computeIfAbsent(
+                    createSignature(call), key -> new StateDefinition(key, result.size(), call.hasStateColumn()));
             definition.calls.add(call);
             result.add(definition);
         }
@@ -79,6 +81,26 @@ public final class StateDefinition {
     /** Returns true if the cost of a run does not depend on its length, for ordinary values. */
     public boolean isAdditive() {
         return isCombinable() && (signature.kind() == Kind.COUNT || signature.kind() == Kind.MOMENTS);
+    }
+
+    /** Returns true if, in long runs, the state reads no value of a bitmap word without a selected row. */
+    boolean skipsEmptyWords() {
+        return countSimpleSums() > 0
+                || (!isDistinct() && signature.kind() == Kind.COUNT)
+                || (signature.kind() == Kind.EXTREMA && hasRealArgument());
+    }
+
+    /** Returns 1 if the state is the count and sum of a REAL or DOUBLE, 2 if it adds the sum of a REAL's squares, and otherwise 0. */
+    int countSimpleSums() {
+        if (signature.kind() != Kind.MOMENTS || isDistinct() || !hasRealArgument() || hasStateColumn) {
+            return 0;
+        }
+        return findNeededProducts() == 0 ? 1 : getValueType(calls.getFirst()) == DataType.REAL ? 2 : 0;
+    }
+
+    private boolean hasRealArgument() {
+        return getArgumentTypes().equals(List.of(DataType.REAL))
+                || getArgumentTypes().equals(List.of(DataType.DOUBLE));
     }
 
     /** Returns true if the state retains every input value, so that holding it back reduces nothing. */
@@ -146,7 +168,7 @@ public final class StateDefinition {
     }
 
     private void mergeStateColumn(Accumulator accumulator, RowBatch batch, InputRows rows, Grouping grouping) {
-        if (!calls.getFirst().hasStateColumn()) {
+        if (!hasStateColumn) {
             return;
         }
         BytesColumn states = (BytesColumn) batch.getColumn(calls.getFirst().getStateColumn());

@@ -28,6 +28,7 @@ public final class InputRows {
     /** From this fraction of selected rows on, processing the others too costs less than gathering. */
     private static final double MINIMUM_DENSE_FRACTION = 0.6;
 
+    private static final int MINIMUM_ROWS_PER_WORD = 16;
     private static final int UNKNOWN_ROW_COUNT = -1;
 
     private final int count;
@@ -55,6 +56,19 @@ public final class InputRows {
     public static InputRows createForRuns(RowBatch batch) {
         Selection selection = batch.getSelection();
         return selection.getCount() >= MINIMUM_DENSE_FRACTION * batch.getRowCount()
+                ? new InputRows(List.of(selection), null, batch.getRowCount(), batch.getRowCount())
+                : createFromSelection(selection, batch.getRowCount());
+    }
+
+    /** As {@link #createForRuns}, for kernels that skip the empty words of a bitmap and read each value about once. */
+    public static InputRows createForLongRuns(RowBatch batch) {
+        Selection selection = batch.getSelection();
+        long[] words = selection.getBitmap();
+        long usedWordCount = 0;
+        for (int word = 0, wordCount = Bitmaps.getWordCount(batch.getRowCount()); word < wordCount; word++) {
+            usedWordCount += (words[word] | -words[word]) >>> 63;
+        }
+        return selection.getCount() >= MINIMUM_ROWS_PER_WORD * usedWordCount
                 ? new InputRows(List.of(selection), null, batch.getRowCount(), batch.getRowCount())
                 : createFromSelection(selection, batch.getRowCount());
     }
@@ -177,7 +191,7 @@ public final class InputRows {
         switch (column) {
             case FloatColumn _, DoubleColumn _ -> {
                 try (ArrayLease lease = new ArrayLease()) {
-                    Addends.gatherComponents(column, this, valid, lease);
+                    RealValues.gatherColumn(column, this, lease).excludeNulls(count, valid);
                 }
             }
             case BooleanColumn(long[] _, long[] nulls) -> excludeRows(nulls, valid);

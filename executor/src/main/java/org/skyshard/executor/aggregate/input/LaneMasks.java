@@ -13,6 +13,7 @@ import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * Applies the low bits of a bitmap word to the lanes of a vector. Without mask registers, loading the mask from a table
@@ -43,6 +44,20 @@ public final class LaneMasks {
                         .or(IntVector.fromArray(
                                 INTS, NARROW_TABLE, ((int) bits & (1 << NARROW_LANES) - 1) * NARROW_LANES))
                         .reinterpretAsFloats();
+    }
+
+    /** Returns the lanes whose bit is set and whose value is not NaN. */
+    public static VectorMask<Double> findNumbers(DoubleVector values, long bits) {
+        return HAS_MASK_REGISTERS
+                ? values.compare(VectorOperators.EQ, values, VectorMask.fromLong(DOUBLES, bits))
+                : nullifyLanes(values, bits).eq(values);
+    }
+
+    /** Returns the lanes whose bit is set and whose value is not NaN. */
+    public static VectorMask<Float> findNumbers(FloatVector values, long bits) {
+        return HAS_MASK_REGISTERS
+                ? values.compare(VectorOperators.EQ, values, VectorMask.fromLong(FLOATS, bits))
+                : nullifyLanes(values, bits).eq(values);
     }
 
     /** Returns the values with {@code replacement} in the lanes whose bit is clear. */

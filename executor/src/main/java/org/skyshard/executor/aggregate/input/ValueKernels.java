@@ -120,10 +120,13 @@ public final class ValueKernels {
     /** Converts {@code count} values from {@code offset} on, to the start of the output. */
     static void widenFloats(float[] values, int offset, int count, double[] output) {
         for (int i = 0; i < count; i += LANES) {
-            ((DoubleVector) FloatVector.fromArray(HALF_FLOATS, values, offset + i)
-                            .convertShape(VectorOperators.F2D, DOUBLES, 0))
-                    .intoArray(output, i);
+            loadWidened(values, offset + i).intoArray(output, i);
         }
+    }
+
+    public static DoubleVector loadWidened(float[] values, int index) {
+        return (DoubleVector)
+                FloatVector.fromArray(HALF_FLOATS, values, index).convertShape(VectorOperators.F2D, DOUBLES, 0);
     }
 
     /**

@@ -2,7 +2,6 @@ package org.skyshard.executor.aggregate.state;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.executor.operator.ArrayLease;
 
 /**
@@ -114,15 +113,13 @@ public final class ExactSums {
         }
     }
 
-    /** Adds 1 to the sum of {@code groups[i]} for each set bit i, all of which are below {@code bitCount}. */
-    public void addOnes(int[] groups, long[] bitmap, int bitCount) {
+    /** Adds 1 to the sum of {@code groups[i]} for each i below {@code count}. */
+    public void addOnes(int[] groups, int count) {
         int limbIndex = getLimbIndex(0);
         long[] limb = getLimb(limbIndex);
         long one = 1L << -getLimbExponent(limbIndex);
-        for (int word = 0; word < Bitmaps.getWordCount(bitCount); word++) {
-            for (long bits = bitmap[word]; bits != 0; bits &= bits - 1) {
-                addDigit(limb, limbIndex, groups[(word << 6) + Long.numberOfTrailingZeros(bits)], one);
-            }
+        for (int i = 0; i < count; i++) {
+            addDigit(limb, limbIndex, groups[i], one);
         }
     }
 
@@ -202,11 +199,14 @@ public final class ExactSums {
         usedHeadroom = 0;
     }
 
-    private void addInteger(int group, long value, int exponent) {
+    /** Adds {@code value * 2^exponent}, where the magnitude of {@code value} is at most 2^62. */
+    public void addInteger(int group, long value, int exponent) {
         int limbIndex = getLimbIndex(exponent);
-        int shift = Math.floorMod(exponent - origin, LIMB_BITS);
-        addDigit(limbIndex, group, value << shift & LIMB_MASK);
-        addDigit(limbIndex + 1, group, value >> LIMB_BITS - shift);
+        int shift = exponent - getLimbExponent(limbIndex);
+        // With a signed low part, a small negative value needs no second limb.
+        long low = value << shift + Long.SIZE - LIMB_BITS >> Long.SIZE - LIMB_BITS;
+        addDigit(limbIndex, group, low);
+        addDigit(limbIndex + 1, group, (value >> LIMB_BITS - shift) + (low >>> 63));
     }
 
     private void addDigit(long[] limb, int limbIndex, int group, long digit) {

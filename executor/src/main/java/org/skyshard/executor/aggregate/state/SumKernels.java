@@ -251,7 +251,8 @@ public final class SumKernels {
         return ~zeros;
     }
 
-    private static double getOffset(int exponent) {
+    /** Returns 1.5 * 2^(exponent + 52). */
+    public static double getOffset(int exponent) {
         return Double.longBitsToDouble((long) (exponent + 52 + Double.MAX_EXPONENT) << 52 | 1L << 51);
     }
 }

@@ -1,0 +1,12 @@
+package org.skyshard.executor.aggregate.accumulator;
+
+/** Sums one argument over {@link RunPieces} exactly, in vector registers. */
+sealed interface PieceAdder permits DoublePieceAdder, FloatPieceAdder {
+    int REJECTED = -1;
+
+    /**
+     * Adds the current piece, and returns the number of its values that are not NULL. If their magnitudes have too wide a range, it adds
+     * nothing and returns {@link #REJECTED}.
+     */
+    int addPiece(RunPieces piece);
+}
