@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -100,12 +99,17 @@ class BatchSizeIndependenceTest {
         Random random = new Random(pattern.ordinal() * 100L + distribution.ordinal());
         Batch rows = createRows(pattern, distribution, random);
         long[] selected = Bitmaps.allocate(ROW_COUNT);
-        Arrays.setAll(selected, word -> switch (word / 100 % 4) {
-            case 0 -> -1;
-            case 1 -> random.nextLong() | random.nextLong();
-            case 2 -> random.nextBoolean() ? 0 : random.nextLong();
-            default -> random.nextLong() & random.nextLong() & random.nextLong();
-        });
+        for (int row = 0; row < ROW_COUNT; row++) {
+            boolean isSelected = switch (row / 6400 % 4) {
+                case 0 -> true;
+                case 1 -> random.nextInt(4) > 0;
+                case 2 -> row % 400 < 200 && random.nextBoolean();
+                default -> random.nextInt(8) == 0;
+            };
+            if (isSelected) {
+                Bitmaps.set(selected, row);
+            }
+        }
         List<RowBatch> smallBatches = divideRows(rows, selected, SMALL_BATCH_ROW_COUNT);
         List<RowBatch> largeBatches = divideRows(rows, selected, random.nextInt(4500, 10_000));
         for (List<AggregateCall> calls : List.of(

@@ -18,7 +18,7 @@ public final class AggregateLayout {
     private static final Set<DataType> NARROW_TYPES =
             Set.of(DataType.BOOLEAN, DataType.SMALLINT, DataType.INTEGER, DataType.REAL);
 
-    private final Aggregate aggregate;
+    private final List<AggregateCall> calls;
     private final List<DataType> keyTypes;
     private final List<StateDefinition> states = new ArrayList<>();
     private final int[] stateIndexes;
@@ -32,8 +32,9 @@ public final class AggregateLayout {
     private final boolean skipsEmptyWords;
 
     public AggregateLayout(PlanNode node) {
-        aggregate = node.getAggregate();
-        keyTypes = PlanTypes.getOutputTypes(node).subList(0, aggregate.getKeyColumnsCount());
+        Aggregate aggregate = node.getAggregate();
+        calls = List.copyOf(aggregate.getCallsList());
+        keyTypes = List.copyOf(PlanTypes.getOutputTypes(node).subList(0, aggregate.getKeyColumnsCount()));
         stateIndexes = new int[aggregate.getCallsCount()];
         List<StateDefinition> definitions = StateDefinition.defineStates(aggregate.getCallsList());
         for (int call = 0; call < stateIndexes.length; call++) {
@@ -130,9 +131,19 @@ public final class AggregateLayout {
         return keyTypes.size() + state.getFirstCallIndex();
     }
 
+    /** Returns true if an output column has the value of an input column at any row of the group. */
+    public boolean isConstantInGroup(int outputColumn) {
+        return outputColumn < getKeyCount() || getCall(outputColumn).getConstantInGroup();
+    }
+
+    /** Returns true if the output column is a key that is read from {@code inputColumn}. */
+    public boolean isKeyOf(int outputColumn, int inputColumn) {
+        return outputColumn < getKeyCount() && keyColumns.get(outputColumn) == inputColumn;
+    }
+
     /** Returns the call of an output column that is not a key. */
     public AggregateCall getCall(int outputColumn) {
-        return aggregate.getCalls(outputColumn - keyTypes.size());
+        return calls.get(outputColumn - keyTypes.size());
     }
 
     /** Returns the index in {@link #getStates} of an output column that is not a key. */

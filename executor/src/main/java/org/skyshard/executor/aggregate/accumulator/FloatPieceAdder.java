@@ -27,6 +27,8 @@ final class FloatPieceAdder implements PieceAdder {
     private static final int LANE_LENGTH_BITS =
             Integer.numberOfTrailingZeros(RunPieces.MAXIMUM_WORD_COUNT * Long.SIZE / NARROW_LANES);
 
+    private static final int MAXIMUM_SMALL_VALUES_PER_WORD = 2;
+    private static final long[] NO_WORDS = {};
     private static final VectorShuffle<Float> SWAPPED_HALVES = VectorShuffle.iota(FLOATS, LANES, 1, true);
 
     private final float[] values;
@@ -53,14 +55,23 @@ final class FloatPieceAdder implements PieceAdder {
         }
         int exponent = Math.getExponent(maximum);
         double threshold = Math.scalb(1.0, exponent - EXPONENT_RANGE);
-        if (Float.isInfinite(maximum) || (minimum < threshold && !separateSmallValues(piece, (float) threshold))) {
+        long[] smallWords = minimum < threshold ? findSmallValues(piece, (float) threshold) : NO_WORDS;
+        if (Float.isInfinite(maximum)
+                || Bitmaps.countBits(smallWords, Long.SIZE * smallWords.length)
+                        > MAXIMUM_SMALL_VALUES_PER_WORD * piece.wordCount) {
             return REJECTED;
+        }
+        if (smallWords.length > 0) {
+            addSmallValues(piece, smallWords);
+            piece.togglePositions(smallWords);
+            sumValues(piece);
         }
         int unitExponent = exponent - EXPONENT_RANGE - (Float.PRECISION - 1);
         sums.addInteger(piece.group, (long) Math.scalb(sum, -unitExponent), unitExponent);
         if (squareSums != null) {
             addSquares(piece, 2 * (exponent + 1) + LANE_LENGTH_BITS, 2 * unitExponent, squareSums);
         }
+        piece.togglePositions(smallWords);
         return count;
     }
 
@@ -83,8 +94,8 @@ final class FloatPieceAdder implements PieceAdder {
                 maxima = maxima.max(magnitude);
                 // The addition turns zero into the greatest value, and keeps the order of the others.
                 minima = minima.min(magnitude.add(Integer.MAX_VALUE));
-                firstSums = firstSums.add(widenLowHalf(value));
-                secondSums = secondSums.add(widenLowHalf(value.rearrange(SWAPPED_HALVES)));
+                firstSums = firstSums.add(value.convert(VectorOperators.F2D, 0));
+                secondSums = secondSums.add(value.rearrange(SWAPPED_HALVES).convert(VectorOperators.F2D, 0));
             }
         }
         sum = firstSums.add(secondSums).reduceLanes(VectorOperators.ADD);
@@ -108,8 +119,9 @@ final class FloatPieceAdder implements PieceAdder {
             for (int i = piece.wordStarts[word]; bits != 0; i += NARROW_LANES, bits >>>= NARROW_LANES) {
                 FloatVector value = FloatVector.fromArray(FLOATS, source, i);
                 value = FloatVector.zero(FLOATS).blend(value, LaneMasks.findNumbers(value, bits));
-                DoubleVector first = widenLowHalf(value);
-                DoubleVector second = widenLowHalf(value.rearrange(SWAPPED_HALVES));
+                DoubleVector first = (DoubleVector) value.convert(VectorOperators.F2D, 0);
+                DoubleVector second =
+                        (DoubleVector) value.rearrange(SWAPPED_HALVES).convert(VectorOperators.F2D, 0);
                 DoubleVector nextFirstSums = first.fma(first, firstSums);
                 DoubleVector nextSecondSums = second.fma(second, secondSums);
                 errors = errors.add(first.fma(first, firstSums.sub(nextFirstSums))
@@ -128,15 +140,15 @@ final class FloatPieceAdder implements PieceAdder {
         output.addInteger(piece.group, (long) Math.scalb(errorSum, -unitExponent), unitExponent);
     }
 
-    /** Adds the nonzero values below the threshold one by one, and removes them from the piece. Returns false, without effect, if they are many. */
-    private boolean separateSmallValues(RunPieces piece, float threshold) {
+    /** Returns the bits, for each word of the piece, of the nonzero values whose magnitude is below the threshold. */
+    private long[] findSmallValues(RunPieces piece, float threshold) {
         long[] smallWords = new long[piece.wordCount];
-        Arrays.setAll(smallWords, word -> piece.words[word] & findSmallValues(piece.wordStarts[word], threshold));
-        if (Bitmaps.countBits(smallWords, Long.SIZE * piece.wordCount) > 2 * piece.wordCount) {
-            return false;
-        }
+        Arrays.setAll(smallWords, word -> piece.words[word] & findSmallLanes(piece.wordStarts[word], threshold));
+        return smallWords;
+    }
+
+    private void addSmallValues(RunPieces piece, long[] smallWords) {
         for (int word = 0; word < piece.wordCount; word++) {
-            piece.words[word] ^= smallWords[word];
             for (long bits = smallWords[word]; bits != 0; bits &= bits - 1) {
                 float value = values[piece.wordStarts[word] + Long.numberOfTrailingZeros(bits)];
                 sums.addProduct(piece.group, value, 1);
@@ -145,15 +157,9 @@ final class FloatPieceAdder implements PieceAdder {
                 }
             }
         }
-        sumValues(piece);
-        return true;
     }
 
-    private static DoubleVector widenLowHalf(FloatVector vector) {
-        return (DoubleVector) vector.convert(VectorOperators.F2D, 0);
-    }
-
-    private long findSmallValues(int start, float threshold) {
+    private long findSmallLanes(int start, float threshold) {
         long bits = 0;
         for (int i = 0; i < Long.SIZE; i += NARROW_LANES) {
             FloatVector magnitude =

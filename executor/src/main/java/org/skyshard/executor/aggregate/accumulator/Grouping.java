@@ -84,6 +84,15 @@ public final class Grouping {
         return grouping;
     }
 
+    /** Returns the same disjoint runs, with {@code shift} added to each group ID. */
+    public Grouping shiftRunGroups(int shift, ArrayLease lease) {
+        int[] groups = lease.takeInts(runCount);
+        for (int run = 0; run < runCount; run++) {
+            groups[run] = runGroups[run] + shift;
+        }
+        return createFromRuns(count, runStarts, runEnds, groups, runCount);
+    }
+
     /** Returns true if that many runs are, on average, long enough to reduce each one in vector registers. */
     public static boolean areRunsLong(int runCount, int positionCount) {
         return (long) LONG_RUN_LENGTH * runCount <= positionCount;

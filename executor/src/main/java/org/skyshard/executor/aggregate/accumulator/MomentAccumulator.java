@@ -6,7 +6,6 @@ import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
-import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.executor.aggregate.input.Addends;
 import org.skyshard.executor.aggregate.input.BitRanks;
 import org.skyshard.executor.aggregate.input.InputRows;
@@ -64,43 +63,46 @@ final class MomentAccumulator implements Accumulator {
         if (argumentCount == 1 && arguments.getFirst() instanceof BooleanColumn indicators) {
             addIndicators(indicators, rows, grouping, valid, lease);
         } else if (grouping.hasLongRuns()
-                && argumentCount == 1
-                && (arguments.getFirst() instanceof FloatColumn
-                        || (arguments.getFirst() instanceof DoubleColumn && neededProducts == 0))) {
+                && RealValues.isSupported(arguments.getFirst())
+                && RealValues.isSupported(arguments.getLast())) {
             addLongRuns(arguments, rows, grouping, valid, lease);
         } else {
-            addBlocks(arguments, rows, grouping, valid, lease);
+            addBlocks(arguments, rows, grouping, valid, (neededProducts + 1 << argumentCount) - 1, lease);
         }
     }
 
     private void addLongRuns(
             List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
-        RunPieces pieces = new RunPieces(grouping, valid, lease);
-        RealValues values = RealValues.gatherColumn(arguments.getFirst(), rows, lease);
-        PieceAdder adder = values.hasFloats()
-                ? new FloatPieceAdder(values.floats(), sums[0], neededProducts == 0 ? null : sums[1])
-                : new DoublePieceAdder(values.doubles(), sums[0]);
-        long[] remaining = null;
-        while (pieces.loadNextPiece()) {
-            int count = adder.addPiece(pieces);
-            if (count != PieceAdder.REJECTED) {
-                counts.addCount(pieces.group, count);
-            } else {
-                remaining = remaining == null ? new long[valid.length] : remaining;
-                pieces.markPositions(remaining);
+        RealValues[] values = new RealValues[argumentCount];
+        for (int argument = 0; argument < argumentCount; argument++) {
+            values[argument] = RealValues.gatherColumn(arguments.get(argument), rows, lease);
+            if (argumentCount > 1 || (neededProducts != 0 && !values[argument].hasFloats())) {
+                values[argument].excludeNulls(rows.getCount(), valid);
             }
         }
-        if (remaining != null) {
-            addBlocks(arguments, rows, grouping, remaining, lease);
+        for (LongRunMoments.Task task :
+                new LongRunMoments(this, values, neededProducts).addRuns(grouping, valid, lease)) {
+            if (task.rejectedPositions != null) {
+                addBlocks(arguments, rows, grouping, task.rejectedPositions, task.sumMask, lease);
+            }
         }
     }
 
+    /** Adds to the elements of {@link #sums} whose bits are set in {@code sumMask}, and with the first of them to the counts. */
     private void addBlocks(
-            List<ColumnVector> arguments, InputRows rows, Grouping grouping, long[] valid, ArrayLease lease) {
+            List<ColumnVector> arguments,
+            InputRows rows,
+            Grouping grouping,
+            long[] valid,
+            int sumMask,
+            ArrayLease lease) {
         SumAdder adder = SumAdder.create(grouping, lease);
         List<List<Addends>> components = gatherArguments(arguments, rows, valid, lease);
         for (int argument = 0; argument < argumentCount; argument++) {
 
+            if ((sumMask >> argument & 1) == 0) {
+                continue;
+            }
             for (Addends addends : components.get(argument)) {
                 adder.addValues(addends, sums[argument]);
                 if (Double.isInfinite(addends.bound())) {
@@ -108,9 +110,11 @@ final class MomentAccumulator implements Accumulator {
                 }
             }
         }
-        counts.addPositions(grouping, valid);
+        if ((sumMask & 1) != 0) {
+            counts.addPositions(grouping, valid);
+        }
         for (int product = 0; product < sums.length - argumentCount; product++) {
-            if ((neededProducts >> product & 1) == 0) {
+            if ((sumMask >> argumentCount + product & 1) == 0) {
                 continue;
             }
             for (Addends left : components.get(product / 2)) {

@@ -75,11 +75,8 @@ final class PackKernels {
             long bits = valid[start + first >>> 6];
             long exactBits = 0;
             for (int i = 0; i < Long.SIZE; i += LANES) {
-                DoubleVector value = LaneMasks.nullifyLanes(
-                        floats.length > 0
-                                ? ValueKernels.loadWidened(floats, start + first + i)
-                                : DoubleVector.fromArray(DOUBLES, doubles, start + first + i),
-                        bits >>> i);
+                DoubleVector value =
+                        LaneMasks.nullifyLanes(ValueKernels.loadValues(floats, doubles, start + first + i), bits >>> i);
                 if (squares) {
                     value = value.mul(value);
                 }

@@ -1,7 +1,7 @@
 package org.skyshard.executor.aggregate.accumulator;
 
-/** Sums one argument over {@link RunPieces} exactly, in vector registers. */
-sealed interface PieceAdder permits DoublePieceAdder, FloatPieceAdder {
+/** Sums values or products over {@link RunPieces} exactly, in vector registers. */
+sealed interface PieceAdder permits FloatPieceAdder, ScaledPieceAdder {
     int REJECTED = -1;
 
     /**

@@ -63,6 +63,13 @@ final class RunPieces {
         }
     }
 
+    /** Removes positions from the current piece, or restores them. {@code bits} has an element for each word, or none. */
+    void togglePositions(long[] bits) {
+        for (int word = 0; word < bits.length; word++) {
+            words[word] ^= bits[word];
+        }
+    }
+
     private boolean beginGroup() {
         while (++firstRun < grouping.getRunCount()) {
             if (nextRuns[firstRun] != VISITED) {

@@ -78,6 +78,11 @@ public final class StateDefinition {
                 };
     }
 
+    /** Returns true if the state is a few numbers for each group. */
+    public boolean isSmall() {
+        return isAdditive() || signature.kind() == Kind.EXTREMA;
+    }
+
     /** Returns true if the cost of a run does not depend on its length, for ordinary values. */
     public boolean isAdditive() {
         return isCombinable() && (signature.kind() == Kind.COUNT || signature.kind() == Kind.MOMENTS);
@@ -236,7 +241,7 @@ public final class StateDefinition {
         boolean ignoresDuplicates = kind == Kind.EXTREMA || kind == Kind.BYTES_MINIMUM || kind == Kind.BYTES_MAXIMUM;
         return new Signature(
                 kind,
-                call.getArgumentColumnsList(),
+                List.copyOf(call.getArgumentColumnsList()),
                 call.hasFilterColumn() ? call.getFilterColumn() : NO_FILTER,
                 call.getDistinct() && !ignoresDuplicates);
     }

@@ -17,10 +17,10 @@ import org.skyshard.executor.operator.Selection;
  */
 record ClusterGroups(
         InputRows rows, Grouping grouping, int[] starts, int[] ends, int count, RowBatch.Runs clusterGroups) {
-    static ClusterGroups createFromRuns(RowBatch batch, RunDivision division, ArrayLease lease) {
+    static ClusterGroups createFromRuns(InputRows rows, RunDivision division, ArrayLease lease) {
         Clusters clusters = division.groups();
         int count = clusters.getCount();
-        InputRows rows = InputRows.createForRuns(batch);
+
         int[] offsets = clusters.segments().offsets();
         int[] starts = rows.isDense() ? clusters.firstRows() : offsets;
         int[] ends = rows.isDense() ? clusters.endRows() : lease.copyInts(offsets, 1, count);

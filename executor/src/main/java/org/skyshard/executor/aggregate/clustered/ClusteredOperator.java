@@ -31,7 +31,7 @@ public final class ClusteredOperator extends ForwardingOperator {
     private final int clusteredColumn;
     private final int maximumRowCount;
     private final UnaryOperator<Operator> spillingFactory;
-    private final boolean prefersCompactBatches;
+    private final ClusterTransform transform;
     private @Nullable LargeCluster largeCluster;
 
     /** {@code key} has one row and one column. */
@@ -42,6 +42,13 @@ public final class ClusteredOperator extends ForwardingOperator {
     public interface ClusterTransform {
         /** The result may read the batch and the lease's arrays, which are valid while it is consumed. */
         RowBatch transformClusters(RowBatch batch, Clusters clusters, ArrayLease lease);
+
+        /** Passes the output downstream, either now or before {@link #flushClusters} returns. */
+        default void pushClusters(RowBatch batch, Clusters clusters, ArrayLease lease, Operator downstream) {
+            downstream.consume(transformClusters(batch, clusters, lease));
+        }
+
+        default void flushClusters(Operator downstream) {}
 
         /** See {@link Operator#prefersCompactBatches}. It holds for a transform that passes the input rows on. */
         default boolean prefersCompactBatches() {
@@ -62,14 +69,14 @@ public final class ClusteredOperator extends ForwardingOperator {
         this.spillingFactory = spillingFactory;
         maximumRowCount = Math.clamp(
                 context.getMemory().getLimitBytes() / LIMIT_BYTES_PER_ROW, MINIMUM_ROW_LIMIT, MAXIMUM_ROW_LIMIT);
-        prefersCompactBatches = transform.prefersCompactBatches();
+        this.transform = transform;
         aligner = new ClusterAligner(
                 PlanTypes.getOutputTypes(node.getInputs(0)),
                 List.of(clusteredColumn),
                 context.getMemory(),
                 (batch, clusters) -> {
                     try (ArrayLease lease = new ArrayLease()) {
-                        downstream.consume(transform.transformClusters(batch, clusters, lease));
+                        transform.pushClusters(batch, clusters, lease, downstream);
                     }
                 });
     }
@@ -83,6 +90,7 @@ public final class ClusteredOperator extends ForwardingOperator {
         aligner.addBatch(rows);
         if (aligner.getBufferedRowCount() > maximumRowCount || aligner.getBufferedBytes() > MAXIMUM_BUFFER_BYTES) {
             Batch firstRows = aligner.removeLastCluster();
+            transform.flushClusters(downstream);
             largeCluster = new LargeCluster(
                     new Batch(1, List.of(Vectors.copyRange(firstRows.getColumn(clusteredColumn), 0, 1))),
                     spillingFactory.apply(new UnitOutput(downstream)));
@@ -94,6 +102,7 @@ public final class ClusteredOperator extends ForwardingOperator {
     public void finishUnit() {
         finishLargeCluster();
         aligner.finishInput();
+        transform.flushClusters(downstream);
         downstream.finishUnit();
     }
 
@@ -104,7 +113,7 @@ public final class ClusteredOperator extends ForwardingOperator {
 
     @Override
     public boolean prefersCompactBatches() {
-        return prefersCompactBatches;
+        return transform.prefersCompactBatches();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.skyshard.executor.aggregate.clustered;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
@@ -55,9 +56,7 @@ final class ClusteredResultBatch extends ResultBatch {
 
     @Override
     public @Nullable Runs getRuns(int index) {
-        boolean clustered =
-                index < layout.getKeyCount() && layout.getKeyColumns().get(index) == clusteredColumn;
-        return clustered ? groups.clusterGroups() : null;
+        return layout.isKeyOf(index, clusteredColumn) ? groups.clusterGroups() : null;
     }
 
     @Override
@@ -91,6 +90,13 @@ final class ClusteredResultBatch extends ResultBatch {
             accumulators[state].addOnlyRows(arguments, groups.rows(), groups.grouping(), valid, lease);
         }
         return accumulators[state].computeResults(layout.getCall(index), rows.getRows(), rows.getCount());
+    }
+
+    /** Returns true if reading this batch has aggregated all groups, for every call. */
+    boolean isFullyAggregated() {
+        return IntStream.range(0, layout.getOutputColumnCount())
+                .allMatch(column ->
+                        layout.isConstantInGroup(column) || accumulators[layout.getStateIndex(column)] != null);
     }
 
     private ColumnVector selectPercentiles(StateDefinition definition, AggregateCall call, Selection subset) {

@@ -60,6 +60,13 @@ public final class LaneMasks {
                 : nullifyLanes(values, bits).eq(values);
     }
 
+    /** Returns the values with zero in the lanes whose bit is clear. */
+    public static DoubleVector zeroLanes(DoubleVector values, long bits) {
+        return HAS_MASK_REGISTERS
+                ? DoubleVector.zero(DOUBLES).blend(values, VectorMask.fromLong(DOUBLES, bits))
+                : values.reinterpretAsLongs().and(loadClearLanes(~bits)).reinterpretAsDoubles();
+    }
+
     /** Returns the values with {@code replacement} in the lanes whose bit is clear. */
     static LongVector replaceLanes(LongVector values, long bits, long replacement) {
         return HAS_MASK_REGISTERS

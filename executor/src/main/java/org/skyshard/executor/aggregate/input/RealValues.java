@@ -18,6 +18,10 @@ public record RealValues(float[] floats, double[] doubles) {
     private static final float[] NO_FLOATS = {};
     private static final double[] NO_DOUBLES = {};
 
+    public static boolean isSupported(ColumnVector column) {
+        return column instanceof FloatColumn || column instanceof DoubleColumn;
+    }
+
     /** The result may have the column's own array, so the caller must not modify it. */
     public static RealValues gatherColumn(ColumnVector column, InputRows rows, ArrayLease lease) {
         return column instanceof FloatColumn(float[] values)

@@ -124,6 +124,11 @@ public final class ValueKernels {
         }
     }
 
+    /** Loads from {@code floats}, or from {@code doubles} if that is empty. */
+    public static DoubleVector loadValues(float[] floats, double[] doubles, int index) {
+        return floats.length > 0 ? loadWidened(floats, index) : DoubleVector.fromArray(DOUBLES, doubles, index);
+    }
+
     public static DoubleVector loadWidened(float[] values, int index) {
         return (DoubleVector)
                 FloatVector.fromArray(HALF_FLOATS, values, index).convertShape(VectorOperators.F2D, DOUBLES, 0);
