@@ -9,6 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -16,6 +17,10 @@ import org.skyshard.common.SkyshardException;
 /** Open-loop traffic: queries are sent on schedule whatever their predecessors do, and timed from the scheduled moment. */
 final class InteractiveLoad {
     private static final int MAX_PENDING_COUNT = 10_000;
+
+    /** Starting a request can take 30 microseconds, so higher rates need several threads. */
+    private static final int RATE_PER_SCHEDULER = 10_000;
+
     private static final int RETAINED_ANSWER_COUNT = 1000;
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
 
@@ -35,21 +40,32 @@ final class InteractiveLoad {
     private final List<Timing> timings = new ArrayList<>();
     private final List<Answer> answers = new ArrayList<>();
     private final Random reservoirRandom = new Random(0);
-    private final Thread scheduler;
+    private final List<Thread> schedulers;
+
+    /** Guarded by the generator. */
+    private long lastScheduledNanos = startNanos;
+
     private volatile boolean stopping;
 
     /** Starts the traffic. */
     InteractiveLoad(Coordinators coordinators, InteractiveGenerator generator, double rate, Problems problems) {
         this.coordinators = coordinators;
         this.problems = problems;
-        scheduler = Thread.ofPlatform().daemon().name("interactive-schedule").start(() -> sendQueries(generator, rate));
+        schedulers = Stream.generate(() -> Thread.ofPlatform()
+                        .daemon()
+                        .name("interactive-schedule")
+                        .start(() -> sendQueries(generator, rate)))
+                .limit(1 + (long) rate / RATE_PER_SCHEDULER)
+                .toList();
     }
 
     /** Ends the schedule and waits for the pending queries. Those that exceed the timeout have failed. */
     Outcome stop() throws InterruptedException {
         stopping = true;
-        LockSupport.unpark(scheduler);
-        scheduler.join();
+        for (Thread scheduler : schedulers) {
+            LockSupport.unpark(scheduler);
+            scheduler.join();
+        }
         requests.shutdown();
         if (!requests.awaitTermination(DRAIN_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
             requests.shutdownNow();
@@ -61,18 +77,21 @@ final class InteractiveLoad {
     }
 
     private void sendQueries(InteractiveGenerator generator, double rate) {
-        long scheduled = startNanos;
         while (true) {
-            scheduled += generator.drawIntervalNanos(rate);
-            InteractiveQuery query = generator.generateQuery();
+            long scheduled;
+            InteractiveQuery query;
+            synchronized (generator) {
+                lastScheduledNanos += generator.drawIntervalNanos(rate);
+                scheduled = lastScheduledNanos;
+                query = generator.generateQuery();
+            }
             while (!stopping && scheduled - System.nanoTime() > 0) {
                 LockSupport.parkNanos(scheduled - System.nanoTime());
             }
             if (stopping) {
                 return;
             }
-            long scheduledNanos = scheduled;
-            requests.execute(() -> sendQuery(query, scheduledNanos));
+            requests.execute(() -> sendQuery(query, scheduled));
         }
     }
 

@@ -58,6 +58,15 @@ final class HttpTransport implements AutoCloseable {
             return header == null ? "" : header.getValue();
         }
 
+        /** Returns true if the whole body has arrived, so that no read can block. */
+        boolean isBuffered() {
+            try {
+                return head.getEntity() != null && head.getEntity().getContentLength() == body.available();
+            } catch (IOException e) {
+                throw convertFailure(uri, e);
+            }
+        }
+
         /** Reads and closes the body. */
         String readText() {
             try (body) {

@@ -2,6 +2,7 @@ package org.skyshard.common.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Enums;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
@@ -79,9 +80,9 @@ public final class TapClient implements AutoCloseable {
 
     /** Runs a synchronous query, and returns when the response headers arrive. */
     public TapResult executeQuery(TapQuery query) {
-        return TABLE_CHANGE
-                        .matcher(Objects.toString(query.parameters().get("QUERY"), ""))
-                        .find()
+        String sql = Ascii.toUpperCase(Objects.toString(query.parameters().get("QUERY"), ""));
+        return (sql.contains("CREATE") || sql.contains("DROP"))
+                        && TABLE_CHANGE.matcher(sql).find()
                 ? RequestRepeater.sendWithRetries(key -> executeQuery(query, key))
                 : executeQuery(query, null);
     }
@@ -103,8 +104,13 @@ public final class TapClient implements AutoCloseable {
                     ? transport.sendRequest("GET", location, null, null, null, Duration.ZERO)
                     : transport.sendRequest("POST", location, null, idempotencyKey, query.createBody(), Duration.ZERO));
         }
-        return createResult(checkStatus(new Response(
-                response.uri(), response.head(), new ReadTimeoutInputStream(response.body(), downloadTimeout))));
+        return createResult(checkStatus(
+                response.isBuffered()
+                        ? response
+                        : new Response(
+                                response.uri(),
+                                response.head(),
+                                new ReadTimeoutInputStream(response.body(), downloadTimeout))));
     }
 
     /** Creates and starts a job, and returns its ID, which is then durable. */
