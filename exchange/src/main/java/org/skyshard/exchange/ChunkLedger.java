@@ -1,5 +1,6 @@
 package org.skyshard.exchange;
 
+import com.google.common.collect.Collections2;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,6 @@ public final class ChunkLedger<P> {
 
     /** Returns the accepted partials in the order of their acceptance. */
     public List<P> getPartials() {
-        return entries.values().stream().map(Entry::partial).toList();
+        return List.copyOf(Collections2.transform(entries.values(), Entry::partial));
     }
 }

@@ -21,6 +21,10 @@ public final class PlanTypes {
     }
 
     public static List<DataType> getOutputTypes(PlanNode node) {
-        return node.getOutputTypesList().stream().map(PlanTypes::toDataType).toList();
+        DataType[] types = new DataType[node.getOutputTypesCount()];
+        for (int index = 0; index < types.length; index++) {
+            types[index] = DATA_TYPES[node.getOutputTypesValue(index)];
+        }
+        return List.of(types);
     }
 }

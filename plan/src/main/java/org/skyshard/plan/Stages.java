@@ -1,5 +1,7 @@
 package org.skyshard.plan;
 
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -11,23 +13,49 @@ public final class Stages {
     private Stages() {}
 
     public static Stream<PlanNode> streamNodes(PlanNode root) {
-        return Stream.concat(Stream.of(root), root.getInputsList().stream().flatMap(Stages::streamNodes));
+        return listNodes(root).stream();
+    }
+
+    /** Returns the nodes in preorder. Lookups use lists, since setting up a stream costs them more than their loops do. */
+    private static List<PlanNode> listNodes(PlanNode root) {
+        List<PlanNode> nodes = new ArrayList<>();
+        collectNodes(root, nodes);
+        return nodes;
+    }
+
+    private static void collectNodes(PlanNode node, List<PlanNode> nodes) {
+        nodes.add(node);
+        for (int index = 0; index < node.getInputsCount(); index++) {
+            collectNodes(node.getInputs(index), nodes);
+        }
+    }
+
+    public static List<Scan> listScans(Stage stage) {
+        List<Scan> scans = new ArrayList<>();
+        for (PlanNode node : listNodes(stage.getRoot())) {
+            if (node.hasScan()) {
+                scans.add(node.getScan());
+            }
+        }
+        return scans;
     }
 
     public static Stream<Scan> streamScans(Stage stage) {
-        return streamNodes(stage.getRoot()).filter(PlanNode::hasScan).map(PlanNode::getScan);
+        return listScans(stage).stream();
     }
 
     public static boolean hasScan(Stage stage, Scan.Source source) {
-        return streamScans(stage).anyMatch(scan -> scan.getSource() == source);
+        return Iterables.any(listScans(stage), scan -> scan.getSource() == source);
     }
 
     /** Returns the IDs of the stages whose output this stage reads. */
     public static SortedSet<Integer> getInputStages(Stage stage) {
         SortedSet<Integer> ids = new TreeSet<>();
-        streamNodes(stage.getRoot())
-                .filter(PlanNode::hasStageInput)
-                .forEach(node -> ids.add(node.getStageInput().getStage()));
+        for (PlanNode node : listNodes(stage.getRoot())) {
+            if (node.hasStageInput()) {
+                ids.add(node.getStageInput().getStage());
+            }
+        }
         if (stage.getOutput().getKind() == StageOutput.Kind.RANGE) {
             ids.add(stage.getOutput().getSampleStage());
         }
@@ -36,10 +64,13 @@ public final class Stages {
 
     /** Returns the inputs whose rows prune the stage's chunks. */
     public static List<RoutedInput> getRoutedInputs(Stage stage) {
-        return stage.getConstraintsList().stream()
-                .filter(ScanConstraint::hasRouted)
-                .map(ScanConstraint::getRouted)
-                .toList();
+        List<RoutedInput> inputs = new ArrayList<>();
+        for (ScanConstraint constraint : stage.getConstraintsList()) {
+            if (constraint.hasRouted()) {
+                inputs.add(constraint.getRouted());
+            }
+        }
+        return inputs;
     }
 
     /**

@@ -24,8 +24,8 @@ import org.skyshard.executor.Fragments;
 import org.skyshard.executor.api.Fragment;
 import org.skyshard.executor.api.FragmentInstance;
 import org.skyshard.executor.api.SharedScan;
-import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Scan;
+import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
 import org.skyshard.storage.file.LookupBudget;
@@ -91,28 +91,32 @@ final class LookupRunner implements ChunkTaskRunner {
             this.stage = task.getStage();
             this.manifest =
                     storage.getManifest(task.getRequest(), task.getStage().getSliceTable());
-            Stages.streamScans(stage)
-                    .filter(source -> source.getSource() == Scan.Source.SLICE)
-                    .forEach(source -> columnsByTable.merge(
-                            source.getTable(), Ints.toArray(source.getColumnsList()), Ints::concat));
-            this.columnCount = Math.max(
-                    Stages.streamScans(stage).mapToInt(Scan::getColumnsCount).sum(),
-                    PlanTypes.getOutputTypes(stage.getRoot()).size());
-            this.readsOnlySlices = Stages.streamScans(stage)
-                    .filter(source -> source.getTable().equals(stage.getSliceTable()))
-                    .allMatch(source -> source.getSource() == Scan.Source.SLICE);
-            this.childTables = columnsByTable.keySet().stream()
-                    .filter(table -> !table.equals(stage.getSliceTable()))
-                    .toList();
+            int scannedColumnCount = 0;
+            boolean readsWholeChunks = false;
+            for (Scan source : Stages.listScans(stage)) {
+                scannedColumnCount += source.getColumnsCount();
+                if (source.getSource() == Scan.Source.SLICE) {
+                    int[] columns = new int[source.getColumnsCount()];
+                    Arrays.setAll(columns, source::getColumns);
+                    columnsByTable.merge(source.getTable(), columns, Ints::concat);
+                } else {
+                    readsWholeChunks |= source.getTable().equals(stage.getSliceTable());
+                }
+            }
+            this.columnCount = Math.max(scannedColumnCount, stage.getRoot().getOutputTypesCount());
+            this.readsOnlySlices = !readsWholeChunks;
+            this.childTables = new ArrayList<>(columnsByTable.keySet());
+            childTables.remove(stage.getSliceTable());
             task.getRequest().getChunkRowsList().forEach(rows -> rowsByChunk.put(rows.getChunk(), rows));
-            // The ID index has already turned the ID lists into rows.
-            stage.getConstraintsList().stream()
-                    .filter(constraint -> !constraint.hasOwnIds())
-                    .filter(constraint -> !constraint.hasIds() || rowsByChunk.isEmpty())
-                    .map(constraint -> constraint.hasRouted()
-                            ? RowConstraints.readRoutedInput(constraint.getRouted(), task)
-                            : RowConstraints.convert(constraint))
-                    .forEach(stageConstraints::add);
+            for (ScanConstraint constraint : stage.getConstraintsList()) {
+                // The ID index has already turned the ID lists into rows.
+                if (!constraint.hasOwnIds() && (!constraint.hasIds() || rowsByChunk.isEmpty())) {
+                    stageConstraints.add(
+                            constraint.hasRouted()
+                                    ? RowConstraints.readRoutedInput(constraint.getRouted(), task)
+                                    : RowConstraints.convert(constraint));
+                }
+            }
         }
 
         void execute() {

@@ -1,7 +1,9 @@
 package org.skyshard.coordinator.query;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,6 @@ import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
 import org.skyshard.storage.pruning.ChunkPruner;
-import org.skyshard.storage.pruning.RowConstraint;
 import org.skyshard.storage.release.ReleaseManifest;
 
 /** Finds the chunks that each scan stage needs, and estimates what it reads in them. Thread-safe. */
@@ -54,16 +55,21 @@ final class ChunkSelector {
     private StageChunks selectChunks(QuerySources sources, Stage stage) throws InterruptedException {
         PinnedRelease release = sources.getRelease(stage.getSliceTable());
         ReleaseManifest manifest = release.getManifest();
-        List<RowConstraint> constraints = stage.getConstraintsList().stream()
-                .filter(constraint -> !constraint.hasRouted() && !constraint.hasOwnIds())
-                .map(RowConstraints::convert)
-                .toList();
-        ScanConstraint shortestList = stage.getConstraintsList().stream()
-                .filter(constraint -> constraint.hasIds() || constraint.hasOwnIds())
-                .min(Comparator.comparingInt(constraint -> getIdList(constraint).getValuesCount()))
-                .orElse(null);
+        List<ScanConstraint> constraints = new ArrayList<>();
+        ScanConstraint shortestList = null;
+        for (ScanConstraint constraint : stage.getConstraintsList()) {
+            if (!constraint.hasRouted() && !constraint.hasOwnIds()) {
+                constraints.add(constraint);
+            }
+            if ((constraint.hasIds() || constraint.hasOwnIds())
+                    && (shortestList == null
+                            || getIdList(constraint).getValuesCount()
+                                    < getIdList(shortestList).getValuesCount())) {
+                shortestList = constraint;
+            }
+        }
         if (shortestList == null) {
-            RoaringBitmap chunks = ChunkPruner.getInstance(manifest).findChunks(stage.getSliceTable(), constraints);
+            RoaringBitmap chunks = findChunks(manifest, stage, constraints);
             return estimateCost(manifest, stage, chunks, Map.of(), estimateParentRows(manifest, stage, chunks));
         }
         long[] keys = RowConstraints.getKeys(getIdList(shortestList));
@@ -73,9 +79,14 @@ final class ChunkSelector {
         RoaringBitmap chunks = new RoaringBitmap();
         rowsByChunk.keySet().forEach(chunks::add);
         if (constraints.size() > 1) {
-            chunks.and(ChunkPruner.getInstance(manifest).findChunks(stage.getSliceTable(), constraints));
+            chunks.and(findChunks(manifest, stage, constraints));
         }
         return estimateCost(manifest, stage, chunks, rowsByChunk, keys.length);
+    }
+
+    private static RoaringBitmap findChunks(ReleaseManifest manifest, Stage stage, List<ScanConstraint> constraints) {
+        return ChunkPruner.getInstance(manifest)
+                .findChunks(stage.getSliceTable(), List.copyOf(Lists.transform(constraints, RowConstraints::convert)));
     }
 
     private static IdList getIdList(ScanConstraint constraint) {
@@ -127,7 +138,7 @@ final class ChunkSelector {
 
     /** Returns true if a constraint is a short list of IDs or positions that select few rows each. */
     private static boolean isLookup(Stage stage, RoaringBitmap chunks, double parentRowCount) {
-        return stage.getConstraintsList().stream().anyMatch(constraint -> {
+        return Iterables.any(stage.getConstraintsList(), constraint -> {
             long targetCount = switch (constraint.getKindCase()) {
                 case IDS, OWN_IDS -> getIdList(constraint).getValuesCount();
                 case REGIONS -> constraint.getRegions().getRegionsCount();
@@ -170,9 +181,10 @@ final class ChunkSelector {
                                         .rowCount()));
         double rowCount = 0;
         double byteCount = 0;
-        for (Scan scan : Stages.streamScans(stage)
-                .filter(scan -> scan.getSource() != Scan.Source.REPLICATED)
-                .toList()) {
+        for (Scan scan : Stages.listScans(stage)) {
+            if (scan.getSource() == Scan.Source.REPLICATED) {
+                continue;
+            }
             TableSchema table = manifest.getSchema().getTable(scan.getTable());
             // The second side of a neighbor join is read for the whole chunk.
             double scanFraction = scan.getSource() == Scan.Source.SLICE

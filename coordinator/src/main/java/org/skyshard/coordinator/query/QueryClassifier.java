@@ -50,10 +50,11 @@ final class QueryClassifier {
                 rowCount += (double) resultScan.getRowCount();
                 byteCount += Math.round(query.getTable(resultScan.getTable()).estimateBytes(resultScan.getRowCount()));
             }
-            rowCount += (double) Stages.streamScans(stage)
-                    .filter(scan -> scan.getSource() == Scan.Source.ATTACHED)
-                    .mapToLong(scan -> query.getTable(scan.getTable()).rowCount())
-                    .sum();
+            for (Scan scan : Stages.listScans(stage)) {
+                if (scan.getSource() == Scan.Source.ATTACHED) {
+                    rowCount += (double) query.getTable(scan.getTable()).rowCount();
+                }
+            }
         }
         return rowCount <= MAXIMUM_ROW_COUNT && byteCount <= MAXIMUM_BYTE_COUNT;
     }

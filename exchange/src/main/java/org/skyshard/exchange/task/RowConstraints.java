@@ -1,9 +1,12 @@
 package org.skyshard.exchange.task;
 
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.skyshard.common.chunk.RowSample;
 import org.skyshard.common.sky.Cone;
@@ -80,11 +83,13 @@ public final class RowConstraints {
 
     /** Returns the distinct index keys of the IDs that are not NULL. */
     public static long[] getKeys(IdList ids) {
-        return ids.getValuesList().stream()
-                .filter(id -> id.getValueCase() != Literal.ValueCase.VALUE_NOT_SET)
-                .mapToLong(RowConstraints::getKey)
-                .distinct()
-                .toArray();
+        Set<Long> keys = new LinkedHashSet<>();
+        for (Literal id : ids.getValuesList()) {
+            if (id.getValueCase() != Literal.ValueCase.VALUE_NOT_SET) {
+                keys.add(getKey(id));
+            }
+        }
+        return Longs.toArray(keys);
     }
 
     private static long getKey(Literal id) {

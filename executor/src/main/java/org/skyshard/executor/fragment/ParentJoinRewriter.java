@@ -3,7 +3,6 @@ package org.skyshard.executor.fragment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Join;
 import org.skyshard.plan.JoinType;
@@ -43,13 +42,14 @@ final class ParentJoinRewriter {
                         node.getInputs(1), join.getRightKeys(0), node.getInputs(0), join.getLeftKeys(0))) {
             return rewriteJoin(node);
         }
-        List<PlanNode> inputs =
-                node.getInputsList().stream().map(this::rewriteTree).toList();
-        boolean isUnchanged =
-                IntStream.range(0, inputs.size()).allMatch(index -> isSame(inputs.get(index), node.getInputs(index)));
-        return isUnchanged
-                ? node
-                : node.toBuilder().clearInputs().addAllInputs(inputs).build();
+        PlanNode rewritten = node;
+        for (int index = 0; index < node.getInputsCount(); index++) {
+            PlanNode input = rewriteTree(node.getInputs(index));
+            if (!isSame(input, node.getInputs(index))) {
+                rewritten = rewritten.toBuilder().setInputs(index, input).build();
+            }
+        }
+        return rewritten;
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -1,5 +1,6 @@
 package org.skyshard.executor.fragment;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -58,8 +59,8 @@ final class ViewPlan {
 
     ViewPlan(Stage stage, FragmentContext context) {
         sliceTable = stage.getSliceTable();
-        readsFewRows = stage.getConstraintsList().stream()
-                .anyMatch(constraint -> !constraint.hasRange() && !constraint.hasSample());
+        readsFewRows = Iterables.any(
+                stage.getConstraintsList(), constraint -> !constraint.hasRange() && !constraint.hasSample());
         this.context = context;
         scansChunks = stage.getKind() == Stage.Kind.CHUNKS;
         memory = new MemoryReservation(context.getMemory());

@@ -9,7 +9,10 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.executor.expression.Literals;
+import org.skyshard.plan.Call;
+import org.skyshard.plan.Expression;
 import org.skyshard.plan.Literal;
+import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.ScanConstraint;
 
 /** Copies a message of a plan with some literals and constraints replaced. It shares all other parts with the original. */
@@ -49,12 +52,25 @@ interface PlanPatch {
         Message.Builder builder = message.toBuilder();
         for (FieldPatch patch : patches) {
             Message value = patch.patch().applyReplacements(replacements);
-            if (patch.field().isRepeated()) {
-                builder.setRepeatedField(patch.field(), patch.index(), value);
-            } else {
-                builder.setField(patch.field(), value);
-            }
+            setField(builder, patch, value);
         }
         return builder.build();
+    }
+
+    /** The most frequent fields avoid reflection. */
+    private static void setField(Message.Builder builder, FieldPatch patch, Message value) {
+        if (builder instanceof Call.Builder call && value instanceof Expression argument) {
+            call.setArguments(patch.index(), argument);
+        } else if (builder instanceof Expression.Builder expression && value instanceof Call call) {
+            expression.setCall(call);
+        } else if (builder instanceof Expression.Builder expression && value instanceof Literal literal) {
+            expression.setLiteral(literal);
+        } else if (builder instanceof PlanNode.Builder node && value instanceof PlanNode input) {
+            node.setInputs(patch.index(), input);
+        } else if (patch.field().isRepeated()) {
+            builder.setRepeatedField(patch.field(), patch.index(), value);
+        } else {
+            builder.setField(patch.field(), value);
+        }
     }
 }

@@ -1,7 +1,9 @@
 package org.skyshard.planner.physical;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -164,7 +166,7 @@ final class ConstraintExtractor {
         } else if (isEqualityWithConstants(call) && hasIndex(call.getArgument(0))) {
             constraints.add(createIds(
                     Objects.requireNonNull(chunked.findSource(call.getArgument(0))),
-                    call.arguments().stream().skip(1).map(Constant.class::cast).toList()));
+                    Lists.transform(call.arguments().subList(1, call.arguments().size()), Constant.class::cast)));
         }
     }
 
@@ -284,10 +286,11 @@ final class ConstraintExtractor {
 
     private static ScanConstraint createIds(Distribution.StoredColumn source, List<Constant> ids) {
         IdList.Builder list = IdList.newBuilder();
-        ids.stream()
-                .filter(id -> !id.isNull())
-                .distinct()
-                .forEach(id -> list.addValues(ExpressionCodec.encodeLiteral(id)));
+        for (Constant id : new LinkedHashSet<>(ids)) {
+            if (!id.isNull()) {
+                list.addValues(ExpressionCodec.encodeLiteral(id));
+            }
+        }
         return (source.isOwnId()
                         ? createConstraint(source).setOwnIds(list)
                         : createConstraint(source).setIds(list))

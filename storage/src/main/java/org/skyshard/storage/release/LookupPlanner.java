@@ -1,7 +1,6 @@
 package org.skyshard.storage.release;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.skyshard.common.chunk.Slice;
@@ -35,11 +34,15 @@ public final class LookupPlanner {
             }
         }
         TableSchema schema = chunkRead.getSchema(table);
-        double rowBytes = (double) Arrays.stream(columns)
-                        .mapToLong(column -> schema.statistics().get(column).byteCount())
-                        .sum()
-                / schema.rowCount();
-        long runCount = pages.stream().filter(page -> !pages.get(page + 1)).count();
+        long byteCount = 0;
+        for (int column : columns) {
+            byteCount += schema.statistics().get(column).byteCount();
+        }
+        double rowBytes = (double) byteCount / schema.rowCount();
+        long runCount = 0;
+        for (int page = pages.nextSetBit(0); page >= 0; page = pages.nextSetBit(pages.nextClearBit(page))) {
+            runCount++;
+        }
         double pageCost = rowBytes * directory.getFirstRow(1) * pages.cardinality()
                 + (double) (runCount * columns.length * LookupSource.OPERATION_BYTES);
         if (rowCopyCost < pageCost) {
