@@ -1,7 +1,6 @@
 package org.skyshard.coordinator.query;
 
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.FutureCallback;
@@ -16,8 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -52,6 +49,7 @@ final class IdLocator {
 
     private final RpcChannels channels;
     private final NodeHealth health;
+    private final LookupLoads loads;
     private final SchedulerSettings settings;
 
     private final PriorityClass priorityClass;
@@ -63,11 +61,13 @@ final class IdLocator {
             NodeConfiguration configuration,
             RpcChannels channels,
             NodeHealth health,
+            LookupLoads loads,
             SchedulerSettings settings,
             PriorityClass priorityClass) {
         this.priorityClass = priorityClass;
         this.channels = channels;
         this.health = health;
+        this.loads = loads;
         this.settings = settings;
         this.hedgeDelays = new HedgeDelay.ByCost(settings.hedgeDelay());
         this.cache = new LocationCache(configuration.memoryBytes() / 50);
@@ -85,7 +85,7 @@ final class IdLocator {
         private final Map<Integer, List<Long>> missingKeys = new TreeMap<>();
         private final SetMultimap<Integer, NodeInfo> askedWorkersByShard = HashMultimap.create();
         private final SetMultimap<NodeInfo, Integer> awaitedShardsByWorker = HashMultimap.create();
-        private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+        private final ReplyQueue<Reply> replies = new ReplyQueue<>();
         private final Map<Integer, ChunkRows.Builder> rowsByChunk = new HashMap<>();
 
         /** For how long each shard has had no request at a reachable replica. */
@@ -110,8 +110,11 @@ final class IdLocator {
                             getRows(location.chunkId()).addRows(location.row()).addKeys(key));
                 }
             }
-            hedgeDelay = hedgeDelays.selectDelay(
-                    missingKeys.values().stream().mapToInt(List::size).max().orElse(0));
+            int keyCount = 0;
+            for (List<Long> shardKeys : missingKeys.values()) {
+                keyCount = Math.max(keyCount, shardKeys.size());
+            }
+            hedgeDelay = hedgeDelays.selectDelay(keyCount);
         }
 
         private ChunkRows.Builder getRows(int chunk) {
@@ -126,7 +129,7 @@ final class IdLocator {
             long deadlineNanos = startNanos + waitNanos;
             askReplicas(missingKeys.keySet());
             while (!missingKeys.isEmpty()) {
-                Reply reply = replies.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                Reply reply = replies.pollReply(deadlineNanos - System.nanoTime());
                 if (reply != null) {
                     handleReply(reply);
                     // Each request of a long list takes long, so only a silence counts.
@@ -138,7 +141,9 @@ final class IdLocator {
                     deadlineNanos = System.nanoTime() + waitNanos;
                 }
             }
-            return new HashMap<>(Maps.transformValues(rowsByChunk, ChunkRows.Builder::build));
+            Map<Integer, ChunkRows> rows = new HashMap<>();
+            rowsByChunk.forEach((chunk, builder) -> rows.put(chunk, builder.build()));
+            return rows;
         }
 
         private void checkGracePeriod(long startNanos, long lastWaitNanos) {
@@ -228,12 +233,13 @@ final class IdLocator {
             shardsByWorker.forEach(this::sendRequest);
         }
 
-        /** Returns the first reachable replica that has not been asked, preferably one that is not silent. */
+        /** Returns the first reachable replica that has not been asked, preferably one that is neither silent nor loaded. */
         private @Nullable NodeInfo findReplica(int shard) {
             return release.getPlacement().getReplicas(shard).stream()
                     .flatMap(workerId -> health.findReachableNode(workerId).stream())
                     .filter(worker -> !askedWorkersByShard.containsEntry(shard, worker))
-                    .min(Comparator.comparing(worker -> health.isSilent(worker.id(), hedgeDelay.getNanos())))
+                    .min(Comparator.comparing(worker ->
+                            loads.isLoaded(worker.id()) || health.isSilent(worker.id(), hedgeDelay.getNanos())))
                     .orElse(null);
         }
 
@@ -247,6 +253,7 @@ final class IdLocator {
             awaitedShardsByWorker.putAll(worker, shards);
             long sendNanos = System.nanoTime();
             health.recordRequest();
+            loads.beginRequest(worker.id());
             Futures.addCallback(
                     SocketPool.preferSocket(
                                     ChunkServiceGrpc.newFutureStub(channels.getChannel(worker, priorityClass)), request)
@@ -256,12 +263,14 @@ final class IdLocator {
                         @Override
                         public void onSuccess(@Nullable ChunkRowsList rows) {
                             hedgeDelay.recordLatency(System.nanoTime() - sendNanos);
-                            replies.add(new Reply(request, shards, worker, rows, null));
+                            loads.endRequest(worker.id());
+                            replies.addReply(new Reply(request, shards, worker, rows, null));
                         }
 
                         @Override
                         public void onFailure(Throwable failure) {
-                            replies.add(
+                            loads.endRequest(worker.id());
+                            replies.addReply(
                                     new Reply(request, shards, worker, null, RpcErrors.toSkyshardException(failure)));
                         }
                     },

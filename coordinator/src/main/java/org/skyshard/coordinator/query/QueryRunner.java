@@ -8,6 +8,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntSupplier;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
@@ -63,6 +64,7 @@ public final class QueryRunner {
     private final QueryRegistry registry;
     private final ChunkSelector chunkSelector;
     private final WorkerLoads workerLoads = new WorkerLoads();
+    private final LookupLoads lookupLoads;
     private final InlineBudget inlineBudget;
     private final ExhaustedScans exhaustedScans = new ExhaustedScans();
     private final AtomicLong scanSequence = new AtomicLong();
@@ -103,10 +105,13 @@ public final class QueryRunner {
         counters.registerGauge("inline_partial_bytes", inlineBudget::getReservedBytes);
         this.scanStepPermits = new Semaphore(Math.max(2, configuration.coreCount() / 3), true);
         this.settings = SchedulerSettings.readSettings(configuration.settings());
-        this.chunkSelector =
-                new ChunkSelector(new IdLocator(configuration, channels, health, settings, PriorityClass.INTERACTIVE));
+        IntSupplier workerCount = () -> membership.getWorkers().size();
+        this.lookupLoads = new LookupLoads(workerCount);
+        this.chunkSelector = new ChunkSelector(
+                new IdLocator(configuration, channels, health, lookupLoads, settings, PriorityClass.INTERACTIVE));
         this.hedgeDelays = new HedgeDelay.ByCost(settings.hedgeDelay());
-        this.bulkLocator = new IdLocator(configuration, channels, health, settings, PriorityClass.BULK);
+        this.bulkLocator = new IdLocator(
+                configuration, channels, health, new LookupLoads(workerCount), settings, PriorityClass.BULK);
         this.interactiveCount = counters.getCounter("interactive_queries");
         this.scanCount = counters.getCounter("scan_queries");
     }
@@ -288,7 +293,15 @@ public final class QueryRunner {
                     stageChunks, membership.getWorkers().size()));
             long hedgeNanos = hedgeDelay.getNanos();
             RpcEnvironment environment = new RpcEnvironment(
-                    configuration, membership, channels, health, localExecutor, workerLoads, inlineBudget, hedgeDelay);
+                    configuration,
+                    membership,
+                    channels,
+                    health,
+                    new LocalTasks(localExecutor, query.plan()),
+                    workerLoads,
+                    lookupLoads,
+                    inlineBudget,
+                    hedgeDelay);
             QuerySpecification specification = new QuerySpecification(
                     key,
                     query.plan(),

@@ -5,11 +5,8 @@ import io.grpc.StatusException;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +28,6 @@ import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
 import org.skyshard.exchange.protocol.YieldRequest;
-import org.skyshard.exchange.task.TaskExecutor;
 
 /** Connects one execution to the real cluster. Task events collect in a queue, from which the driver thread takes them. */
 final class RpcEnvironment implements SchedulerEnvironment {
@@ -46,41 +42,42 @@ final class RpcEnvironment implements SchedulerEnvironment {
     private final Membership membership;
     private final RpcChannels channels;
     private final NodeHealth health;
-    private final TaskExecutor localExecutor;
+    private final LocalTasks localTasks;
     private final WorkerLoads workerLoads;
+    private final LookupLoads lookupLoads;
     private final InlineBudget inlineBudget;
     private final HedgeDelay hedgeDelay;
     private final long creationNanos = System.nanoTime();
-    private final BlockingQueue<Notification> notifications = new LinkedBlockingQueue<>();
+    private final ReplyQueue<Notification> notifications = new ReplyQueue<>();
 
     RpcEnvironment(
             NodeConfiguration configuration,
             Membership membership,
             RpcChannels channels,
             NodeHealth health,
-            TaskExecutor localExecutor,
+            LocalTasks localTasks,
             WorkerLoads workerLoads,
+            LookupLoads lookupLoads,
             InlineBudget inlineBudget,
             HedgeDelay hedgeDelay) {
         this.inlineBudget = inlineBudget;
         this.hedgeDelay = hedgeDelay;
         this.workerLoads = workerLoads;
+        this.lookupLoads = lookupLoads;
         this.configuration = configuration;
         this.membership = membership;
         this.channels = channels;
         this.health = health;
-        this.localExecutor = localExecutor;
+        this.localTasks = localTasks;
     }
 
     @Nullable
     Notification pollNotification(long timeoutNanos) throws InterruptedException {
-        return notifications.poll(timeoutNanos, TimeUnit.NANOSECONDS);
+        return notifications.pollReply(timeoutNanos);
     }
 
     List<Notification> drainNotifications() {
-        List<Notification> drained = new ArrayList<>();
-        notifications.drainTo(drained);
-        return drained;
+        return notifications.drainReplies();
     }
 
     @Override
@@ -141,8 +138,8 @@ final class RpcEnvironment implements SchedulerEnvironment {
     }
 
     @Override
-    public boolean isSilent(String nodeId) {
-        return health.isSilent(nodeId, hedgeDelay.getNanos());
+    public boolean isSlow(String nodeId) {
+        return lookupLoads.isLoaded(nodeId) || health.isSilent(nodeId, hedgeDelay.getNanos());
     }
 
     @Override
@@ -153,7 +150,7 @@ final class RpcEnvironment implements SchedulerEnvironment {
     @Override
     public Runnable startTask(Task task, TaskRequest request) {
         if (task.getNodeId().equals(getLocalNodeId())) {
-            return localExecutor.startTask(request, event -> notifications.add(new Notification(task, event)));
+            return localTasks.startTask(request, event -> notifications.addReply(new Notification(task, event)));
         }
         TaskCall call = new TaskCall(task, request.getInteractive());
         Optional<NodeInfo> node = membership.findNode(task.getNodeId());
@@ -163,6 +160,7 @@ final class RpcEnvironment implements SchedulerEnvironment {
         }
         if (request.getInteractive()) {
             health.recordRequest();
+            call.beginLoad();
             SocketPool.preferSocket(
                             TaskServiceGrpc.newStub(channels.getChannel(node.get(), PriorityClass.INTERACTIVE)),
                             request)
@@ -239,10 +237,16 @@ final class RpcEnvironment implements SchedulerEnvironment {
         private final long startNanos = System.nanoTime();
         private @Nullable ClientCallStreamObserver<TaskRequest> stream;
         private volatile boolean finished;
+        private volatile boolean countsAsLoad;
 
         TaskCall(Task task, boolean interactive) {
             this.interactive = interactive;
             this.task = task;
+        }
+
+        void beginLoad() {
+            countsAsLoad = true;
+            lookupLoads.beginRequest(task.getNodeId());
         }
 
         @Override
@@ -262,7 +266,7 @@ final class RpcEnvironment implements SchedulerEnvironment {
                         event.getTiming());
                 hedgeDelay.recordLatency(trace.roundTripNanos());
             }
-            notifications.add(new Notification(task, event, trace));
+            notifications.addReply(new Notification(task, event, trace));
         }
 
         @Override
@@ -272,9 +276,12 @@ final class RpcEnvironment implements SchedulerEnvironment {
 
         @Override
         public void onCompleted() {
+            if (countsAsLoad) {
+                lookupLoads.endRequest(task.getNodeId());
+            }
             if (!finished) {
                 finished = true;
-                notifications.add(new Notification(task, null));
+                notifications.addReply(new Notification(task, null));
             }
         }
 

@@ -40,8 +40,8 @@ public interface SchedulerEnvironment {
     /** Lets a stalled worker run a task whose output is discarded. Its completion ends the stall. */
     void startTrial(String workerId, Supplier<TaskRequest> request, Duration timeout);
 
-    /** Returns true if the node has not answered since an interactive request was slow, so that another replica is the better choice. */
-    default boolean isSilent(String nodeId) {
+    /** Returns true if interactive tasks should prefer another replica, because this one is loaded or answers no probe. */
+    default boolean isSlow(String nodeId) {
         return false;
     }
 

@@ -133,7 +133,7 @@ final class UnitAssigner {
         if (!environment.isReachable(node) || !isAllowed.test(node)) {
             return NodeState.UNUSABLE;
         }
-        return (query.interactive() ? environment.isSilent(node) : environment.getStallNanos(node) >= 0)
+        return (query.interactive() ? environment.isSlow(node) : environment.getStallNanos(node) >= 0)
                 ? NodeState.SLOW
                 : NodeState.HEALTHY;
     }

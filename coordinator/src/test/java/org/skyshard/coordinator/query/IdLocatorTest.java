@@ -98,8 +98,13 @@ class IdLocatorTest {
                 GRACE_PERIOD,
                 Duration.ofMillis(40),
                 0);
-        IdLocator locator =
-                new IdLocator(nodes.configuration, nodes.channels, nodes.health, settings, PriorityClass.INTERACTIVE);
+        IdLocator locator = new IdLocator(
+                nodes.configuration,
+                nodes.channels,
+                nodes.health,
+                new LookupLoads(() -> 1),
+                settings,
+                PriorityClass.INTERACTIVE);
         FutureTask<Map<Integer, ChunkRows>> lookup =
                 new FutureTask<>(() -> locator.locateKeys(new IndexedRelease(manifest), "object", new long[] {1}));
         Thread.startVirtualThread(lookup);
