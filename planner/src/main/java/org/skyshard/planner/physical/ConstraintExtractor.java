@@ -166,7 +166,7 @@ final class ConstraintExtractor {
         } else if (isEqualityWithConstants(call) && hasIndex(call.getArgument(0))) {
             constraints.add(createIds(
                     Objects.requireNonNull(chunked.findSource(call.getArgument(0))),
-                    Lists.transform(call.arguments().subList(1, call.arguments().size()), Constant.class::cast)));
+                    Lists.transform(call.arguments().subList(1, call.arguments().size()), id -> (Constant) id)));
         }
     }
 

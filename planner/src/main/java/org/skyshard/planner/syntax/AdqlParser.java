@@ -23,7 +23,7 @@ import org.skyshard.planner.api.PlannedQuery;
 
 /**
  * Parses ADQL with Calcite's lexer and parser, with a {@link TokenAdapter} between them, and caches the syntax trees by
- * template. Binding and planning always run, so no decision that depends on a number or a release is reused. Thread-safe.
+ * template.  Thread-safe.
  */
 public final class AdqlParser {
     /** The total length of the cached keys. A tree takes about 30 bytes for each character. */
