@@ -69,6 +69,10 @@ final class BytesDecoder extends ColumnDecoder {
             segments.add(new Segment(targetRow, dictionary));
         }
         boolean hasNulls = page.getValueCount() < rowCount;
+        if (coded && page.isUndecodedPage()) {
+            page.decodeCodes(0, codes, targetRow);
+            return;
+        }
         if (coded && !hasNulls) {
             System.arraycopy(page.getCodes(), page.getFirstValue(), codes, targetRow, rowCount);
             return;

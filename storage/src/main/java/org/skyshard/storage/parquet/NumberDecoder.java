@@ -53,7 +53,11 @@ final class NumberDecoder extends ColumnDecoder {
         }
         for (int row = 0; row < rowCount; ) {
             int count = page.seekSpan(firstRow + row, rowCount - row);
-            System.arraycopy(page.getCodes(), page.getFirstValue(), rangeCodes, row, count);
+            if (page.isUndecodedPage()) {
+                page.decodeCodes(0, rangeCodes, row);
+            } else {
+                System.arraycopy(page.getCodes(), page.getFirstValue(), rangeCodes, row, count);
+            }
             row += count;
         }
         return new DictionaryCodes(
@@ -201,6 +205,10 @@ final class NumberDecoder extends ColumnDecoder {
 
     /** Decodes a span that has no NULL row. */
     private void decodeCodes(int targetRow, int rowCount) {
+        if (page.getDictionaryEntry().hasRange() && page.isUndecodedPage()) {
+            page.decodeCodes((int) page.getDictionaryEntry().minimum(), (int[]) values, targetRow);
+            return;
+        }
         int[] codes = page.getCodes();
         int first = page.getFirstValue();
         if (page.getDictionaryEntry().hasRange()) {

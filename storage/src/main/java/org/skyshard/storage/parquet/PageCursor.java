@@ -33,6 +33,7 @@ final class PageCursor {
     private long[] pageValidity = NO_WORDS;
     private long[] spanValidity = NO_WORDS;
     private int[] codes = NO_CODES;
+    private boolean hasCodes;
     private PageEntry entry = PageEntry.ABSENT;
     private PageEntry dictionaryEntry = PageEntry.ABSENT;
     private int rowGroup;
@@ -64,6 +65,10 @@ final class PageCursor {
         if (entry.valueCount() == endRow - firstRow) {
             spanFirstValue = row - firstRow;
             spanValueCount = rowCount;
+        } else if (rowCount == endRow - firstRow) {
+            spanFirstValue = 0;
+            spanValueCount = entry.valueCount();
+            System.arraycopy(pageValidity, 0, spanValidity, 0, pageValidity.length);
         } else {
             spanFirstValue = countValuesBefore(row - firstRow);
             spanValueCount = countValuesBefore(row - firstRow + rowCount) - spanFirstValue;
@@ -82,7 +87,7 @@ final class PageCursor {
         return spanValueCount;
     }
 
-    /** Returns the span's non-NULL rows as a bitmap. Defined only if the span has a NULL row. */
+    /** Returns the span's non-NULL rows as a bitmap. Defined only if the span has a NULL row, and up to its end. */
     long[] getValidity() {
         return spanValidity;
     }
@@ -105,7 +110,28 @@ final class PageCursor {
         return planes;
     }
 
+    /** Returns whether the span is a whole page whose codes are not decoded yet. */
+    boolean isUndecodedPage() {
+        return !hasCodes && spanValueCount == endRow - firstRow;
+    }
+
+    /** Stores {@code base} plus each of the page's codes. The target needs 32 spare elements. */
+    void decodeCodes(int base, int[] target, int targetOffset) {
+        if (entry.encoding() == PageEntry.CODE_BITMAPS) {
+            CodeBitmaps.decodePage(body, entry.valueCount(), base, target, targetOffset);
+        } else {
+            HybridEncoding.decode(body, valuesOffset, entry.valueCount(), base, target, targetOffset);
+        }
+    }
+
     int[] getCodes() {
+        if (!hasCodes) {
+            if (codes.length < entry.valueCount() + LittleEndian.PADDING) {
+                codes = new int[endRow - firstRow + LittleEndian.PADDING];
+            }
+            decodeCodes(0, codes, 0);
+            hasCodes = true;
+        }
         return codes;
     }
 
@@ -173,14 +199,7 @@ final class PageCursor {
         }
         if (isCoded()) {
             dictionaryEntry = directory.getDictionaryPage(column, rowGroup);
-            if (codes.length < entry.valueCount() + LittleEndian.PADDING) {
-                codes = new int[endRow - firstRow + LittleEndian.PADDING];
-            }
-            if (entry.encoding() == PageEntry.CODE_BITMAPS) {
-                CodeBitmaps.decodePage(body, entry.valueCount(), codes);
-            } else {
-                HybridEncoding.decode(body, valuesOffset, entry.valueCount(), codes);
-            }
+            hasCodes = false;
         } else if (entry.encoding() == Encoding.DELTA_BINARY_PACKED) {
             decodedDeltas = LittleEndian.ensureCapacity(decodedDeltas, entry.valueCount() * Long.BYTES);
             DeltaEncoding.decode(body, valuesOffset, decodedDeltas);

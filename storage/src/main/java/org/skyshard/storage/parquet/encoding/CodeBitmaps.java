@@ -35,13 +35,13 @@ public final class CodeBitmaps {
         }
     }
 
-    /** {@code codes} needs {@link LittleEndian#PADDING} spare elements. */
-    public static void decodePage(byte[] page, int count, int[] codes) {
+    /** Stores {@code base} plus each code from index {@code start} on. {@code codes} needs a vector of spare elements. */
+    public static void decodePage(byte[] page, int count, int base, int[] codes, int start) {
         ByteCursor cursor = new ByteCursor(page, 0);
-        for (int decodedCount = 0; decodedCount < count; ) {
-            int firstCode = (int) cursor.readVarint();
+        for (int end = start; end < start + count; ) {
+            int firstCode = base + (int) cursor.readVarint();
             int byteCount = (int) cursor.readVarint();
-            decodedCount = decodeRun(page, cursor.skip(byteCount), byteCount, firstCode, codes, decodedCount);
+            end = decodeRun(page, cursor.skip(byteCount), byteCount, firstCode, codes, end);
         }
     }
 

@@ -1,6 +1,5 @@
 package org.skyshard.storage.parquet.encoding;
 
-import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -28,10 +27,11 @@ public final class DecodeKernels {
 
     private DecodeKernels() {}
 
-    /** Unpacks {@code count} codes of 1 to 24 bits. */
-    static void unpackCodes(byte[] source, int offset, int bitWidth, int[] target, int targetOffset, int count) {
+    /** Unpacks {@code count} codes of 1 to 24 bits, and adds {@code base} to each. */
+    static void unpackCodes(
+            byte[] source, int offset, int bitWidth, int base, int[] target, int targetOffset, int count) {
         if (!VECTORIZED) {
-            unpackCodesScalar(source, offset, bitWidth, target, targetOffset, count);
+            unpackCodesScalar(source, offset, bitWidth, base, target, targetOffset, count);
             return;
         }
         IntVector bitOffsets = LANE_INDEXES.mul(bitWidth);
@@ -48,24 +48,16 @@ public final class DecodeKernels {
                     .selectFrom(words)
                     .lanewise(VectorOperators.LSHL, 1)
                     .lanewise(VectorOperators.LSHL, highShifts);
-            low.or(high).and(mask).intoArray(target, targetOffset + index);
+            low.or(high).and(mask).add(base).intoArray(target, targetOffset + index);
         }
     }
 
-    static void unpackCodesScalar(byte[] source, int offset, int bitWidth, int[] target, int targetOffset, int count) {
+    static void unpackCodesScalar(
+            byte[] source, int offset, int bitWidth, int base, int[] target, int targetOffset, int count) {
         int mask = (1 << bitWidth) - 1;
         for (int index = 0, bit = 0; index < count; index++, bit += bitWidth) {
-            target[targetOffset + index] = LittleEndian.getInt(source, offset + (bit >>> 3)) >>> (bit & 7) & mask;
-        }
-    }
-
-    /** A short run takes no loop, whose exit the processor would mispredict. */
-    static void fillCodes(int[] target, int offset, int count, int code) {
-        IntVector codes = IntVector.broadcast(INTS, code);
-        codes.intoArray(target, offset);
-        codes.intoArray(target, offset + INTS.length());
-        if (count > 2 * INTS.length()) {
-            Arrays.fill(target, offset, offset + count, code);
+            target[targetOffset + index] =
+                    base + (LittleEndian.getInt(source, offset + (bit >>> 3)) >>> (bit & 7) & mask);
         }
     }
 

@@ -1,5 +1,7 @@
 package org.skyshard.storage.parquet.encoding;
 
+import java.util.Arrays;
+
 /** Parquet's RLE/bit-packing hybrid for dictionary codes, preceded by one byte with the bit width. */
 public final class HybridEncoding {
     /** Shorter repeats stay bit-packed: switching between runs costs the decoder more than the bytes saved. */
@@ -49,24 +51,54 @@ public final class HybridEncoding {
         writePackedRun(codes, packedStart, to, bitWidth, output);
     }
 
-    /** {@code codes} needs {@link LittleEndian#PADDING} spare elements. */
-    public static void decode(byte[] page, int offset, int count, int[] codes) {
+    /** Stores {@code base} plus each code from index {@code start} on. {@code codes} needs 32 spare elements. */
+    public static void decode(byte[] page, int offset, int count, int base, int[] codes, int start) {
         int bitWidth = page[offset];
         ByteCursor cursor = new ByteCursor(page, offset + 1);
-        int decoded = 0;
-        while (decoded < count) {
+        // The code of the first short repeat fills the rest of the page, so sparse flags take one store for each run.
+        int filledCode = -1;
+        int decoded = start;
+        while (decoded < start + count) {
             int header = (int) cursor.readVarint();
             int length = header >>> 1;
             if ((header & 1) == 0) {
                 int code = LittleEndian.getInt(page, cursor.skip((bitWidth + 7) / 8)) & (1 << bitWidth) - 1;
-                DecodeKernels.fillCodes(codes, decoded, length, code);
+                boolean fillsPage =
+                        filledCode < 0 && length > 1 && length < MIN_REPEAT_BITS / Byte.SIZE && bitWidth <= Byte.SIZE;
+                Arrays.fill(codes, decoded, fillsPage ? start + count : decoded + length, base + code);
                 decoded += length;
+                filledCode = fillsPage ? code : filledCode;
+                if (filledCode >= 0) {
+                    decoded = decodeSparseRuns(page, cursor, filledCode, base, codes, decoded, start + count);
+                }
             } else {
                 DecodeKernels.unpackCodes(
-                        page, cursor.skip(length * bitWidth), bitWidth, codes, decoded, length * GROUP_SIZE);
+                        page, cursor.skip(length * bitWidth), bitWidth, base, codes, decoded, length * GROUP_SIZE);
                 decoded += length * GROUP_SIZE;
+                // The last vector may have passed the run's end.
+                filledCode = -1;
             }
         }
+    }
+
+    /** Decodes runs of two bytes for as long as they have one value or {@code filledCode}, and returns the index after them. */
+    private static int decodeSparseRuns(
+            byte[] page, ByteCursor cursor, int filledCode, int base, int[] codes, int start, int end) {
+        int firstPosition = cursor.skip(0);
+        int position = firstPosition;
+        int index = start;
+        for (; index < end; position += 2) {
+            int header = page[position];
+            int code = page[position + 1] & 0xFF;
+            // One branch, since the length and the code alone are unpredictable.
+            if ((header & 0x81 | (header - 2) * (code ^ filledCode)) != 0) {
+                break;
+            }
+            codes[index] = base + code;
+            index += header >> 1;
+        }
+        cursor.skip(position - firstPosition);
+        return index;
     }
 
     private static boolean hasFewerRuns(long[] codes, int from, int to, int limit) {

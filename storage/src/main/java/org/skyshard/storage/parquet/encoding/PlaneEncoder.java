@@ -63,7 +63,9 @@ final class PlaneEncoder {
         extractPlane(words, from, count, shift, plane, 0);
         Block whole = chooseBlock(0, count, true);
         List<Block> blocks = List.of(whole);
-        if (whole.type != CONSTANT_BLOCK && parentStarts.length > 0) {
+        if (whole.type != CONSTANT_BLOCK
+                && parentStarts.length > 0
+                && hasFewerRawBytes(parentStarts, whole.getCostBytes() * 3 / 4)) {
             List<Block> parts = dividePlane(count, parentStarts);
             blocks = parts.stream().mapToInt(Block::getCostBytes).sum() < whole.getCostBytes() ? parts : blocks;
         }
@@ -77,6 +79,21 @@ final class PlaneEncoder {
 
     void setBlockHeader(int position, int type, int size) {
         frame.setBytes(position, type << 1 | size << 3, BLOCK_HEADER_BYTES);
+    }
+
+    /** Counts the bytes of the small parents that are not constant, which is far quicker than choosing their blocks. */
+    private boolean hasFewerRawBytes(int[] parentStarts, int byteLimit) {
+        int byteCount = 0;
+        for (int index = 1; index < parentStarts.length && byteCount < byteLimit; index++) {
+            int start = parentStarts[index - 1];
+            int length = parentStarts[index] - start;
+            byteCount += length < MINIMUM_COMPRESSED_COUNT && !isConstant(start, start + length) ? length : 0;
+        }
+        return byteCount < byteLimit;
+    }
+
+    private boolean isConstant(int start, int end) {
+        return plane[start] == plane[end - 1] && Arrays.equals(plane, start, end - 1, plane, start + 1, end);
     }
 
     private List<Block> dividePlane(int count, int[] parentStarts) {
@@ -106,7 +123,7 @@ final class PlaneEncoder {
     }
 
     private Block chooseBlock(int start, int end, boolean allowsAlphabet) {
-        if (Arrays.equals(plane, start, end - 1, plane, start + 1, end)) {
+        if (isConstant(start, end)) {
             return new Block(CONSTANT_BLOCK, start, end);
         }
         Block raw = new Block(RAW_BLOCK, start, end);

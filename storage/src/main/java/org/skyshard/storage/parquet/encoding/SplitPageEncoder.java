@@ -21,6 +21,9 @@ public final class SplitPageEncoder {
     /** A smaller saving would not repay the call of the library for each page that is decoded. */
     private static final int MINIMUM_SAVED_BYTES = 256;
 
+    /** The low half of a measured value does not depend on the parent. */
+    private static final int[] NO_STARTS = new int[0];
+
     private static final double MINIMUM_REPEATED_SHARE = 0.5;
 
     /** The number of compressed planes and their alphabets, which spare the decoder the Huffman tables. */
@@ -60,7 +63,8 @@ public final class SplitPageEncoder {
                 repetitiveOffset = frame.size();
                 alphabetBytes = alphabets.size();
             }
-            header = planeEncoder.encodePlane(words, from, to - from, index * Byte.SIZE, parentStarts);
+            header = planeEncoder.encodePlane(
+                    words, from, to - from, index * Byte.SIZE, index < width / 2 ? NO_STARTS : parentStarts);
         }
         // Marks the last block.
         frame.getArray()[header] |= 1;

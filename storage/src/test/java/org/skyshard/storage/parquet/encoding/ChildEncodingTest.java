@@ -10,10 +10,12 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -99,6 +101,29 @@ class ChildEncodingTest {
         }
         assertThat((double) entry.getColumns(4).getByteCount() / ROW_COUNT).isLessThan(maximumPositionBytes);
         assertThat((double) entry.getColumns(7).getByteCount() / ROW_COUNT).isLessThan(0.5);
+    }
+
+    @Test
+    void decodesRunsOfAnyLength() {
+        Random random = new Random(1);
+        for (int attempt = 0; attempt < 2000; attempt++) {
+            int codeCount = 2 << random.nextInt(12);
+            int commonCode = random.nextInt(codeCount);
+            int meanRunLength = 1 << random.nextInt(8);
+            long[] codes = new long[random.nextInt(1, 2000)];
+            for (int index = 1; index < codes.length; index++) {
+                long nextCode = random.nextInt(meanRunLength) == 0 ? random.nextInt(codeCount) : commonCode;
+                codes[index] = random.nextInt(3) == 0 ? codes[index - 1] : nextCode;
+            }
+            ByteSink page = new ByteSink();
+            HybridEncoding.encode(codes, 0, codes.length, page);
+            int[] decoded = new int[5 + codes.length + 32];
+            HybridEncoding.decode(page.getArray(), 0, codes.length, -7, decoded, 5);
+            long[] actual = Arrays.stream(decoded, 5, 5 + codes.length)
+                    .mapToLong(code -> code + 7L)
+                    .toArray();
+            assertThat(Arrays.mismatch(actual, codes)).isEqualTo(-1);
+        }
     }
 
     private static Batch generateRows(int[] offsets, int visitStride, boolean isOrdered, Random random) {

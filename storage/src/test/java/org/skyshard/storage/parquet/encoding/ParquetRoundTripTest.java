@@ -315,8 +315,8 @@ class ParquetRoundTripTest {
         for (int width = 1; width <= 24; width++) {
             int[] actual = new int[1200];
             int[] expected = new int[1200];
-            DecodeKernels.unpackCodes(source, 3, width, actual, 5, 1000);
-            DecodeKernels.unpackCodesScalar(source, 3, width, expected, 5, 1000);
+            DecodeKernels.unpackCodes(source, 3, width, -9, actual, 5, 1000);
+            DecodeKernels.unpackCodesScalar(source, 3, width, -9, expected, 5, 1000);
             assertThat(Arrays.copyOf(actual, 1005)).isEqualTo(Arrays.copyOf(expected, 1005));
         }
         long[] validity = random.longs(16).toArray();
