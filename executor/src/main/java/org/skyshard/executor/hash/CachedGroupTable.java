@@ -22,6 +22,7 @@ public final class CachedGroupTable {
     private final GroupTable table;
     private final int keyCount;
     private @Nullable DenseGroupCache denseCache;
+    private long totalRowCount;
     private long uncachedRowCount;
     private int groupCountAtCacheCreation;
     private int groupCountAtLastAttempt;
@@ -40,6 +41,7 @@ public final class CachedGroupTable {
     /** Sets {@code groupIds[i]} to the group of row {@code rows[i]}, for each i below {@code count}. */
     public void insertRows(List<ColumnVector> keys, int[] rows, int count, int[] groupIds) {
         DenseGroupCache cache = denseCache;
+        totalRowCount += count;
         if (cache == null) {
             table.insertRows(keys, rows, count, groupIds);
             uncachedRowCount += count;
@@ -68,6 +70,7 @@ public final class CachedGroupTable {
             insertRows(keys, selection.getRows(), count, groupIds);
             return;
         }
+        totalRowCount += count;
         try (ArrayLease lease = new ArrayLease()) {
             int[] cells = cache.computeCells(keys, selection, rowCount, lease);
             int[] misses = lease.takeInts(count);
@@ -179,7 +182,8 @@ public final class CachedGroupTable {
     private void extendCache() {
         int groupCount = table.getGroupCount();
         DenseGroupCache extended = groupCount > groupCountAtCacheCreation
-                ? DenseGroupCache.createCache(getKeys(groupCount), groupCount, table.getInterners(), 1.0 / 4)
+                ? DenseGroupCache.createCache(
+                        getKeys(groupCount), groupCount, getCellLimit(), table.getInterners(), 1.0 / 4)
                 : null;
         hasUnboundedKeys = extended == null;
         rejectedRowCount = 0;
@@ -199,9 +203,10 @@ public final class CachedGroupTable {
         boolean isCandidate = groupCount > groupCountAtCacheCreation
                 && (groupCount <= 4 * FIRST_SAMPLE_ROW_COUNT
                         || DenseGroupCache.mayBeDense(
-                                getKeys(FIRST_SAMPLE_ROW_COUNT), FIRST_SAMPLE_ROW_COUNT, groupCount));
+                                getKeys(FIRST_SAMPLE_ROW_COUNT), FIRST_SAMPLE_ROW_COUNT, getCellLimit()));
         denseCache = isCandidate
-                ? DenseGroupCache.createCache(getKeys(groupCount), groupCount, table.getInterners(), marginFraction)
+                ? DenseGroupCache.createCache(
+                        getKeys(groupCount), groupCount, getCellLimit(), table.getInterners(), marginFraction)
                 : null;
         cacheBackoff = denseCache != null ? 0 : Math.min(cacheBackoff + 1, Integer.SIZE - 2);
         groupCountAtCacheCreation = denseCache != null ? groupCount : 0;
@@ -213,6 +218,10 @@ public final class CachedGroupTable {
         if (denseCache != null) {
             table.releaseSlots();
         }
+    }
+
+    private int getCellLimit() {
+        return DenseGroupCache.computeCellLimit(table.getGroupCount(), totalRowCount);
     }
 
     private List<ColumnVector> getKeys(int groupCount) {

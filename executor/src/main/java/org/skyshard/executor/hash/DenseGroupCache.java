@@ -29,6 +29,7 @@ final class DenseGroupCache {
     private static final int MAXIMUM_CELL_COUNT = 1 << 22;
     private static final int CELLS_PER_GROUP = 32;
     private static final int MINIMUM_CELL_LIMIT = 1 << 12;
+    private static final int MAXIMUM_SPARSE_CELL_COUNT = 1 << 16;
     private static final int MAXIMUM_DICTIONARY_SIZE = 256;
 
     /** From this fraction of selected rows on, computing the cells of all rows costs less than gathering the keys. */
@@ -53,10 +54,22 @@ final class DenseGroupCache {
         codeTerms = new int[dimensions.length][];
     }
 
+    /** Returns the most cells that a cache may have. Many rows justify a small one however sparse, as for the visits of one field. */
+    static int computeCellLimit(int groupCount, long rowCount) {
+        return Math.clamp(
+                (long) CELLS_PER_GROUP * groupCount,
+                Math.clamp(rowCount, MINIMUM_CELL_LIMIT, MAXIMUM_SPARSE_CELL_COUNT),
+                MAXIMUM_CELL_COUNT);
+    }
+
     /** Returns a cache of all groups, given their keys, or null if it would be too sparse. Each range extends by {@code marginFraction} of its size on both sides. */
     static @Nullable DenseGroupCache createCache(
-            List<ColumnVector> groupKeys, int groupCount, BytesInterner[] interners, double marginFraction) {
-        DenseKernels.Dimension[] dimensions = findDimensions(groupKeys, groupCount, groupCount, marginFraction);
+            List<ColumnVector> groupKeys,
+            int groupCount,
+            int cellLimit,
+            BytesInterner[] interners,
+            double marginFraction) {
+        DenseKernels.Dimension[] dimensions = findDimensions(groupKeys, groupCount, cellLimit, marginFraction);
         if (dimensions == null) {
             return null;
         }
@@ -70,16 +83,16 @@ final class DenseGroupCache {
     }
 
     /** Returns false if the keys of some of the groups already show that a cache would be too sparse. */
-    static boolean mayBeDense(List<ColumnVector> sampleKeys, int sampleCount, int groupCount) {
-        return findDimensions(sampleKeys, sampleCount, groupCount, 0) != null;
+    static boolean mayBeDense(List<ColumnVector> sampleKeys, int sampleCount, int cellLimit) {
+        return findDimensions(sampleKeys, sampleCount, cellLimit, 0) != null;
     }
 
     private static DenseKernels.Dimension @Nullable [] findDimensions(
-            List<ColumnVector> groupKeys, int groupCount, int totalGroupCount, double marginFraction) {
+            List<ColumnVector> groupKeys, int groupCount, int cellLimit, double marginFraction) {
         if (groupKeys.size() > MAXIMUM_KEY_COUNT) {
             return null;
         }
-        long cellLimit = Math.clamp((long) CELLS_PER_GROUP * totalGroupCount, MINIMUM_CELL_LIMIT, MAXIMUM_CELL_COUNT);
+
         DenseKernels.Dimension[] dimensions = new DenseKernels.Dimension[groupKeys.size()];
         long cellCount = 1;
         for (int key = 0; key < dimensions.length; key++) {

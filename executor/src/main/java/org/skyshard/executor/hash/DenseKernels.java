@@ -10,7 +10,7 @@ import jdk.incubator.vector.VectorSpecies;
  * Vector loops that add one key's term to the cell indexes of a {@link DenseGroupCache}: {@code stride} times 0 for
  * NULL, or times 1 + value - minimum for an integer in the range. Any other value makes the index negative.
  */
-public final class DenseKernels {
+final class DenseKernels {
     /** Outweighs the terms of all other keys. */
     static final int OUT_OF_RANGE = -(1 << 24);
 
@@ -131,7 +131,7 @@ public final class DenseKernels {
     }
 
     /** Writes the indexes of the negative values, and returns their count. */
-    public static int listNegatives(int[] values, int count, int[] indexes) {
+    static int listNegatives(int[] values, int count, int[] indexes) {
         int negativeCount = 0;
         for (int start = 0; start < count; start += Long.SIZE) {
             if (start + Long.SIZE > count || hasNegative(values, start)) {

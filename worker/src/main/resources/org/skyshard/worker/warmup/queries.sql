@@ -10,6 +10,8 @@ SELECT FLOOR(x / 10) AS bin, COUNT(*) FROM child WHERE x BETWEEN 0 AND 900 GROUP
 SELECT ROUND(LOG10(x), 1) AS u, FLOOR(5 * LN(y)) AS v, COUNT(*) FROM child WHERE x > 0 GROUP BY u, v;
 SELECT CAST(t AS INTEGER) / 30 AS bin, SUM(CASE WHEN ABS(x - y) > 2 * y THEN 1 ELSE 0 END) FROM child GROUP BY bin;
 SELECT ivo_healpix_index(9, ra, dec) AS cell, COUNT(*), AVG(z) FROM child WHERE z > 0.3 GROUP BY cell;
+SELECT serial / 700 AS bin, STDDEV(x), STDDEV(x / y), CORR(x, t), COVAR_POP(t, y) FROM child WHERE z < 0.8 GROUP BY bin;
+SELECT small, AVG(x / y), STDDEV(z) FROM child WHERE flag GROUP BY small;
 SELECT SUM(SQRT(y) + POWER(z, 2) - EXP(-z)), MAX(POWER(y, z)), AVG(COS(RADIANS(dec)) * SIN(ra)) FROM child WHERE z > 0.6;
 SELECT SUM(CASE WHEN flag THEN x ELSE -y END), AVG(COALESCE(x, z)), MIN(GREATEST(x, y)), COUNT(NULLIF(bits, 0)) FROM child;
 SELECT TOP 100 serial, id, x, label FROM child WHERE bits = 0 ORDER BY x DESC, serial;

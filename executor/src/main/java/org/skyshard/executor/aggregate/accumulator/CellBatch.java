@@ -1,8 +1,8 @@
 package org.skyshard.executor.aggregate.accumulator;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.executor.hash.KeyCells;
-import org.skyshard.executor.operator.ArrayLease;
 
 /** The cell of each selected row of a batch, within {@code [firstCell, endCell)}: either one of {@link KeyCells}, or its group ID. */
 public final class CellBatch {
@@ -17,14 +17,21 @@ public final class CellBatch {
     /** Null if the cells are group IDs. */
     final @Nullable CellGroups groups;
 
-    private CellGroups.@Nullable KeyInserter inserter;
+    private final CellGroups.@Nullable KeyInserter inserter;
 
-    private CellBatch(int[] cells, int count, int firstCell, int endCell, @Nullable CellGroups groups) {
+    private CellBatch(
+            int[] cells,
+            int count,
+            int firstCell,
+            int endCell,
+            @Nullable CellGroups groups,
+            CellGroups.@Nullable KeyInserter inserter) {
         this.cells = cells;
         this.count = count;
         this.firstCell = firstCell;
         this.endCell = endCell;
         this.groups = groups;
+        this.inserter = inserter;
     }
 
     /** Returns the widest range of cells that is worth packing for a batch of {@code rowCount} selected rows. */
@@ -34,9 +41,7 @@ public final class CellBatch {
 
     public static CellBatch createFromCells(
             KeyCells cells, int count, CellGroups groups, CellGroups.KeyInserter inserter) {
-        CellBatch batch = new CellBatch(cells.cells(), count, 0, cells.cellCount(), groups);
-        batch.inserter = inserter;
-        return batch;
+        return new CellBatch(cells.cells(), count, 0, cells.cellCount(), groups, inserter);
     }
 
     /** Returns null if the range of the IDs exceeds {@link #getCellLimit}. {@code count} is positive. */
@@ -47,21 +52,15 @@ public final class CellBatch {
             minimum = Math.min(minimum, ids[i]);
             maximum = Math.max(maximum, ids[i]);
         }
-        return maximum - minimum < getCellLimit(count) ? new CellBatch(ids, count, minimum, maximum + 1, null) : null;
+        return maximum - minimum < getCellLimit(count)
+                ? new CellBatch(ids, count, minimum, maximum + 1, null, null)
+                : null;
     }
 
-    /** Returns true if some cells may have no group yet. */
-    boolean isUnresolved() {
-        return inserter != null;
-    }
-
-    void resolveCells() {
-        if (groups != null && inserter != null) {
-            try (ArrayLease lease = new ArrayLease()) {
-                groups.loadGroupIds(cells, count, inserter, lease);
-            }
-            inserter = null;
-        }
+    /** Finds the groups of the cells at positions {@code [start, end)}. */
+    void resolveCells(int start, int end) {
+        Objects.requireNonNull(groups, "groups")
+                .resolveCells(cells, start, end, Objects.requireNonNull(inserter, "inserter"));
     }
 
     int getGroup(int cell) {

@@ -2,13 +2,10 @@ package org.skyshard.executor.aggregate.accumulator;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import org.skyshard.executor.aggregate.input.Indexes;
-import org.skyshard.executor.hash.DenseKernels;
 import org.skyshard.executor.hash.GroupTable;
 import org.skyshard.executor.hash.KeyCells;
-import org.skyshard.executor.operator.ArrayLease;
 
-/** The groups of the cells of one {@link KeyCells#domain}. Only the first row of each cell has its keys evaluated and hashed. */
+/** The groups of the cells of one {@link KeyCells#domain}. Only the first row of each cell is looked up in the table. */
 public final class CellGroups {
     private final Object domain;
     private final int[] groups;
@@ -30,31 +27,19 @@ public final class CellGroups {
         return domain.equals(cells.domain()) && groups.length == cells.cellCount();
     }
 
-    /** Returns the group of each position, in an array of the lease. */
-    public int[] loadGroupIds(int[] cells, int count, KeyInserter inserter, ArrayLease lease) {
-        int[] ids = Indexes.gatherElements(groups, cells, count, lease.takeInts(count));
-        int[] misses = lease.takeInts(count);
-        int missCount = DenseKernels.listNegatives(ids, count, misses);
-        resolveCells(cells, misses, missCount, inserter);
-        for (int miss = 0; miss < missCount; miss++) {
-            ids[misses[miss]] = groups[cells[misses[miss]]];
-        }
-        return ids;
-    }
-
     public long getRetainedBytes() {
         return 4L * groups.length;
     }
 
-    /** Finds the groups of the cells at the first {@code count} positions, which are ascending, unless they are known. */
-    private void resolveCells(int[] cells, int[] positions, int count, KeyInserter inserter) {
+    /** Finds the groups of {@code cells[start, end)}, unless they are known. */
+    void resolveCells(int[] cells, int start, int end, KeyInserter inserter) {
         IntArrayList newPositions = new IntArrayList();
-        for (int i = 0; i < count; i++) {
-            int cell = cells[positions[i]];
+        for (int position = start; position < end; position++) {
+            int cell = cells[position];
             if (groups[cell] == GroupTable.ABSENT) {
                 groups[cell] = 0;
 
-                newPositions.add(positions[i]);
+                newPositions.add(position);
             }
         }
         if (!newPositions.isEmpty()) {

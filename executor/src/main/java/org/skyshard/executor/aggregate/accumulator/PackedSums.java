@@ -66,7 +66,7 @@ final class PackedSums {
         prepareCells(batch, rowCounts);
         for (int start = 0; start < batch.count; start += SEGMENT_LENGTH) {
             PackKernels.scatterRows(batch.cells, start, Math.min(batch.count, start + SEGMENT_LENGTH), words);
-            finishSegment(batch);
+            finishSegment(batch, start);
         }
     }
 
@@ -94,7 +94,7 @@ final class PackedSums {
             }
             RowSumAdder.scatterDigits(addends, length, batch.cells, start, words);
             if ((start + length) % SEGMENT_LENGTH == 0 || start + length == batch.count) {
-                finishSegment(batch);
+                finishSegment(batch, start & -SEGMENT_LENGTH);
             }
         }
         int newOutlierCount = addOutliers(values, batch, valid, packed);
@@ -133,15 +133,15 @@ final class PackedSums {
         }
     }
 
-    private void finishSegment(CellBatch batch) {
-        if (counts != null && batch.isUnresolved()) {
+    private void finishSegment(CellBatch batch, int firstPosition) {
+        if (counts != null && batch.groups != null) {
             int previousCount = usedCellCount;
             usedCellCount = 0;
             for (int start = 0; start < words.length; start += Long.SIZE) {
                 usedCellCount += Long.bitCount(SumKernels.findNonzeroDigits(words, start));
             }
             if (usedCellCount > previousCount) {
-                batch.resolveCells();
+                batch.resolveCells(firstPosition, Math.min(batch.count, firstPosition + SEGMENT_LENGTH));
             }
         }
         for (int start = batch.firstCell & -Long.SIZE; start < batch.endCell; start += Long.SIZE) {

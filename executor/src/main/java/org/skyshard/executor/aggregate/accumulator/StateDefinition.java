@@ -104,8 +104,9 @@ public final class StateDefinition {
     }
 
     private boolean hasRealArgument() {
-        return getArgumentTypes().equals(List.of(DataType.REAL))
-                || getArgumentTypes().equals(List.of(DataType.DOUBLE));
+        return signature.argumentColumns().size() == 1
+                && (getValueType(calls.getFirst()) == DataType.REAL
+                        || getValueType(calls.getFirst()) == DataType.DOUBLE);
     }
 
     /** Returns true if the state retains every input value, so that holding it back reduces nothing. */
