@@ -34,8 +34,29 @@ The planes are now combined straight into the column vector, which saves the PLA
 | --- | --- |
 | blocks for each parent, shared pages, runs | 1.026 |
 | and unary codes and bitmaps | 1.031 |
-| and whole pages of codes decoded straight into the vector, and parent IDs filled by run (removed) | 1.032 |
+| and whole pages of codes decoded straight into the vector, and parent IDs filled by run (only the former is kept) | 1.032 |
 | and pages copied as four interleaved streams, for more parallel cache misses (removed) | 1.034 |
+
+Four more runs of the final decoder gave 1.018, 1.036, 1.082 and 1.107. Storage had 18.5 to 20.3% of the samples in the three that were profiled, so most of that spread
+is elsewhere. With 50 detections for each object, the ratio was 1.02, and a row takes 44 bytes instead of 56.
+
+A lone scan hides less. One of three REAL columns and `flags`, on those short light curves, at about 7 ns for each row:
+
+| decoding of `flags` | time, relative to PLAIN |
+| --- | --- |
+| two vector stores for each run | 1.10, 1.11 |
+| filling the page with the common code, and one store for each run, within the general loop | 1.13 |
+| the same, and floats decoded as ranges between their NULLs instead of by mask (removed) | 1.18 |
+| that store in its own loop, and whole pages of codes and validity bits used without a further pass | 1.02 |
+
+Four other lone scans took 1.07, 1.08, 1.16 and 1.16 times as long; the last two only filter and average compressed columns. **These miss the 5%.** Decoding all 17 columns of one light curve took
+142 instead of 131 us with 50 rows (the fastest rounds: 101 and 120), and 147 instead of 145 us with 1,000.
+
+Generating 10 million short light-curve rows took a worker 13% more processor time. The writer has since stopped dividing the low half of the planes, and rejects a division before it chooses
+blocks; that was not measured. Loading 60 million detections with three replicas on 32 cores took 17 s instead of 32 s, in one run each, of which the slower had a busier host.
+
+## Deep fields
+The writer abandoned a dictionary if its first 4,096 entries hardly repeated, which holds for every light curve of 20,000 visits. It now also looks up 1,024 later values.
 
 ## Room for later formats
 Only child tables get directory version 4, so that older nodes refuse them and still read every other new file.

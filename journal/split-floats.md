@@ -33,7 +33,7 @@ It caught one mistake: the weights' last state must consume a bit, or the decode
 
 Wide detections shrink from 224 to 190 bytes, and objects' columns from 3,817 to 3,316. At 62 MiB/s for each core, the decoding
 costs under 1% of the core. On cached narrow data it would add a fifth to decoding and gain nothing, so only tables of more than
-32 columns are compressed.
+32 columns were compressed, until [child-encoding.md](child-encoding.md).
 
 ## Leading bytes that repeat
 The detections of one object have similar values, which codes of one length cannot exploit. Zstandard level 1 with matches of at least 7 bytes,

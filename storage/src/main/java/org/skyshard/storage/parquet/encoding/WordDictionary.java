@@ -13,6 +13,9 @@ public final class WordDictionary {
     /** Among this many words, a dictionary of MAX_SIZE equally frequent entries gives about 250 repeats. */
     private static final int SAMPLE_COUNT = 4096;
 
+    /** Such a dictionary gives about 128 more among this many later words. */
+    private static final int LATER_SAMPLE_COUNT = 1024;
+
     private static final int MIN_SAMPLE_REPEAT_COUNT = 64;
 
     private long[] entries = new long[0];
@@ -35,16 +38,15 @@ public final class WordDictionary {
             slots = new char[slotCount];
         }
         Arrays.fill(slots, 0, slotCount, (char) 0);
-        int shift = Long.numberOfLeadingZeros(slotCount - 1);
         size = 0;
         for (int index = 0; index < count; index++) {
             long word = words[index];
-            int slot = (int) ((word ^ word >>> 32) * 0x9E3779B97F4A7C15L >>> shift);
-            while (slots[slot] != 0 && entries[slots[slot] - 1] != word) {
-                slot = slot + 1 & slotCount - 1;
-            }
+            int slot = findSlot(word, slotCount);
             if (slots[slot] == 0) {
-                if (size == limit || size == SAMPLE_COUNT && index - size < MIN_SAMPLE_REPEAT_COUNT) {
+                if (size == limit
+                        || size == SAMPLE_COUNT
+                                && index - size + countLaterRepeats(words, index, count, slotCount)
+                                        < MIN_SAMPLE_REPEAT_COUNT) {
                     return false;
                 }
                 entries[size++] = word;
@@ -53,6 +55,24 @@ public final class WordDictionary {
             codes[index] = slots[slot] - 1L;
         }
         return true;
+    }
+
+    /** Returns the slot that holds {@code word}, or the empty one in which to insert it. */
+    private int findSlot(long word, int slotCount) {
+        int slot = (int) ((word ^ word >>> 32) * 0x9E3779B97F4A7C15L >>> Long.numberOfLeadingZeros(slotCount - 1));
+        while (slots[slot] != 0 && entries[slots[slot] - 1] != word) {
+            slot = slot + 1 & slotCount - 1;
+        }
+        return slot;
+    }
+
+    /** Looks up a sample of {@code words[from, to)}: the visits of a long light curve repeat only in the next one. */
+    private int countLaterRepeats(long[] words, int from, int to, int slotCount) {
+        int repeatCount = 0;
+        for (int index = from, step = Math.ceilDiv(to - from, LATER_SAMPLE_COUNT); index < to; index += step) {
+            repeatCount += slots[findSlot(words[index], slotCount)] == 0 ? 0 : 1;
+        }
+        return repeatCount;
     }
 
     /**

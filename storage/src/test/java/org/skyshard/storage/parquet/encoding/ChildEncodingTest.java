@@ -104,6 +104,17 @@ class ChildEncodingTest {
     }
 
     @Test
+    void buildsDictionaryForVisitsOfDeepField() {
+        long[] words = new long[200_000];
+        Arrays.setAll(words, row -> row % 20_000 * 7L);
+        WordDictionary dictionary = new WordDictionary();
+        assertThat(dictionary.tryBuild(words, words.length)).isTrue();
+        assertThat(dictionary.getSize()).isEqualTo(20_000);
+        assertThat(dictionary.tryBuild(new Random(1).longs(words.length).toArray(), words.length))
+                .isFalse();
+    }
+
+    @Test
     void decodesRunsOfAnyLength() {
         Random random = new Random(1);
         for (int attempt = 0; attempt < 2000; attempt++) {
