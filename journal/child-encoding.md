@@ -27,6 +27,17 @@ AMD EPYC with AVX-512. pyarrow, with its checksum verification, read the same va
 Files take 42.3 bytes for each detection instead of 55.8, and a pass reads 39.3. Of those, 32 are mantissa bytes of noise, and 2.7 are `detection_id`, whose
 blocks of deltas mostly span a change of band.
 
+## Limited disks
+One worker with 4 cores and `scan.bytes_per_second=250m`, on a machine with a load of 85. Both versions ran at once, for three lists.
+
+| | bytes read for each detection | seconds of each list | share of the disk's rate |
+| --- | --- | --- | --- |
+| 295433e3, input order | 57 | 5.34, 5.42, 5.32 | 81% |
+| fde17783, ordered | 41 | 4.20, 4.16, 4.09 | 75% |
+
+That is 1.29 times the throughput, and an earlier pair of runs, one after the other, gave 1.22. In both versions a list took 1 s more than its reads
+([deep-convoys.md](deep-convoys.md)), so only a larger catalog can approach the ratio of the bytes, 1.4. We did not measure one.
+
 ## Cost on cached data
 The planes are now combined straight into the column vector, which saves the PLAIN copy of a page, and only for the requested rows.
 
