@@ -20,6 +20,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.protocol.LeaseRequest;
 import org.skyshard.exchange.protocol.LeaseResponse;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
+import org.skyshard.exchange.stream.TaskStreams;
 
 /**
  * Which registered nodes this coordinator can reach. Membership alone notices a dead node only after seconds, and a
@@ -50,6 +51,7 @@ public final class NodeHealth {
     private final Map<String, Long> unrefusedProbeNanos = new ConcurrentHashMap<>();
 
     private final StalledWorkers stalledWorkers;
+    private final TaskStreams taskStreams;
     private volatile long answerNanos = System.nanoTime();
     private int hedgeTokenCount = MAXIMUM_TOKEN_COUNT;
 
@@ -64,11 +66,16 @@ public final class NodeHealth {
         this.channels = channels;
         this.localId = configuration.id();
         this.stalledWorkers = new StalledWorkers(counters, membership, channels);
+        this.taskStreams = new TaskStreams(channels);
         counters.registerGauge("silent_nodes", probeStartNanos::size);
     }
 
     public NodeInfo getLocalNode() {
         return localNode;
+    }
+
+    public TaskStreams getTaskStreams() {
+        return taskStreams;
     }
 
     public StalledWorkers getStalledWorkers() {

@@ -28,6 +28,7 @@ import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
 import org.skyshard.exchange.protocol.YieldRequest;
+import org.skyshard.exchange.stream.OwnedTasks;
 
 /** Connects one execution to the real cluster. Task events collect in a queue, from which the driver thread takes them. */
 final class RpcEnvironment implements SchedulerEnvironment {
@@ -157,6 +158,10 @@ final class RpcEnvironment implements SchedulerEnvironment {
         if (node.isEmpty()) {
             call.onCompleted();
             return call::cancel;
+        }
+        if (OwnedTasks.canShareStream(request)) {
+            return task.attachStream(health.getTaskStreams()
+                    .startTask(node.get(), request, event -> notifications.addReply(new Notification(task, event))));
         }
         if (request.getInteractive()) {
             health.recordRequest();

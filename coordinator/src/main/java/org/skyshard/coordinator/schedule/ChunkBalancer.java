@@ -26,8 +26,7 @@ final class ChunkBalancer {
 
     void handleEvent(Task task, TaskEvent event) {
         if (event.hasBacklogNanos()) {
-            task.reportedBacklog = true;
-            environment.getWorkerLoads().recordBacklog(task.getNodeId(), event.getBacklogNanos(), task.eventNanos);
+            recordBacklog(task, event.getBacklogNanos());
         }
         if (event.getPrioritized()) {
             environment.prioritizeScan(
@@ -40,6 +39,11 @@ final class ChunkBalancer {
         if (event.getRequestsChunks()) {
             requestChunks(task.stage, task.getNodeId(), event.getBacklogNanos());
         }
+    }
+
+    void recordBacklog(Task task, long backlogNanos) {
+        task.reportedBacklog = true;
+        environment.getWorkerLoads().recordBacklog(task.getNodeId(), backlogNanos, task.eventNanos);
     }
 
     void recordTransfer(StageExecution stage, RoaringBitmap chunks, String successorId) {

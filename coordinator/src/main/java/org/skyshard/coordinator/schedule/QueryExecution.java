@@ -14,6 +14,7 @@ import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.TaskEvent;
+import org.skyshard.exchange.stream.OwnedTasks;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
 
@@ -124,6 +125,7 @@ public final class QueryExecution {
     }
 
     private boolean hasTimedOut(Task task, long nanos, boolean wasPaused) {
+        applyStreamHeartbeat(task);
         if (wasPaused) {
             task.eventNanos = nanos;
             task.progressNanos = nanos;
@@ -134,6 +136,17 @@ public final class QueryExecution {
                         && (nanos - task.progressNanos
                                         > settings.progressTimeout().toNanos()
                                 || hasStalledSinceStart(task, nanos));
+    }
+
+    private void applyStreamHeartbeat(Task task) {
+        OwnedTasks.Heartbeat heartbeat = task.streamHandle == null ? null : task.streamHandle.findHeartbeat();
+        if (heartbeat != null && heartbeat.arrivalNanos() - task.eventNanos > 0) {
+            task.eventNanos = heartbeat.arrivalNanos();
+            task.progressNanos = task.stalled ? task.progressNanos : task.eventNanos;
+            if (heartbeat.message().hasBacklogNanos()) {
+                balancer.recordBacklog(task, heartbeat.message().getBacklogNanos());
+            }
+        }
     }
 
     /** Whether a scan has found the task's worker stalled meanwhile, so that this one need not wait for its own timeout. */
@@ -159,6 +172,7 @@ public final class QueryExecution {
         }
         StageExecution stage = task.stage;
         task.eventNanos = environment.getNanos();
+        task.stalled = event.getStalled();
         if (event.getProgressCount() != task.progressCount || task.awaitsIsolation) {
             task.awaitsIsolation &= !event.getStarted();
             task.progressCount = event.getProgressCount();

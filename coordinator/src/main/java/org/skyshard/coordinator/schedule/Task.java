@@ -1,6 +1,8 @@
 package org.skyshard.coordinator.schedule;
 
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.exchange.stream.OwnedTasks;
 
 /** One attempt to run some units of a stage on one node. */
 public final class Task {
@@ -30,6 +32,11 @@ public final class Task {
     long progressCount = -1;
     long progressNanos;
 
+    /** Set while the heartbeats of the task's stream do not show its progress. */
+    boolean stalled;
+
+    OwnedTasks.@Nullable Handle streamHandle;
+
     Task(StageExecution stage, String nodeId, RoaringBitmap units, long startNanos) {
         this.stage = stage;
         this.nodeId = nodeId;
@@ -38,6 +45,12 @@ public final class Task {
         this.eventNanos = startNanos;
         this.partialNanos = startNanos;
         this.progressNanos = startNanos;
+    }
+
+    /** Lets the heartbeats of a stream count for this task, and returns the action that cancels it. */
+    public Runnable attachStream(OwnedTasks.Handle handle) {
+        streamHandle = handle;
+        return handle::cancelTask;
     }
 
     void stopTask() {

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
@@ -20,8 +22,12 @@ import org.skyshard.coordinator.schedule.Task;
 import org.skyshard.coordinator.schedule.WorkerLoads;
 import org.skyshard.exchange.Failures;
 import org.skyshard.exchange.protocol.QueryKey;
+import org.skyshard.exchange.protocol.StreamEvent;
+import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.YieldRequest;
+import org.skyshard.exchange.stream.OwnedTasks;
+import org.skyshard.exchange.stream.ServedTasks;
 
 /** One owner of the simulated job. It drives the production scheduler and writes through the production job lease. */
 final class SimulatedCoordinator implements SchedulerEnvironment {
@@ -46,6 +52,7 @@ final class SimulatedCoordinator implements SchedulerEnvironment {
     private final SimulatedWorker localExecutor;
     private final Map<String, Long> suspicionMillis = new HashMap<>();
     private final Map<String, Long> stallReportNanos = new TreeMap<>();
+    private final Map<String, OwnedTasks> streamsByProcess = new HashMap<>();
     private long deliveryMillis;
 
     SimulatedCoordinator(Simulation simulation, JobRecord record) {
@@ -111,17 +118,47 @@ final class SimulatedCoordinator implements SchedulerEnvironment {
     @Override
     public Runnable startTask(Task task, TaskRequest request) {
         SimulatedWorker node = simulation.workers.getOrDefault(task.getNodeId(), localExecutor);
-        return node.startTask(request, event -> {
-            long millis = simulation.clock.getMillis();
-            deliveryMillis = Math.max(Math.max(deliveryMillis, pausedUntil), millis + simulation.random.nextInt(30));
-            simulation.clock.schedule(deliveryMillis - millis, () -> {
-                if (running) {
-                    runStep(
-                            event == null
-                                    ? () -> execution.handleDisconnect(task)
-                                    : () -> execution.handleEvent(task, event));
-                }
-            });
+        Consumer<TaskEvent> listener = event -> runStep(
+                event == null ? () -> execution.handleDisconnect(task) : () -> execution.handleEvent(task, event));
+        if (simulation.usesStreams && OwnedTasks.canShareStream(request)) {
+            return task.attachStream(streamsByProcess
+                    .computeIfAbsent(node.id + "/" + node.incarnation, process -> openStream(node, process))
+                    .startTask(request, listener));
+        }
+        return node.startTask(request, event -> deliverMessage(() -> listener.accept(event)));
+    }
+
+    /** Connects the production code of both ends. */
+    private OwnedTasks openStream(SimulatedWorker node, String process) {
+        Consumer<StreamEvent> sender =
+                event -> deliverMessage(() -> streamsByProcess.get(process).handleEvent(event));
+        AtomicLong startCount = new AtomicLong();
+        ServedTasks served = new ServedTasks(
+                (request, listener) -> {
+                    StreamEvent disconnection = StreamEvent.newBuilder()
+                            .setTaskId(startCount.incrementAndGet())
+                            .build();
+                    return node.startTask(request, event -> {
+                        if (event == null) {
+                            sender.accept(disconnection);
+                        } else {
+                            listener.accept(event);
+                        }
+                    });
+                },
+                sender,
+                this::getNanos,
+                action -> simulation.clock.schedule(0, action));
+        return new OwnedTasks(served::handleCommand, this::getNanos);
+    }
+
+    private void deliverMessage(Runnable delivery) {
+        long millis = simulation.clock.getMillis();
+        deliveryMillis = Math.max(Math.max(deliveryMillis, pausedUntil), millis + simulation.random.nextInt(30));
+        simulation.clock.schedule(deliveryMillis - millis, () -> {
+            if (running) {
+                delivery.run();
+            }
         });
     }
 

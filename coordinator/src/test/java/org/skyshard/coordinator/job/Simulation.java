@@ -62,6 +62,10 @@ final class Simulation {
     Poison poison = Poison.NONE;
 
     int poisonCount;
+
+    /** Whether tasks share streams where they can, instead of each having its own call. */
+    boolean usesStreams;
+
     private final List<List<String>> replicas = new ArrayList<>();
     private final Set<String> destroyedWorkers = new HashSet<>();
     private final QueryPlan plan;

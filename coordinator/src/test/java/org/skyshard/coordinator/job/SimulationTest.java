@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.coordinator.protocol.JobRecord;
 
 class SimulationTest {
     private static final int SCHEDULE_COUNT = Integer.getInteger("simulation.schedules", 10_000);
 
-    @Test
-    void keepsInvariantsUnderRandomFaults() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsInvariantsUnderRandomFaults(boolean usesStreams) {
         List<JobRecord> records = LongStream.range(0, SCHEDULE_COUNT)
                 .parallel()
-                .mapToObj(SimulationTest::runSchedule)
+                .mapToObj(seed -> runSchedule(seed, usesStreams))
                 .toList();
         assertThat(records.stream()
                         .filter(record -> record.getPhase() == JobRecord.Phase.COMPLETED && record.getEpoch() > 1)
@@ -43,8 +46,9 @@ class SimulationTest {
     @Test
     void repeatsAScheduleFromItsSeed() {
         for (long seed = 0; seed < 50; seed++) {
-            assertThat(runSchedule(seed).toBuilder().clearWriteId().build())
-                    .isEqualTo(runSchedule(seed).toBuilder().clearWriteId().build());
+            assertThat(runSchedule(seed, false).toBuilder().clearWriteId().build())
+                    .isEqualTo(
+                            runSchedule(seed, false).toBuilder().clearWriteId().build());
         }
     }
 
@@ -76,9 +80,11 @@ class SimulationTest {
         }
     }
 
-    private static JobRecord runSchedule(long seed) {
+    private static JobRecord runSchedule(long seed, boolean usesStreams) {
         try {
-            return new Simulation(seed).run();
+            Simulation simulation = new Simulation(seed);
+            simulation.usesStreams = usesStreams;
+            return simulation.run();
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
         }

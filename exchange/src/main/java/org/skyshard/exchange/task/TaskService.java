@@ -13,9 +13,12 @@ import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.LeaseRequest;
 import org.skyshard.exchange.protocol.LeaseResponse;
 import org.skyshard.exchange.protocol.ReadPartialsRequest;
+import org.skyshard.exchange.protocol.StreamEvents;
+import org.skyshard.exchange.protocol.TaskCommands;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
+import org.skyshard.exchange.stream.TaskStreamServer;
 
 /** The RPC interface of a {@link TaskExecutor}. */
 public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase implements RpcServer.InteractiveService {
@@ -54,6 +57,17 @@ public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase imple
                 observer.onCompleted();
             }
         });
+    }
+
+    @Override
+    public StreamObserver<TaskCommands> executeTasks(StreamObserver<StreamEvents> observer) {
+        return new TaskStreamServer(
+                (request, listener) -> executor.startTask(request, event -> {
+                    if (!closed) {
+                        listener.accept(event);
+                    }
+                }),
+                observer);
     }
 
     @Override

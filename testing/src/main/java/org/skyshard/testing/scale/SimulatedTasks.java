@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.rpc.RpcErrors;
@@ -25,10 +26,13 @@ import org.skyshard.exchange.protocol.LeaseRequest;
 import org.skyshard.exchange.protocol.LeaseResponse;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.ReadPartialsRequest;
+import org.skyshard.exchange.protocol.StreamEvents;
+import org.skyshard.exchange.protocol.TaskCommands;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.TaskServiceGrpc;
 import org.skyshard.exchange.protocol.YieldRequest;
+import org.skyshard.exchange.stream.TaskStreamServer;
 import org.skyshard.exchange.task.SealInterval;
 
 /**
@@ -55,32 +59,49 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
     @Override
     public void executeTask(TaskRequest request, StreamObserver<TaskEvent> observer) {
         ServerCallStreamObserver<TaskEvent> call = (ServerCallStreamObserver<TaskEvent>) observer;
-        call.setOnCancelHandler(() -> {});
+        Runnable[] cancellation = new Runnable[1];
+        call.setOnCancelHandler(() -> cancellation[0].run());
+        cancellation[0] = startTask(request, event -> {
+            call.onNext(event);
+            if (event.getLast()) {
+                call.onCompleted();
+            }
+        });
+    }
+
+    @Override
+    public StreamObserver<TaskCommands> executeTasks(StreamObserver<StreamEvents> observer) {
+        return new TaskStreamServer(this::startTask, observer);
+    }
+
+    private Runnable startTask(TaskRequest request, Consumer<TaskEvent> listener) {
         if (request.getInputsCount() > 0) {
-            call.onNext(TaskEvent.newBuilder()
+            listener.accept(TaskEvent.newBuilder()
                     .setLast(true)
                     .setFailure(Failures.toMessage(new SkyshardException(
                             ErrorCode.INVALID_INPUT, "a simulated worker runs only stages without inputs")))
                     .build());
-            call.onCompleted();
-        } else if (request.getInteractive()) {
+            return () -> {};
+        }
+        if (request.getInteractive()) {
             int[] chunks = UnitSets.decode(request.getUnits()).toArray();
             Partial partial = createPartial(request, new SyntheticOutput(request.getStage()), chunks, Long.MAX_VALUE);
-            call.onNext(TaskEvent.newBuilder().setPartial(partial).setLast(true).build());
-            call.onCompleted();
-        } else {
-            ScanTask scan = new ScanTask(request, call);
-            fleet.recordDispatch(request.getQuery().getId(), scan.chunks.length);
-            synchronized (this) {
-                scans.add(scan);
-            }
+            listener.accept(
+                    TaskEvent.newBuilder().setPartial(partial).setLast(true).build());
+            return () -> {};
         }
+        ScanTask scan = new ScanTask(request, listener);
+        fleet.recordDispatch(request.getQuery().getId(), scan.chunks.length);
+        synchronized (this) {
+            scans.add(scan);
+        }
+        return () -> scan.cancelled = true;
     }
 
     synchronized void advanceScans() {
         for (Iterator<ScanTask> iterator = scans.iterator(); iterator.hasNext(); ) {
             ScanTask scan = iterator.next();
-            if (scan.call.isCancelled() || scan.advanceScan()) {
+            if (scan.cancelled || scan.advanceScan()) {
                 iterator.remove();
             }
         }
@@ -89,7 +110,7 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
     synchronized int yieldChunks(YieldRequest request) {
         RoaringBitmap candidates = UnitSets.decode(request.getChunks());
         return scans.stream()
-                .filter(scan -> !scan.call.isCancelled())
+                .filter(scan -> !scan.cancelled)
                 .mapToInt(scan -> scan.yieldChunks(candidates, request.getSuccessorId()))
                 .max()
                 .orElse(0);
@@ -146,7 +167,8 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
     }
 
     private final class ScanTask {
-        final ServerCallStreamObserver<TaskEvent> call;
+        final Consumer<TaskEvent> listener;
+        volatile boolean cancelled;
         int[] chunks;
         private final TaskRequest request;
         private final SyntheticOutput output;
@@ -157,9 +179,9 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
         private int sealedCount;
         private long inlineByteLimit;
 
-        ScanTask(TaskRequest request, ServerCallStreamObserver<TaskEvent> call) {
+        ScanTask(TaskRequest request, Consumer<TaskEvent> listener) {
             this.request = request;
-            this.call = call;
+            this.listener = listener;
             sealInterval = new SealInterval(request, false);
             chunks = UnitSets.decode(request.getUnits()).toArray();
             output = fleet.getScanOutput(request.getStage());
@@ -209,7 +231,6 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
             }
             if (finished) {
                 sendEvent("finished_tasks", TaskEvent.newBuilder().setLast(true).setRequestsChunks(scans.size() == 1));
-                call.onCompleted();
             }
             return finished;
         }
@@ -219,7 +240,7 @@ final class SimulatedTasks extends TaskServiceGrpc.TaskServiceImplBase {
             fleet.getCounters().getCounter(counterName).increment();
             long backlogNanos = Math.round(
                     (chunks.length - countScannedChunks(eventNanos)) * fleet.getNanosPerChunk() / relativeSpeed);
-            call.onNext(event.setProgressCount(eventNanos)
+            listener.accept(event.setProgressCount(eventNanos)
                     .setBacklogNanos(backlogNanos)
                     .build());
         }
