@@ -1,5 +1,7 @@
 package org.skyshard.cluster.file;
 
+import java.util.function.BiConsumer;
+
 import java.io.InputStream;
 import java.util.Collection;
 import java.util.List;
@@ -69,4 +71,7 @@ public interface ReplicatedFiles extends WholeFileAccess {
 
     /** Deletes a prefix on all live workers; returns whether all of them confirmed it. */
     boolean deleteByPrefix(String prefix);
+
+/** {@code listener} must not block. It receives the name of a file, and a slow worker that may have it although its reference does not say so. */
+Subscription addSurplusListener(BiConsumer<String, String> listener);
 }

@@ -1,5 +1,7 @@
 package org.skyshard.cluster.transfer;
 
+import java.util.function.BiConsumer;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -69,7 +71,10 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
     private final Predicate<String> isDraining;
     private final List<Consumer<String>> damageListeners = new CopyOnWriteArrayList<>();
 
-    public WorkerReplicatedFiles(
+    private final List<BiConsumer<String, String>> surplusListeners = new CopyOnWriteArrayList<>();
+private final HedgedWrites writes = new HedgedWrites((name, workerId) -> surplusListeners.forEach(listener -> listener.accept(name, workerId)));
+
+public WorkerReplicatedFiles(
             GrpcRemoteFiles remoteFiles,
             Membership membership,
             MetadataStore metadata,
@@ -331,8 +336,9 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         return remoteFiles.listFiles(worker, directory);
     }
 
-    @Override
-    public Subscription addDamageListener(Consumer<String> listener) {
+    @Override public Subscription addSurplusListener(BiConsumer<String, String> listener) { surplusListeners.add(listener); return () -> surplusListeners.remove(listener); }
+
+@Override public Subscription addDamageListener(Consumer<String> listener) {
         damageListeners.add(listener);
         return () -> damageListeners.remove(listener);
     }
@@ -411,9 +417,9 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
                     .filter(worker -> acceptsDraining || !isDraining.test(worker.id()))
                     .toList();
             List<NodeInfo> targets =
-                    chooseTargets(candidates, failures.keySet(), replicaCount - holdersByDomain.size());
-            if (!targets.isEmpty()) {
-                selectSuccessful(targets, transfer, failures)
+                    candidates.stream().filter(worker -> !failures.containsKey(worker.id())).toList();
+if (!targets.isEmpty()) {
+writes.writeReplicas(file, targets, replicaCount - holdersByDomain.size(), target -> tryAction(target, transfer, failures))
                         .forEach(holder -> holdersByDomain.put(holder.failureDomain(), holder));
                 continue;
             }
@@ -455,34 +461,17 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
         return policy.describeMissingWorkers();
     }
 
-    private static List<NodeInfo> chooseTargets(List<NodeInfo> candidates, Set<String> failedIds, int targetCount) {
-        List<NodeInfo> shuffled = new ArrayList<>(candidates);
-        Collections.shuffle(shuffled, ThreadLocalRandom.current());
-        Set<String> chosenDomains = new HashSet<>();
-        return shuffled.stream()
-                .filter(worker -> !failedIds.contains(worker.id()) && chosenDomains.add(worker.failureDomain()))
-                .limit(targetCount)
-                .toList();
-    }
+    
 
     /** Runs {@code action} for all nodes at once, and records the retryable failures by node ID. */
     private static List<NodeInfo> selectSuccessful(
             List<NodeInfo> nodes, Consumer<NodeInfo> action, Map<String, SkyshardException> failures) {
-        return Concurrency.mapInParallel(nodes, node -> {
-                    try {
-                        action.accept(node);
-                        return Optional.of(node);
-                    } catch (SkyshardException failure) {
-                        if (!failure.getCode().isRetryable()) {
-                            throw failure;
-                        }
-                        LOG.debug("file operation on {} failed: {}", node.id(), failure.getMessage());
-                        failures.put(node.id(), failure);
-                        return Optional.<NodeInfo>empty();
-                    }
-                })
-                .stream()
-                .flatMap(Optional::stream)
-                .toList();
-    }
+        return Concurrency.mapInParallel(nodes, node -> Optional.of(node).filter(_ -> tryAction(node, action, failures))).stream().flatMap(Optional::stream).toList(); }
+
+private static boolean tryAction(NodeInfo node, Consumer<NodeInfo> action, Map<String, SkyshardException> failures) {
+try { action.accept(node); return true; } catch (SkyshardException failure) {
+if (!failure.getCode().isRetryable()) { throw failure; }
+LOG.debug("file operation on {} failed: {}", node.id(), failure.getMessage());
+failures.put(node.id(), failure);
+return false; } }
 }

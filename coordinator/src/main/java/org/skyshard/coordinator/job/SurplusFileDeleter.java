@@ -1,5 +1,10 @@
 package org.skyshard.coordinator.job;
 
+import org.skyshard.coordinator.job.store.ResultPins;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -50,7 +55,11 @@ final class SurplusFileDeleter {
     /** {@code isDelayed} once the worker's deletion delay has begun. */
     private record Sweep(long dueNanos, boolean isDelayed) {}
 
-    private final JobStorage storage;
+    /** A write to a slow worker, which a write to another has replaced. */
+private record OvertakenWrite(String jobId, String workerId, long nanos) {}
+
+private final Queue<OvertakenWrite> overtakenWrites = new ConcurrentLinkedQueue<>();
+private final JobStorage storage;
     private final Consumer<String> deletionListener;
 
     /** By job ID and worker ID. Only the task's thread changes an inner map. */
@@ -66,8 +75,22 @@ final class SurplusFileDeleter {
 
     Subscription startTask() {
         task.start();
-        return task;
-    }
+Subscription listener = storage.files().getReplicatedFiles().addSurplusListener((name, workerId) -> JobFiles.findJobId(name).ifPresent(jobId -> overtakenWrites.add(new OvertakenWrite(jobId, workerId, System.nanoTime()))));
+return () -> { listener.close(); task.close(); }; }
+
+/** Waits one interval, in which a cancelled write ends. If this fails, the next run repeats it. */
+private void recordOvertakenWrites() {
+ while (!overtakenWrites.isEmpty() && System.nanoTime() - overtakenWrites.element().nanos() > INTERVAL.toNanos()) {
+  OvertakenWrite write = overtakenWrites.element();
+  List<String> workerIds = List.of(write.workerId());
+  storage.store().awaitWriteBarrier();
+  JobRemover.addFormerHolders(storage, write.jobId(), workerIds, _ -> {});
+  if (storage.store().findRecord(write.jobId()).filter(new ResultPins(storage.metadataStore())::needsFiles).isEmpty()) {
+   Thread.startVirtualThread(() -> storage.files().getReplicatedFiles().deleteByPrefix(JobFiles.getDirectory(write.jobId()), workerIds));
+  }
+  overtakenWrites.remove();
+ }
+}
 
     /** Receives the complete repair of a job whose files are new or have changed. */
     void trackJob(RecordRepair repair) {
@@ -114,7 +137,7 @@ final class SurplusFileDeleter {
         return record.getEndTime() != 0 && !JobStore.isActive(record) && !record.getDeleted();
     }
 
-    private void sweepWorkers() {
+    private void sweepWorkers() { recordOvertakenWrites();
         Set<String> drainingIds = storage.catalog().getDrainingWorkerIds();
         sweeps.forEach((jobId, sweepsByWorker) -> {
             sweepsByWorker
