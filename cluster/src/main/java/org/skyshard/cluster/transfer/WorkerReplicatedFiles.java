@@ -1,7 +1,5 @@
 package org.skyshard.cluster.transfer;
 
-import java.util.function.BiConsumer;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -12,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,7 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -72,9 +69,10 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
     private final List<Consumer<String>> damageListeners = new CopyOnWriteArrayList<>();
 
     private final List<BiConsumer<String, String>> surplusListeners = new CopyOnWriteArrayList<>();
-private final HedgedWrites writes = new HedgedWrites((name, workerId) -> surplusListeners.forEach(listener -> listener.accept(name, workerId)));
+    private final HedgedWrites writes =
+            new HedgedWrites((name, workerId) -> surplusListeners.forEach(listener -> listener.accept(name, workerId)));
 
-public WorkerReplicatedFiles(
+    public WorkerReplicatedFiles(
             GrpcRemoteFiles remoteFiles,
             Membership membership,
             MetadataStore metadata,
@@ -336,9 +334,14 @@ public WorkerReplicatedFiles(
         return remoteFiles.listFiles(worker, directory);
     }
 
-    @Override public Subscription addSurplusListener(BiConsumer<String, String> listener) { surplusListeners.add(listener); return () -> surplusListeners.remove(listener); }
+    @Override
+    public Subscription addSurplusListener(BiConsumer<String, String> listener) {
+        surplusListeners.add(listener);
+        return () -> surplusListeners.remove(listener);
+    }
 
-@Override public Subscription addDamageListener(Consumer<String> listener) {
+    @Override
+    public Subscription addDamageListener(Consumer<String> listener) {
         damageListeners.add(listener);
         return () -> damageListeners.remove(listener);
     }
@@ -416,10 +419,15 @@ public WorkerReplicatedFiles(
                             !holdersByDomain.containsKey(worker.failureDomain()) && remoteFiles.isReachable(worker))
                     .filter(worker -> acceptsDraining || !isDraining.test(worker.id()))
                     .toList();
-            List<NodeInfo> targets =
-                    candidates.stream().filter(worker -> !failures.containsKey(worker.id())).toList();
-if (!targets.isEmpty()) {
-writes.writeReplicas(file, targets, replicaCount - holdersByDomain.size(), target -> tryAction(target, transfer, failures))
+            List<NodeInfo> targets = candidates.stream()
+                    .filter(worker -> !failures.containsKey(worker.id()))
+                    .toList();
+            if (!targets.isEmpty()) {
+                writes.writeReplicas(
+                                file,
+                                targets,
+                                replicaCount - holdersByDomain.size(),
+                                target -> tryAction(target, transfer, failures))
                         .forEach(holder -> holdersByDomain.put(holder.failureDomain(), holder));
                 continue;
             }
@@ -461,17 +469,28 @@ writes.writeReplicas(file, targets, replicaCount - holdersByDomain.size(), targe
         return policy.describeMissingWorkers();
     }
 
-    
-
     /** Runs {@code action} for all nodes at once, and records the retryable failures by node ID. */
     private static List<NodeInfo> selectSuccessful(
             List<NodeInfo> nodes, Consumer<NodeInfo> action, Map<String, SkyshardException> failures) {
-        return Concurrency.mapInParallel(nodes, node -> Optional.of(node).filter(_ -> tryAction(node, action, failures))).stream().flatMap(Optional::stream).toList(); }
+        return Concurrency.mapInParallel(
+                        nodes, node -> Optional.of(node).filter(_ -> tryAction(node, action, failures)))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
 
-private static boolean tryAction(NodeInfo node, Consumer<NodeInfo> action, Map<String, SkyshardException> failures) {
-try { action.accept(node); return true; } catch (SkyshardException failure) {
-if (!failure.getCode().isRetryable()) { throw failure; }
-LOG.debug("file operation on {} failed: {}", node.id(), failure.getMessage());
-failures.put(node.id(), failure);
-return false; } }
+    private static boolean tryAction(
+            NodeInfo node, Consumer<NodeInfo> action, Map<String, SkyshardException> failures) {
+        try {
+            action.accept(node);
+            return true;
+        } catch (SkyshardException failure) {
+            if (!failure.getCode().isRetryable()) {
+                throw failure;
+            }
+            LOG.debug("file operation on {} failed: {}", node.id(), failure.getMessage());
+            failures.put(node.id(), failure);
+            return false;
+        }
+    }
 }

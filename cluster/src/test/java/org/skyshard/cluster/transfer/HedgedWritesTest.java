@@ -1,44 +1,58 @@
 package org.skyshard.cluster.transfer;
 
-import java.util.List;
-import java.util.ArrayList;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.skyshard.cluster.membership.NodeInfo;
-import java.time.Duration;
-import org.skyshard.cluster.node.NodeRole;
-import org.skyshard.cluster.file.FileInfo;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.skyshard.cluster.concurrent.Concurrency;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.NodeRole;
+
 class HedgedWritesTest {
-private static final FileInfo FILE = new FileInfo("part", 1, 0);
-private static final NodeInfo SLOW_WORKER = createWorker("slow", "c");
+    private static final FileInfo FILE = new FileInfo("part", 1, 0);
+    private static final NodeInfo SLOW_WORKER = createWorker("slow", "c");
 
-private final List<String> surplusIds = new ArrayList<>();
-private final HedgedWrites writes = new HedgedWrites((_, workerId) -> surplusIds.add(workerId));
+    private final List<String> surplusIds = new ArrayList<>();
+    private final HedgedWrites writes = new HedgedWrites((_, workerId) -> surplusIds.add(workerId));
 
-@ParameterizedTest @ValueSource(strings = {"c", "d"})
-void replacesAndThenAvoidsASlowWorker(String spareDomain) {
- List<NodeInfo> workers = List.of(createWorker("a", "a"), createWorker("b", "b"), SLOW_WORKER, createWorker("spare", spareDomain));
- AtomicInteger slowWriteCount = new AtomicInteger();
- for (int round = 0; round < 50; round++) {
-  List<NodeInfo> holders = writes.writeReplicas(FILE, workers, 3, worker -> {
-   if (worker.equals(SLOW_WORKER)) { slowWriteCount.incrementAndGet(); Concurrency.sleepFor(Duration.ofMinutes(1)); }
-   return true; });
-  assertThat(holders).map(NodeInfo::id).containsExactlyInAnyOrder("a", "b", "spare");
- }
- assertThat(slowWriteCount).hasValueBetween(1, 3);
- assertThat(surplusIds).contains("slow");
-}
+    @ParameterizedTest
+    @ValueSource(strings = {"c", "d"})
+    void replacesAndThenAvoidsASlowWorker(String spareDomain) {
+        List<NodeInfo> workers = List.of(
+                createWorker("a", "a"), createWorker("b", "b"), SLOW_WORKER, createWorker("spare", spareDomain));
+        AtomicInteger slowWriteCount = new AtomicInteger();
+        for (int round = 0; round < 50; round++) {
+            List<NodeInfo> holders = writes.writeReplicas(FILE, workers, 3, worker -> {
+                if (worker.equals(SLOW_WORKER)) {
+                    slowWriteCount.incrementAndGet();
+                    Concurrency.sleepFor(Duration.ofMinutes(1));
+                }
+                return true;
+            });
+            assertThat(holders).map(NodeInfo::id).containsExactlyInAnyOrder("a", "b", "spare");
+        }
+        assertThat(slowWriteCount).hasValueBetween(1, 3);
+        assertThat(surplusIds).contains("slow");
+    }
 
-@Test void waitsForTheOnlyWorkerOfAFailureDomain() {
- List<NodeInfo> workers = List.of(createWorker("a1", "a"), createWorker("a2", "a"), createWorker("b", "b"), SLOW_WORKER);
- List<NodeInfo> holders = writes.writeReplicas(FILE, workers, 3, worker -> { Concurrency.sleepFor(Duration.ofMillis(worker.equals(SLOW_WORKER) ? 700 : 0)); return true; });
- assertThat(holders).map(NodeInfo::failureDomain).containsExactlyInAnyOrder("a", "b", "c");
-}
+    @Test
+    void waitsForTheOnlyWorkerOfAFailureDomain() {
+        List<NodeInfo> workers =
+                List.of(createWorker("a1", "a"), createWorker("a2", "a"), createWorker("b", "b"), SLOW_WORKER);
+        List<NodeInfo> holders = writes.writeReplicas(FILE, workers, 3, worker -> {
+            Concurrency.sleepFor(Duration.ofMillis(worker.equals(SLOW_WORKER) ? 700 : 0));
+            return true;
+        });
+        assertThat(holders).map(NodeInfo::failureDomain).containsExactlyInAnyOrder("a", "b", "c");
+    }
 
-private static NodeInfo createWorker(String id, String domain) { return new NodeInfo(id, NodeRole.WORKER, 1, "127.0.0.1", 0, domain, 2, 0, ""); }
+    private static NodeInfo createWorker(String id, String domain) {
+        return new NodeInfo(id, NodeRole.WORKER, 1, "127.0.0.1", 0, domain, 2, 0, "");
+    }
 }

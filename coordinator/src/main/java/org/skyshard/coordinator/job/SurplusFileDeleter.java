@@ -1,10 +1,5 @@
 package org.skyshard.coordinator.job;
 
-import org.skyshard.coordinator.job.store.ResultPins;
-
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -14,8 +9,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,6 +29,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobStore;
+import org.skyshard.coordinator.job.store.ResultPins;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,10 +54,10 @@ final class SurplusFileDeleter {
     private record Sweep(long dueNanos, boolean isDelayed) {}
 
     /** A write to a slow worker, which a write to another has replaced. */
-private record OvertakenWrite(String jobId, String workerId, long nanos) {}
+    private record OvertakenWrite(String jobId, String workerId, long nanos) {}
 
-private final Queue<OvertakenWrite> overtakenWrites = new ConcurrentLinkedQueue<>();
-private final JobStorage storage;
+    private final Queue<OvertakenWrite> overtakenWrites = new ConcurrentLinkedQueue<>();
+    private final JobStorage storage;
     private final Consumer<String> deletionListener;
 
     /** By job ID and worker ID. Only the task's thread changes an inner map. */
@@ -75,22 +73,36 @@ private final JobStorage storage;
 
     Subscription startTask() {
         task.start();
-Subscription listener = storage.files().getReplicatedFiles().addSurplusListener((name, workerId) -> JobFiles.findJobId(name).ifPresent(jobId -> overtakenWrites.add(new OvertakenWrite(jobId, workerId, System.nanoTime()))));
-return () -> { listener.close(); task.close(); }; }
+        Subscription listener = storage.files()
+                .getReplicatedFiles()
+                .addSurplusListener((name, workerId) -> JobFiles.findJobId(name)
+                        .ifPresent(
+                                jobId -> overtakenWrites.add(new OvertakenWrite(jobId, workerId, System.nanoTime()))));
+        return () -> {
+            listener.close();
+            task.close();
+        };
+    }
 
-/** Waits one interval, in which a cancelled write ends. If this fails, the next run repeats it. */
-private void recordOvertakenWrites() {
- while (!overtakenWrites.isEmpty() && System.nanoTime() - overtakenWrites.element().nanos() > INTERVAL.toNanos()) {
-  OvertakenWrite write = overtakenWrites.element();
-  List<String> workerIds = List.of(write.workerId());
-  storage.store().awaitWriteBarrier();
-  JobRemover.addFormerHolders(storage, write.jobId(), workerIds, _ -> {});
-  if (storage.store().findRecord(write.jobId()).filter(new ResultPins(storage.metadataStore())::needsFiles).isEmpty()) {
-   Thread.startVirtualThread(() -> storage.files().getReplicatedFiles().deleteByPrefix(JobFiles.getDirectory(write.jobId()), workerIds));
-  }
-  overtakenWrites.remove();
- }
-}
+    /** Waits one interval, in which a cancelled write ends. If this fails, the next run repeats it. */
+    private void recordOvertakenWrites() {
+        while (!overtakenWrites.isEmpty()
+                && System.nanoTime() - overtakenWrites.element().nanos() > INTERVAL.toNanos()) {
+            OvertakenWrite write = overtakenWrites.element();
+            List<String> workerIds = List.of(write.workerId());
+            storage.store().awaitWriteBarrier();
+            JobRemover.addFormerHolders(storage, write.jobId(), workerIds, _ -> {});
+            if (storage.store()
+                    .findRecord(write.jobId())
+                    .filter(new ResultPins(storage.metadataStore())::needsFiles)
+                    .isEmpty()) {
+                Thread.startVirtualThread(() -> storage.files()
+                        .getReplicatedFiles()
+                        .deleteByPrefix(JobFiles.getDirectory(write.jobId()), workerIds));
+            }
+            overtakenWrites.remove();
+        }
+    }
 
     /** Receives the complete repair of a job whose files are new or have changed. */
     void trackJob(RecordRepair repair) {
@@ -137,7 +149,8 @@ private void recordOvertakenWrites() {
         return record.getEndTime() != 0 && !JobStore.isActive(record) && !record.getDeleted();
     }
 
-    private void sweepWorkers() { recordOvertakenWrites();
+    private void sweepWorkers() {
+        recordOvertakenWrites();
         Set<String> drainingIds = storage.catalog().getDrainingWorkerIds();
         sweeps.forEach((jobId, sweepsByWorker) -> {
             sweepsByWorker

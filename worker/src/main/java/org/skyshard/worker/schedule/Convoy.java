@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -33,6 +34,9 @@ final class Convoy {
 
     private static final double GROUP_REFILL_SHARE = 0.1;
 
+    /** A request counts as bypassed once the convoy has read this share of a pass without it. */
+    private static final double BYPASSED_PASS_SHARE = 0.25;
+
     final ConvoyKey key;
     /** The requests with pending chunks, oldest first. */
     final List<ScanRequest> requests = new ArrayList<>();
@@ -54,6 +58,7 @@ final class Convoy {
     private final long creationNanos;
     private int requiredCachedSegmentCount = 1;
     private int nextChunk;
+    private boolean servedBypassedRequest;
     private double groupNanos;
     private long arrivalNanos;
     private long finishNanos;
@@ -108,6 +113,19 @@ final class Convoy {
         return request.findNextChunk(nextChunk);
     }
 
+    /**
+     * Returns the request that chooses the next chunk whatever the weights are, if any. After a placement change, older requests need
+     * chunks that newer ones do not. They get every second complete chunk read.
+     */
+    Optional<ScanRequest> findBypassedRequest() {
+        double limit = BYPASSED_PASS_SHARE * getPassChunkCount();
+        return servedBypassedRequest
+                ? Optional.empty()
+                : requests.stream()
+                        .filter(request -> request.unneededChunkReadCount > limit)
+                        .findFirst();
+    }
+
     /** Returns whether recent groups took less than their share of a pass whose chunk reads take {@code chunkReadNanos} on the disk. */
     boolean hasGroupBudget(double chunkReadNanos) {
 
@@ -128,7 +146,10 @@ final class Convoy {
 
     void beginChunkRead(ScheduledChunkRead chunkRead) {
         if (chunkRead.proposal.group().isEmpty()) {
-            nextChunk = chunkRead.chunk + 1;
+            servedBypassedRequest = findBypassedRequest().isPresent();
+            nextChunk = servedBypassedRequest ? nextChunk : chunkRead.chunk + 1;
+            requests.forEach(request ->
+                    request.unneededChunkReadCount += request.pendingChunks.contains(chunkRead.chunk) ? 0 : 1);
             chunkRead.attachedScans.forEach(attachedScan -> attachedScan.completeChunkReadCount++);
             groupNanos = Math.max(0, groupNanos - GROUP_REFILL_SHARE * chunkRead.proposal.diskNanos());
         } else {

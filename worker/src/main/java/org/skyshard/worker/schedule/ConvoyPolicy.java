@@ -81,7 +81,21 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
                         request -> computeWeight(request, computeSlowdown(request, disk, nanos) / toleratedSlowdown))
                 .toArray();
         AttachedScanSet all = AttachedScanSet.create(requests, weights, disk);
-        int chunk = IntStream.range(0, weights.length)
+        int chunk = convoy.findBypassedRequest()
+                .map(convoy::findNextChunk)
+                .orElseGet(() -> selectChunk(convoy, all, weights));
+        AttachedScanSet complete = all.selectPending(chunk);
+        Proposal proposal = createProposal(convoy, chunk, complete, List.of());
+        if (complete.getDiskNanos() < MINIMUM_DISK_SHARE * proposal.nanos) {
+            return proposal;
+        }
+
+        return proposeGroup(convoy, chunk, all, complete).orElse(proposal);
+    }
+
+    private int selectChunk(Convoy convoy, AttachedScanSet all, double[] weights) {
+        List<ScanRequest> requests = convoy.requests;
+        return IntStream.range(0, weights.length)
                 .boxed()
                 .sorted(Comparator.comparingDouble(
                         index -> -weights[index] * computeProgressFactor(requests.get(index))))
@@ -91,13 +105,6 @@ public record ConvoyPolicy(double groupAdvantage, double progressExponent, doubl
                 .max(Comparator.comparingDouble(
                         candidate -> all.selectPending(candidate).sumWeights(this::computeProgressFactor)))
                 .orElseThrow();
-        AttachedScanSet complete = all.selectPending(chunk);
-        Proposal proposal = createProposal(convoy, chunk, complete, List.of());
-        if (complete.getDiskNanos() < MINIMUM_DISK_SHARE * proposal.nanos) {
-            return proposal;
-        }
-
-        return proposeGroup(convoy, chunk, all, complete).orElse(proposal);
     }
 
     /** Returns the weight that the proposed chunk read serves, relative to its time. */

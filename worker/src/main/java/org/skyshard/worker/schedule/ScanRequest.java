@@ -20,6 +20,9 @@ public class ScanRequest {
     int unfinishedChunkCount;
     /** The chunk reads that it shared with all other requests for the chunk. */
     int completeChunkReadCount;
+    /** The complete chunk reads of its convoy that it did not need. */
+    int unneededChunkReadCount;
+
     /** Whether the scan runs ahead of its convoy on all workers. */
     boolean prioritized;
 

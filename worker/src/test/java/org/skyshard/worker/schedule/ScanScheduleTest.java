@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.worker.schedule.SimulatedWorker.Column;
 import org.skyshard.worker.schedule.SimulatedWorker.Request;
@@ -78,6 +79,32 @@ class ScanScheduleTest {
         }
         simulation.runUntilIdle();
         assertThat((double) lone.elapsedNanos).isLessThan(1.2 * passNanos);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 1})
+    void readsTheChunksThatOnlyScansFromBeforeAPlacementChangeNeed(double missRate) {
+        SimulatedWorker worker = createWorker(simulation, 150);
+        List<Column> columns = List.of(new Column("c", 10e6, missRate));
+        RoaringBitmap currentChunks = RoaringBitmap.bitmapOf(
+                IntStream.range(0, 150).filter(chunk -> chunk % 3 != 0).toArray());
+        Request older = worker.addRequest(KEY, columns, RoaringBitmap.bitmapOfRange(0, 150), 4e6);
+        List<Request> newer = new ArrayList<>();
+        for (int client = 0; client < 40; client++) {
+            simulation.runAfter(client * 0.1e9, () -> repeatRequest(worker, columns, currentChunks, newer));
+        }
+        simulation.runUntilIdle();
+        // It has 1.5 times the chunks of a newer scan.
+        assertThat(older.elapsedNanos).isBetween(0L, 3 * newer.get(newer.size() / 2).elapsedNanos);
+    }
+
+    private void repeatRequest(
+            SimulatedWorker worker, List<Column> columns, RoaringBitmap chunks, List<Request> requests) {
+        if (simulation.getNanos() < 100e9) {
+            requests.add(worker.addRequest(KEY, columns, chunks, 4e6));
+            requests.getLast().finishListener =
+                    () -> simulation.runAfter(0, () -> repeatRequest(worker, columns, chunks, requests));
+        }
     }
 
     @Test
