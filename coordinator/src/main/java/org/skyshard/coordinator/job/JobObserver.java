@@ -53,6 +53,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     private final SlotReservation reservation;
     private JobRecord started = JobRecord.getDefaultInstance();
     private boolean resumptionRecorded;
+    private boolean isFirstExecution;
 
     JobObserver(
             JobStorage storage,
@@ -112,6 +113,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         awaitCreation();
         started = lease.updateRecord(record -> {
             recordRelease(record);
+            isFirstExecution = record.getStartTime() == 0;
             record.setPhase(JobRecord.Phase.EXECUTING)
                     .setStartTime(record.getStartTime() == 0 ? storage.clock().getMillis() : record.getStartTime());
         });
@@ -182,11 +184,13 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         long byteCount = stored.getPartsList().stream()
                 .mapToLong(FileReferenceMessage::getSizeBytes)
                 .sum();
+        boolean hasOnlyListedParts = isFirstExecution && resultWriter.hasOnlyListedParts();
         boolean prefersFile = tableChange != null || !storage.store().hasQuota(query.user());
         Payload result = storage.files().writeResult(lease.key().getId(), stored, prefersFile);
         Consumer<JobRecord.Builder> completion = record -> record.setPhase(JobRecord.Phase.COMPLETED)
                 .setEndTime(storage.clock().getMillis())
                 .setResult(result)
+                .setHasOnlyListedParts(hasOnlyListedParts)
                 .setByteCount(byteCount)
                 .addAllFormerHolderIds(resultWriter.getFormerHolderIds())
                 .setRowCount(output.rowCount())

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job;
 
+import com.google.common.base.Stopwatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,6 +79,7 @@ final class ResultWriter implements AutoCloseable {
     private final Set<String> formerHolderIds = new ConcurrentSkipListSet<>();
     private Subscription pendingWrite = () -> {};
 
+    private final Stopwatch writeTime = Stopwatch.createUnstarted();
     private volatile boolean closed;
 
     ResultWriter(JobStorage storage, OutputServices outputServices, QueryKey key, String user) {
@@ -197,6 +199,12 @@ final class ResultWriter implements AutoCloseable {
         return new StoredPart(outcome.reference(), part.index());
     }
 
+    /** Returns true if {@link #writeParts} has returned every part, and no write has lasted long enough to have been abandoned. */
+    boolean hasOnlyListedParts() {
+        return unlistedPartsByName.isEmpty()
+                && writeTime.elapsed().compareTo(SurplusFileDeleter.MINIMUM_RETRIED_DURATION) < 0;
+    }
+
     /** Returns workers that may have files of the job, although no part names them any more. */
     Set<String> getFormerHolderIds() {
 
@@ -243,6 +251,9 @@ final class ResultWriter implements AutoCloseable {
     }
 
     private CompletableFuture<StoredPart> startPart(Executor executor, Function<String, StoredPart> writing) {
+        if (!writeTime.isRunning()) {
+            writeTime.start();
+        }
         String name = JobFiles.createName(key.getId(), DIRECTORY_PREFIX + key.getEpoch());
         CompletableFuture<StoredPart> part = CompletableFuture.supplyAsync(
                 () -> {

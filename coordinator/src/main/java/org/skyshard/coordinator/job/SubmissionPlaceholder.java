@@ -1,6 +1,7 @@
 package org.skyshard.coordinator.job;
 
 import java.time.Duration;
+import java.util.List;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobStore;
@@ -39,7 +40,8 @@ record SubmissionPlaceholder(JobStore store, ClusterClock clock, JobSweeper swee
                     throw createExpiryError();
                 }
                 if (isPlaceholder(record)) {
-                    record.clear().mergeFrom(job);
+                    List<String> formerHolderIds = List.copyOf(record.getFormerHolderIdsList());
+                    record.clear().mergeFrom(job).addAllFormerHolderIds(formerHolderIds);
                 }
             });
         } catch (SkyshardException failure) {

@@ -44,8 +44,8 @@ final class SurplusFileDeleter {
     private static final Duration INTERVAL = Duration.ofSeconds(2);
     private static final Duration RETRY_DELAY = Duration.ofMinutes(1);
 
-    /** A shorter job had only one attempt. */
-    private static final Duration MINIMUM_RETRIED_DURATION = Duration.ofSeconds(1);
+    /** A shorter job or write had only one attempt. */
+    static final Duration MINIMUM_RETRIED_DURATION = Duration.ofSeconds(1);
 
     /** A new coordinator asks all workers only about jobs that ended within this time, since its predecessor did so for the others. */
     private static final Duration RECENT_JOB_AGE = Duration.ofHours(1);
@@ -124,7 +124,8 @@ final class SurplusFileDeleter {
             workerIds.addAll(retainedHolderIds);
         }
         if (record.getStartTime() != 0 && !storage.clock().hasPassed(record.getEndTime() + RECENT_JOB_AGE.toMillis())) {
-            if (record.getEndTime() - record.getStartTime() >= MINIMUM_RETRIED_DURATION.toMillis()) {
+            if (!record.getHasOnlyListedParts()
+                    && record.getEndTime() - record.getStartTime() >= MINIMUM_RETRIED_DURATION.toMillis()) {
                 storage.membership().getWorkers().forEach(worker -> workerIds.add(worker.id()));
             }
             if (JobRemover.mayHaveUnlistedFiles(record)) {

@@ -74,7 +74,11 @@ final class RpcEnvironment implements SchedulerEnvironment {
 
     @Nullable
     Notification pollNotification(long timeoutNanos) throws InterruptedException {
-        return notifications.pollReply(timeoutNanos);
+        Notification notification = notifications.pollReply(timeoutNanos);
+        if (notification != null && notification.task().getBatchingDelay().isPositive()) {
+            Thread.sleep(notification.task().getBatchingDelay());
+        }
+        return notification;
     }
 
     List<Notification> drainNotifications() {

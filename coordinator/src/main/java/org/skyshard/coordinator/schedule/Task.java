@@ -1,11 +1,15 @@
 package org.skyshard.coordinator.schedule;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.stream.OwnedTasks;
 
 /** One attempt to run some units of a stage on one node. */
 public final class Task {
+    private static final int MINIMUM_BATCHED_TASK_COUNT = 16;
+    private static final Duration BATCHING_DELAY_PER_TASK = Duration.ofNanos(100_000);
+
     final StageExecution stage;
     /** The units that the task has neither produced nor returned. */
     final RoaringBitmap remainingUnits;
@@ -51,6 +55,13 @@ public final class Task {
     public Runnable attachStream(OwnedTasks.Handle handle) {
         streamHandle = handle;
         return handle::cancelTask;
+    }
+
+    /** Returns how long an event of this task should wait for those of the stage's other tasks, so that one wake-up of the driver serves many. */
+    public Duration getBatchingDelay() {
+        return streamHandle == null || stage.tasks.size() < MINIMUM_BATCHED_TASK_COUNT
+                ? Duration.ZERO
+                : BATCHING_DELAY_PER_TASK.multipliedBy(stage.tasks.size());
     }
 
     void stopTask() {

@@ -24,7 +24,11 @@ public final class WorkerLoads {
     private volatile long sweepNanos;
 
     void recordBacklog(String workerId, long backlogNanos, long nanos) {
-        finishNanosByWorker.put(workerId, nanos + backlogNanos);
+        // All scans report the same heartbeat of a stream, and would contend for the entry's lock.
+        Long finishNanos = nanos + backlogNanos;
+        if (!finishNanos.equals(finishNanosByWorker.get(workerId))) {
+            finishNanosByWorker.put(workerId, finishNanos);
+        }
     }
 
     long estimateBacklogNanos(String workerId, long nanos) {
