@@ -18,5 +18,8 @@ final class ZooKeeperProperties {
         // Closing a TLS socket waits for a write that is blocked on the dead peer, which would stall the next election.
         System.setProperty("zookeeper.learner.closeSocketAsync", "true");
         System.setProperty("zookeeper.leader.closeSocketAsync", "true");
+        // A request costs less than its transfer to a worker thread. See journal/scan-fixed-cost.md.
+        System.setProperty("zookeeper.nio.numWorkerThreads", "0");
+        System.setProperty("zookeeper.commitProcessor.numWorkerThreads", "0");
     }
 }

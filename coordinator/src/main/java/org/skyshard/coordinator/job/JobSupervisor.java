@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.Counters;
@@ -38,6 +39,9 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final Duration STARTUP_GRACE = Duration.ofSeconds(45);
 
+    /** The start and the end of every job request a reconciliation, which lists all active jobs. */
+    private static final Duration MINIMUM_INTERVAL = Duration.ofMillis(100);
+
     private record RunningJob(JobRun run, Thread thread) {}
 
     private final JobStorage storage;
@@ -47,8 +51,10 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
     private final String owner;
     private final long startupDeadlineNanos = System.nanoTime() + STARTUP_GRACE.toNanos();
     private final Map<String, RunningJob> runningJobs = new ConcurrentHashMap<>();
-    private final BackgroundTask reconciliation =
-            new BackgroundTask("job reconciliation", INTERVAL, this::reconcileJobs);
+    private final BackgroundTask reconciliation = new BackgroundTask("job reconciliation", INTERVAL, () -> {
+        reconcileJobs();
+        Concurrency.sleepFor(MINIMUM_INTERVAL);
+    });
     private final BackgroundTask takeover = new BackgroundTask("job takeover", INTERVAL, this::takeOverJobs);
     private List<Subscription> subscriptions = List.of();
 
