@@ -29,6 +29,7 @@ import org.skyshard.coordinator.api.JobSubmission;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.coordinator.api.StoredJobTotals;
 import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.exchange.protocol.MeasuredRowGroup;
 
@@ -193,6 +194,13 @@ final class FakeJobService implements JobService {
             throw SkyshardException.classify(e);
         }
         return getJob(id);
+    }
+
+    @Override
+    public StoredJobTotals sumJobs(String user) {
+        return listJobs(user, Integer.MAX_VALUE).stream()
+                .map(job -> StoredJobTotals.describeJob(job.phase(), job.rowCount(), job.byteCount()))
+                .reduce(StoredJobTotals.ZERO, StoredJobTotals::addTotals);
     }
 
     @Override

@@ -55,6 +55,9 @@ public interface JobService {
     /** Returns at most {@code limit} of the user's jobs, newest first. */
     List<JobStatus> listJobs(String user, int limit);
 
+    /** Includes every change that was acknowledged before this call. The cost of a repeated call does not grow with the retained jobs. */
+    StoredJobTotals sumJobs(String user);
+
     /** Returns the user's QUEUED and EXECUTING jobs, newest first. The cost need not grow with the retained jobs. */
     default List<JobStatus> listActiveJobs(String user) {
         return listJobs(user, Integer.MAX_VALUE).stream()

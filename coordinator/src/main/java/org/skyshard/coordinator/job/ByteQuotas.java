@@ -13,9 +13,7 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobLease;
-import org.skyshard.coordinator.job.store.JobLister;
-import org.skyshard.coordinator.job.store.JobStore;
-import org.skyshard.coordinator.job.store.JobViews;
+import org.skyshard.coordinator.job.store.UsageIndex;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.Partial;
@@ -33,11 +31,11 @@ final class ByteQuotas {
     /** The bytes of a user's other jobs: of all, and of those that are newer and still active. */
     private record OtherUsage(long totalBytes, long newerActiveBytes) {}
 
-    private final JobLister lister;
+    private final UsageIndex usageIndex;
     private volatile Function<String, OptionalLong> limitsByUser = _ -> OptionalLong.empty();
 
-    ByteQuotas(JobLister lister) {
-        this.lister = lister;
+    ByteQuotas(UsageIndex usageIndex) {
+        this.usageIndex = usageIndex;
     }
 
     void setLimits(Function<String, OptionalLong> limits) {
@@ -110,12 +108,13 @@ final class ByteQuotas {
         private OtherUsage exchangeUsage(long jobBytes) {
             JobRecord ownRecord =
                     lease.updateRecord(record -> record.setByteCount(Math.max(record.getByteCount(), jobBytes)));
-            long totalBytes = 0;
+            UsageIndex.Usage usage = usageIndex.computeUsage(user);
+            long totalBytes = usage.totals().byteCount();
             long newerActiveBytes = 0;
-            for (JobRecord record : lister.listJobs(user, Integer.MAX_VALUE)) {
+            for (JobRecord record : usage.activeJobs()) {
                 int order = CREATION_ORDER.compare(record, ownRecord);
-                totalBytes += !record.getId().equals(ownRecord.getId()) ? JobViews.getStoredBytes(record) : 0;
-                newerActiveBytes += order > 0 && JobStore.isActive(record) ? JobViews.getStoredBytes(record) : 0;
+                totalBytes -= order == 0 ? record.getByteCount() : 0;
+                newerActiveBytes += order > 0 ? record.getByteCount() : 0;
             }
             return new OtherUsage(totalBytes, newerActiveBytes);
         }

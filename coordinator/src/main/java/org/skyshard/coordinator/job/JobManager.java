@@ -21,12 +21,14 @@ import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.JobSubmission;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.StoredJobTotals;
 import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobLister;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.JobViews;
 import org.skyshard.coordinator.job.store.PhaseWaiter;
+import org.skyshard.coordinator.job.store.UsageIndex;
 import org.skyshard.coordinator.job.table.PersonalTables;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.Payload;
@@ -38,6 +40,7 @@ record JobManager(
         JobFiles files,
         JobViews views,
         JobLister lister,
+        UsageIndex usageIndex,
         PhaseWaiter phaseWaiter,
         ProgressReader progressReader,
         JobSubmitter submitter,
@@ -95,6 +98,11 @@ record JobManager(
     @Override
     public List<JobStatus> listJobs(String user, int limit) {
         return lister.listJobs(user, limit).stream().map(views::createStatus).toList();
+    }
+
+    @Override
+    public StoredJobTotals sumJobs(String user) {
+        return usageIndex.computeUsage(user).totals();
     }
 
     @Override

@@ -8,14 +8,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -33,6 +29,7 @@ import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.TableDirectory;
+import org.skyshard.coordinator.job.store.WatchMarkers;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.Payload;
 import org.skyshard.coordinator.query.QueryRunner;
@@ -53,7 +50,6 @@ final class JobSweeper {
     private static final int CONCURRENT_JOB_COUNT = 16;
     private static final int MAXIMUM_REPAIR_ATTEMPT_COUNT = 3;
     private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration WATCH_TIMEOUT = Duration.ofSeconds(5);
 
     private record Share(int coordinatorIndex, int coordinatorCount) {
         boolean containsDirectory(String path) {
@@ -79,7 +75,7 @@ final class JobSweeper {
     private final Set<String> changedIds = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean changesMissed = new AtomicBoolean();
     private @Nullable Share listedShare;
-    private final Map<String, CountDownLatch> markersByPath = new ConcurrentHashMap<>();
+    private final WatchMarkers markers;
     private final AtomicBoolean sampleRequested = new AtomicBoolean();
     private final AtomicReference<CompletableFuture<SweepSummary>> nextSweep =
             new AtomicReference<>(new CompletableFuture<>());
@@ -88,6 +84,7 @@ final class JobSweeper {
     JobSweeper(JobStorage storage, NodeInfo localNode, RpcServer server, QueryRunner runner) {
         this.storage = storage;
         this.localNode = localNode;
+        this.markers = new WatchMarkers(storage.metadataStore());
         this.index = new MaintenanceIndex(storage.files().getReplicaCount());
         this.remover = new JobRemover(storage);
         this.repairer = new JobRepairer(storage, server, remover, index::clearVerification);
@@ -122,7 +119,7 @@ final class JobSweeper {
             } else if (JobIds.isValid(JobIds.getId(path))) {
                 changedIds.add(JobIds.getId(path));
             } else {
-                Optional.ofNullable(markersByPath.get(path)).ifPresent(CountDownLatch::countDown);
+                markers.handleChange(path);
             }
         });
         return () -> {
@@ -134,23 +131,12 @@ final class JobSweeper {
     }
 
     /**
-     * Returns the summary of the next sweep, which knows of every record that was committed before this call. A write barrier
-     * would not suffice for that, since the watch has its own thread; it reports a marker after all earlier changes. Thread-safe.
+     * Returns the summary of the next sweep, which knows of every record that was committed before this call.  Thread-safe.
      *
      * @param includesSample whether the sweep also verifies jobs that have no reason for it
      */
     CompletableFuture<SweepSummary> subscribeToSweep(boolean includesSample) throws InterruptedException {
-        String path = JobIds.ROOT + "/watch-marker-" + UUID.randomUUID();
-        CountDownLatch marker = new CountDownLatch(1);
-        markersByPath.put(path, marker);
-        try {
-            storage.metadataStore().createEphemeral(path, new byte[0]).close();
-            if (!marker.await(WATCH_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
-                throw new SkyshardException(ErrorCode.UNAVAILABLE, "the watch on the job records is not current");
-            }
-        } finally {
-            markersByPath.remove(path);
-        }
+        markers.awaitMarker();
         sampleRequested.compareAndSet(false, includesSample);
         return requireNonNull(nextSweep.get());
     }

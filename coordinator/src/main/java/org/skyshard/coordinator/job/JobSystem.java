@@ -31,6 +31,7 @@ import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.JobViews;
 import org.skyshard.coordinator.job.store.PhaseWaiter;
 import org.skyshard.coordinator.job.store.TableDirectory;
+import org.skyshard.coordinator.job.store.UsageIndex;
 import org.skyshard.coordinator.job.table.PersonalTables;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.query.PartialLeases;
@@ -55,6 +56,7 @@ public final class JobSystem implements AutoCloseable {
     private final ResultScrubber scrubber;
     private final BackgroundTask scrubbing;
     private final PhaseWaiter phaseWaiter;
+    private final UsageIndex usageIndex;
     private final SynchronousJobs synchronousJobs;
     private final JobService service;
     private volatile JobPolicy policy = JobPolicy.UNRESTRICTED;
@@ -87,7 +89,8 @@ public final class JobSystem implements AutoCloseable {
         this.membership = membership;
         this.server = server;
         this.metadataStore = metadataStore;
-        ByteQuotas byteQuotas = new ByteQuotas(lister);
+        this.usageIndex = new UsageIndex(lister, configuration.memoryBytes() / 32);
+        ByteQuotas byteQuotas = new ByteQuotas(usageIndex);
         PersonalTables tables = new PersonalTables(
                 configuration, membership, metadataStore, store, files, directory, this::runStatement);
         JobStorage storage = new JobStorage(membership, metadataStore, catalog, store, files, clock);
@@ -139,6 +142,7 @@ public final class JobSystem implements AutoCloseable {
                 files,
                 new JobViews(files),
                 lister,
+                usageIndex,
                 phaseWaiter,
                 progressReader,
                 submitter,
@@ -164,10 +168,10 @@ public final class JobSystem implements AutoCloseable {
         counters.registerGauge("active_jobs", supervisor::getRunningCount);
         supervisor.start();
         server.addService(new DrainReporter(localNode, sweeper, sweeping::requestRun));
-        watches = List.of(
-                sweeper.watchJobs(),
-                watchCoordinators(),
-                metadataStore.watchSubtree(JobIds.ROOT, phaseWaiter::handleChange));
+        watches = List.of(sweeper.watchJobs(), watchCoordinators(), metadataStore.watchSubtree(JobIds.ROOT, path -> {
+            phaseWaiter.handleChange(path);
+            usageIndex.handleChange(path);
+        }));
         sweeping.startWithRun();
         scrubbing.start();
     }

@@ -14,6 +14,8 @@ import org.skyshard.cluster.metadata.VersionedValue;
 
 /** A metadata store that loses a fifth of its commits' requests or replies. */
 final class SimulatedMetadataStore implements MetadataStore {
+    int readCount;
+    private Consumer<String> watchListener = _ -> {};
     private final Random random;
     private TreeMap<String, VersionedValue> values = new TreeMap<>();
 
@@ -23,6 +25,7 @@ final class SimulatedMetadataStore implements MetadataStore {
 
     @Override
     public Optional<VersionedValue> getValue(String path) {
+        readCount++;
         return Optional.ofNullable(values.get(path));
     }
 
@@ -36,7 +39,7 @@ final class SimulatedMetadataStore implements MetadataStore {
     }
 
     @Override
-    public void commit(List<MetadataOperation> operations) {
+    public synchronized void commit(List<MetadataOperation> operations) {
         int outcome = random.nextInt(10);
         if (outcome == 0) {
             throw new UnknownCommitOutcomeException("the request was lost", null);
@@ -60,6 +63,7 @@ final class SimulatedMetadataStore implements MetadataStore {
             }
         }
         values = changed;
+        operations.forEach(operation -> watchListener.accept(operation.path()));
         if (outcome == 1) {
             throw new UnknownCommitOutcomeException("the reply was lost", null);
         }
@@ -74,7 +78,12 @@ final class SimulatedMetadataStore implements MetadataStore {
 
     @Override
     public Subscription watchSubtree(String path, Consumer<String> listener) {
-        throw new UnsupportedOperationException();
+        watchListener = changedPath -> {
+            if (changedPath.startsWith(path + "/")) {
+                listener.accept(changedPath);
+            }
+        };
+        return () -> watchListener = _ -> {};
     }
 
     @Override

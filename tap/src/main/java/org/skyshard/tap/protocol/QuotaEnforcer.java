@@ -3,7 +3,6 @@ package org.skyshard.tap.protocol;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Striped;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BiFunction;
@@ -14,8 +13,8 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobPolicy;
 import org.skyshard.coordinator.api.JobService;
-import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.JobSubmission;
+import org.skyshard.coordinator.api.StoredJobTotals;
 import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.coordinator.query.TableChanges;
 import org.skyshard.tap.security.Quota;
@@ -87,14 +86,21 @@ public final class QuotaEnforcer implements JobPolicy {
         Lock lock = userLocks.get(user);
         lock.lock();
         try {
-            List<JobStatus> jobs = jobService.listJobs(user, JobListFilter.MAX_JOB_COUNT);
-            long activeCount =
-                    jobs.stream().filter(job -> !job.phase().isFinal()).count();
-            checkUsage(user, "max_active_jobs", activeCount, quota.maxActiveJobs(), "wait for a job, or abort one");
+            StoredJobTotals totals = jobService.sumJobs(user);
             checkUsage(
-                    user, "max_stored_jobs", jobs.size() - (dropsTable ? 1 : 0), quota.maxStoredJobs(), "delete a job");
+                    user,
+                    "max_active_jobs",
+                    totals.unfinishedJobCount(),
+                    quota.maxActiveJobs(),
+                    "wait for a job, or abort one");
+            checkUsage(
+                    user,
+                    "max_stored_jobs",
+                    totals.jobCount() - (dropsTable ? 1 : 0),
+                    quota.maxStoredJobs(),
+                    "delete a job");
             if (!dropsTable) {
-                checkStoredResults(user, quota, jobs);
+                checkStoredResults(user, quota, totals);
             }
             return creator.get();
         } finally {
@@ -106,15 +112,20 @@ public final class QuotaEnforcer implements JobPolicy {
     void checkJobStart(String user) {
         Quota quota = quotas.apply(user);
         if (quota.maxStoredRows() != null || quota.maxStoredBytes() != null) {
-            checkStoredResults(user, quota, jobService.listJobs(user, JobListFilter.MAX_JOB_COUNT));
+            checkStoredResults(user, quota, jobService.sumJobs(user));
         }
     }
 
-    private static void checkStoredResults(String user, Quota quota, List<JobStatus> jobs) {
-        long rowCount = jobs.stream().mapToLong(JobStatus::rowCount).sum();
-        checkUsage(user, "max_stored_rows", rowCount, quota.maxStoredRows(), "delete a job with a large result");
-        long byteCount = jobs.stream().mapToLong(JobStatus::byteCount).sum();
-        checkUsage(user, "max_stored_bytes", byteCount, quota.maxStoredBytes(), "delete a job with a large result");
+    private static void checkStoredResults(String user, Quota quota, StoredJobTotals totals) {
+        checkUsage(
+                user, "max_stored_rows", totals.rowCount(), quota.maxStoredRows(), "delete a job with a large result");
+
+        checkUsage(
+                user,
+                "max_stored_bytes",
+                totals.byteCount(),
+                quota.maxStoredBytes(),
+                "delete a job with a large result");
     }
 
     private static void checkUsage(String user, String name, long usage, @Nullable Number limit, String remedy) {

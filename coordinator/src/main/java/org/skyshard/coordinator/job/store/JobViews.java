@@ -28,7 +28,7 @@ public record JobViews(JobFiles files) {
                 Instant.ofEpochMilli(record.getDestructionTime()),
                 Duration.ofMillis(record.getExecutionDurationMillis()),
                 record.getRelease(),
-                TableDirectory.holdsTable(record) ? 1 : record.getRowCount(),
+                getRowCount(record),
                 getStoredBytes(record),
                 record.hasError() ? Failures.toException(record.getError()) : null);
     }
@@ -42,6 +42,10 @@ public record JobViews(JobFiles files) {
             }
             return Map.of();
         }
+    }
+
+    static long getRowCount(JobRecord record) {
+        return TableDirectory.holdsTable(record) ? 1 : record.getRowCount();
     }
 
     /** A job that failed or was aborted has deleted its output, and tables have their own quota. */
