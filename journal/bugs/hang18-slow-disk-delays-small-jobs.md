@@ -13,4 +13,4 @@ since a job completes only with all its replicas. Nothing is hedged before one w
 The overtaken worker may have the file after all. Deleting it at once could remove a replica that a repair had just adopted, and would leave the job's
 directories. The worker is instead recorded as a former holder of the job, whose surplus files and deletion were already handled.
 
-**Test.** `HedgedWritesTest`.
+**Test.** `HedgedWritesTest`. With the frozen file system, the slowest of 69 jobs took 0.7 s (one run).

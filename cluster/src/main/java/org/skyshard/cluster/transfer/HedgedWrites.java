@@ -6,8 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +88,7 @@ final class HedgedWrites {
         private final Predicate<NodeInfo> write;
         private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
         private final CompletionService<Boolean> completions = new ExecutorCompletionService<>(threads);
-        private final Map<Future<Boolean>, NodeInfo> pendingWrites = new HashMap<>();
+        private final IdentityHashMap<Future<Boolean>, NodeInfo> pendingWrites = new IdentityHashMap<>();
         private final Map<String, NodeInfo> holdersByDomain = new LinkedHashMap<>();
 
         private final List<NodeInfo> surplusHolders = new ArrayList<>();
