@@ -1,8 +1,8 @@
 # Aggregation over long light curves
 
 ## Problem
-Aggregation was 38% of the [profile of the deep mix](deep-roofline.md), and the goal was a third of that time. **The goal was missed:** the scans of
-detections take 5 to 7% less time, which is about a sixth of aggregation. Results have the same bits.
+Aggregation was 38% of the [profile of the deep mix](deep-roofline.md), and the goal was a third of that time. **The goal was missed:** on one thread the scans of
+detections take about 5% less time, which is a seventh of aggregation, and on 32 cores the throughput did not measurably change. Results have the same bits.
 
 ## Method
 One thread ran the plans of the detection and join scans, 40 `main` and 40 `science`, as one shared scan over 20 million detections in `[band, mjd]` order. Each build had
@@ -24,6 +24,16 @@ the 80 scans took 1.004 times as long.
 
 A batch of 16,384 detections has only 16 objects. Finalizing those and running HAVING and top-N cost about 8 microseconds however few they were, presumably because the other scans had evicted that code and its objects.
 Pending groups give up lazy aggregation, so an operator uses them only after batches in which laziness saved nothing.
+
+## A whole cluster
+A default cluster on 32 cores that ran nothing else, with 60 million detections and all 80 `main` scans, in three alternating runs under JFR. DuckDB verified the last list of each.
+
+| | thousand scans per hour | ns for each detection |
+| --- | --- | --- |
+| 64462846, before | 304, 342, 347 | 308, 274, 274 |
+| with all five changes | 342, 335, 342 | 261, 277, 264 |
+
+The first run waited for the host's processors. A list takes only 0.85 s, and the JIT compiler's threads still used about a fifth of a worker's processor time after ten lists of warm-up.
 
 ## The floor
 Loops in isolation, in ns for each row:
