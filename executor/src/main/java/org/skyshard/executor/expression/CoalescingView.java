@@ -1,5 +1,6 @@
 package org.skyshard.executor.expression;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.expression.graph.ParentMapping;
@@ -20,10 +21,8 @@ public final class CoalescingView extends AdaptiveView {
     private static final int MINIMUM_VIEW_COUNT = 4;
 
     /** Keeps the buffers of all scan threads within an eighth of the heap. */
-    private static final long MAXIMUM_VIEW_COUNT = Runtime.getRuntime().maxMemory()
-            / 8
-            / Runtime.getRuntime().availableProcessors()
-            / ((long) MAXIMUM_COLUMN_COUNT * ViewBuffer.CAPACITY * Long.BYTES);
+    private static final long MAXIMUM_TOTAL_BYTES =
+            Runtime.getRuntime().maxMemory() / 8 / Runtime.getRuntime().availableProcessors();
 
     private final ParentMapping mapping;
     private final int idColumn;
@@ -39,14 +38,18 @@ public final class CoalescingView extends AdaptiveView {
         this.inputColumnCount = inputColumnCount;
     }
 
-    /** Returns true if coalescing pays, and its buffers fit, for this many views of one table. */
-    public static boolean shouldCoalesce(int viewCount) {
-        return viewCount >= MINIMUM_VIEW_COUNT && viewCount <= MAXIMUM_VIEW_COUNT;
-    }
-
-    /** Allows {@link #pushRows} to retain rows until {@link #flushRows}. The batches must have parents, all in one batch. */
-    public void beginCoalescing() {
-        enabled = inputColumnCount <= MAXIMUM_COLUMN_COUNT;
+    /**
+     * Allows {@link #pushRows} of one table's views to retain rows until {@link #flushRows}, if that pays and as far as their buffers fit.
+     * The batches must have parents, all in one batch.
+     */
+    public static void beginCoalescing(List<CoalescingView> views) {
+        long freeBytes = views.size() >= MINIMUM_VIEW_COUNT ? MAXIMUM_TOTAL_BYTES : -1;
+        for (CoalescingView view : views) {
+            if (view.inputColumnCount <= MAXIMUM_COLUMN_COUNT) {
+                freeBytes -= (long) view.inputColumnCount * ViewBuffer.CAPACITY * Long.BYTES;
+                view.enabled = freeBytes >= 0;
+            }
+        }
     }
 
     public void flushRows(Operator consumer) {

@@ -1,13 +1,18 @@
 package org.skyshard.executor.expression;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.skyshard.common.DataType;
+import org.skyshard.executor.expression.graph.ExpressionGraph;
 import org.skyshard.executor.expression.graph.InputNode;
 import org.skyshard.executor.expression.graph.KernelNode;
 import org.skyshard.executor.expression.graph.Node;
@@ -34,7 +39,12 @@ public final class ReleaseSchedule {
     private final int[] endIndexes;
     private final List<RowView> views;
     private final List<Node> liveNodes = new ArrayList<>();
-    private int vectorCount;
+    private final Multiset<ExpressionGraph> retainedVectors = HashMultiset.create();
+    private final Map<ExpressionGraph, Integer> largestViewCounts = new HashMap<>();
+
+    /** Counts for every graph, since a view of a child table may compute strings of its parent. */
+    private int largestTextCount;
+
     private long rowsUntilFusion = FUSION_ROW_COUNT;
 
     /** The views are all those of their graphs, with a parent table's before its children's. */
@@ -46,8 +56,8 @@ public final class ReleaseSchedule {
 
     private void scheduleNodes() {
         ArrayDeque<Node> pending = new ArrayDeque<>();
-        int retainedCount = 0;
-        int largestViewCount = 0;
+        retainedVectors.clear();
+        largestViewCounts.clear();
         for (int index = views.size() - 1; index >= 0; index--) {
             RowView view = views.get(index);
             for (Node conjunct : view.conjuncts) {
@@ -72,7 +82,7 @@ public final class ReleaseSchedule {
                 }
                 if (node.type != DataType.BOOLEAN) {
                     boolean isRetained = node.arguments.length == 0 || node.graph != view.getGraph();
-                    retainedCount += isRetained ? 1 : 0;
+                    retainedVectors.add(node.graph, isRetained ? 1 : 0);
                     releasedCount += isRetained ? 0 : 1;
                 }
                 for (Node argument : node.inputs) {
@@ -85,18 +95,19 @@ public final class ReleaseSchedule {
             }
             endIndexes[index] = releasedNodes.size();
             // A growing string buffer needs four times its final size, in vectors of 8 bytes.
-            releasedCount += (int) Math.min(textBytes / 2, MAXIMUM_TEXT_VECTOR_COUNT);
-            largestViewCount = Math.max(largestViewCount, releasedCount);
+            int textCount = (int) Math.min(textBytes / 2, MAXIMUM_TEXT_VECTOR_COUNT);
+            largestViewCounts.merge(view.getGraph(), releasedCount + textCount, Math::max);
+            largestTextCount = Math.max(largestTextCount, textCount);
         }
-        vectorCount = retainedCount + largestViewCount;
+
         if (views.size() > 1) {
             SiblingTests.groupTests(liveNodes);
         }
     }
 
-    /** Estimates how many vectors exist at once: the columns and constants of all views, and the nodes of one. */
-    public int getVectorCount() {
-        return vectorCount;
+    /** Estimates how many vectors of the graph exist at once: the columns and constants of all views, and the nodes of one. */
+    public int getVectorCount(ExpressionGraph graph) {
+        return retainedVectors.count(graph) + Math.max(largestTextCount, largestViewCounts.getOrDefault(graph, 0));
     }
 
     /** Call it when the view at this index has consumed the current batch. */

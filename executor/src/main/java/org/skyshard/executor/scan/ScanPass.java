@@ -1,6 +1,7 @@
 package org.skyshard.executor.scan;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -31,7 +32,7 @@ final class ScanPass {
     private static final Comparator<Consumer> COLUMN_ORDER =
             Comparator.comparing(Consumer::columns, Comparators.lexicographical(Comparator.<Integer>naturalOrder()));
 
-    /** Very wide queries get smaller batches, so that one thread's vectors stay within this size. */
+    /** Very wide queries get smaller batches, so that one thread's vectors of one table stay within this size. */
     private static final int MAXIMUM_VECTOR_BYTES = 32 << 20;
 
     private static final int MINIMUM_BATCH_ROW_COUNT = 64;
@@ -40,7 +41,6 @@ final class ScanPass {
     private static final int MAXIMUM_BATCH_GROWTH = 4;
 
     private final int maximumBatchRowCount;
-    private int batchRowCount;
 
     private final BufferPool pool;
     private final TableScan parent;
@@ -61,6 +61,7 @@ final class ScanPass {
         final List<Consumer> consumers = new ArrayList<>();
 
         int firstViewIndex;
+        int batchRowCount;
 
         TableScan(String name, ExpressionGraph graph, @Nullable ParentMapping parentMapping, int idColumn) {
             this.name = name;
@@ -79,10 +80,11 @@ final class ScanPass {
 
     ScanPass(String sliceTable, int batchRowCount, BufferPool pool) {
         maximumBatchRowCount = batchRowCount;
-        this.batchRowCount = batchRowCount;
+
         this.pool = pool;
         parent = new TableScan(sliceTable, new ExpressionGraph(pool), null, TableSchema.NO_COLUMN);
         tables.put(new TableKey(sliceTable, TableSchema.NO_COLUMN), parent);
+        parent.batchRowCount = batchRowCount;
     }
 
     String getSliceTable() {
@@ -136,9 +138,11 @@ final class ScanPass {
             table.consumers.forEach(consumer -> views.add(consumer.view().getView()));
         }
         schedule = new ReleaseSchedule(views);
-        int affordableRowCount = MAXIMUM_VECTOR_BYTES / Double.BYTES / (schedule.getVectorCount() + 1);
-        batchRowCount = Math.min(
-                maximumBatchRowCount, Math.max(MINIMUM_BATCH_ROW_COUNT, Integer.highestOneBit(affordableRowCount)));
+        for (TableScan table : tables.values()) {
+            int affordableRowCount = MAXIMUM_VECTOR_BYTES / Double.BYTES / (schedule.getVectorCount(table.graph) + 1);
+            table.batchRowCount = Math.min(
+                    maximumBatchRowCount, Math.max(MINIMUM_BATCH_ROW_COUNT, Integer.highestOneBit(affordableRowCount)));
+        }
     }
 
     /** Leaves the arrays in the pool for the pass that replaces this one. */
@@ -175,8 +179,8 @@ final class ScanPass {
         }
         TableRowBatch parentBatch = execution.openTable(parent.name, parent.idColumn);
         int endRow = execution.slice.endRow();
-        for (int firstRow = execution.slice.firstRow(); firstRow < endRow; firstRow += batchRowCount) {
-            int rowCount = Math.min(batchRowCount, endRow - firstRow);
+        for (int firstRow = execution.slice.firstRow(); firstRow < endRow; firstRow += parent.batchRowCount) {
+            int rowCount = Math.min(parent.batchRowCount, endRow - firstRow);
             parentBatch.setRange(firstRow, rowCount, null);
             pushBatch(execution, parent, parentBatch);
             for (ChildCursor child : children) {
@@ -197,10 +201,10 @@ final class ScanPass {
         while (firstParent < parentCount) {
             int firstRow = offsets[firstParent];
             int endParent = firstParent + 1;
-            while (endParent < parentCount && offsets[endParent + 1] - firstRow <= batchRowCount) {
+            while (endParent < parentCount && offsets[endParent + 1] - firstRow <= child.table().batchRowCount) {
                 endParent++;
             }
-            if (offsets[endParent] - firstRow > MAXIMUM_BATCH_GROWTH * batchRowCount) {
+            if (offsets[endParent] - firstRow > MAXIMUM_BATCH_GROWTH * child.table().batchRowCount) {
                 scanLargeParent(execution, child, firstParent, firstRow, offsets[endParent]);
             } else if (offsets[endParent] > firstRow) {
                 child.mapping().setChildren(offsets, firstParent, endParent);
@@ -218,8 +222,8 @@ final class ScanPass {
     /** The batches have no runs, since a run must not continue in another batch. A coalesced batch would have some. */
     private void scanLargeParent(SliceExecution execution, ChildCursor child, int parent, int firstRow, int endRow) {
         endCoalescing(execution, child.table());
-        for (int row = firstRow; row < endRow; row += batchRowCount) {
-            int rowCount = Math.min(batchRowCount, endRow - row);
+        for (int row = firstRow; row < endRow; row += child.table().batchRowCount) {
+            int rowCount = Math.min(child.table().batchRowCount, endRow - row);
             child.mapping().setSomeChildren(parent, rowCount);
             child.batch().setRange(row, rowCount, null);
             pushBatch(execution, child.table(), child.batch());
@@ -228,9 +232,7 @@ final class ScanPass {
     }
 
     private static void beginCoalescing(TableScan child) {
-        if (CoalescingView.shouldCoalesce(child.consumers.size())) {
-            child.consumers.forEach(consumer -> ((CoalescingView) consumer.view()).beginCoalescing());
-        }
+        CoalescingView.beginCoalescing(Lists.transform(child.consumers, consumer -> (CoalescingView) consumer.view()));
     }
 
     private static void endCoalescing(SliceExecution execution, TableScan child) {
@@ -244,8 +246,8 @@ final class ScanPass {
     private void scanOrphans(SliceExecution execution, ChildCursor child, int parentRowCount) {
         int firstOrphan = execution.chunk.getChildOffsets(child.table().name, parentRowCount, parentRowCount)[0];
         int endRow = child.batch().getTableRowCount();
-        for (int firstRow = firstOrphan; firstRow < endRow; firstRow += batchRowCount) {
-            int rowCount = Math.min(batchRowCount, endRow - firstRow);
+        for (int firstRow = firstOrphan; firstRow < endRow; firstRow += child.table().batchRowCount) {
+            int rowCount = Math.min(child.table().batchRowCount, endRow - firstRow);
             child.mapping().clearRuns();
             child.batch().setRange(firstRow, rowCount, null);
             pushBatch(execution, child.table(), child.batch());
