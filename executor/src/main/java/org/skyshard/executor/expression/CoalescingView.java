@@ -1,7 +1,10 @@
 package org.skyshard.executor.expression;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.expression.graph.ParentMapping;
 import org.skyshard.executor.operator.Operator;
@@ -9,24 +12,28 @@ import org.skyshard.executor.operator.Selection;
 
 /** A view of a child table that collects the rows of batches with few selected rows in a {@link ViewBuffer}. */
 public final class CoalescingView extends AdaptiveView {
-    private static final double MAXIMUM_FRACTION = 0.25;
+    static final int CAPACITY = 8192;
 
-    /** Bounds the memory of the buffer. */
-    private static final int MAXIMUM_COLUMN_COUNT = 8;
+    private static final double MAXIMUM_FRACTION = 0.25;
 
     /** The time to buffer one more column of a row, in the units of {@link Node#nanosPerRow}. */
     private static final double COPY_NANOS = 2;
 
-    /** The operators and states of fewer queries stay in the cache between batches. */
-    private static final int MINIMUM_VIEW_COUNT = 4;
+    /** A shared buffer may hold this many times the rows that the view would buffer by itself. */
+    private static final int MAXIMUM_SHARING_FACTOR = 5;
 
-    /** Keeps the buffers of all scan threads within an eighth of the heap. */
-    private static final long MAXIMUM_TOTAL_BYTES =
-            Runtime.getRuntime().maxMemory() / 8 / Runtime.getRuntime().availableProcessors();
+    final int inputColumnCount;
 
+    /** Among the active views of the table. */
+    int index;
+
+    /** The conjuncts that are selective enough by themselves for a {@link SharedViewBuffer}. */
+    private final List<Node> selectiveConjuncts = new ArrayList<>();
+
+    private int firstBufferedConjunct;
     private final ParentMapping mapping;
     private final int idColumn;
-    private final int inputColumnCount;
+
     private boolean enabled;
     private @Nullable ViewBuffer buffer;
 
@@ -38,49 +45,48 @@ public final class CoalescingView extends AdaptiveView {
         this.inputColumnCount = inputColumnCount;
     }
 
-    /**
-     * Allows {@link #pushRows} of one table's views to retain rows until {@link #flushRows}, if that pays and as far as their buffers fit.
-     * The batches must have parents, all in one batch.
-     */
-    public static void beginCoalescing(List<CoalescingView> views) {
-        long freeBytes = views.size() >= MINIMUM_VIEW_COUNT ? MAXIMUM_TOTAL_BYTES : -1;
-        for (CoalescingView view : views) {
-            if (view.inputColumnCount <= MAXIMUM_COLUMN_COUNT) {
-                freeBytes -= (long) view.inputColumnCount * ViewBuffer.CAPACITY * Long.BYTES;
-                view.enabled = freeBytes >= 0;
-            }
-        }
-    }
-
-    public void flushRows(Operator consumer) {
-        if (buffer != null) {
-            buffer.flushRows(consumer);
-        }
-    }
-
     /** Discards the rows that a failed consumer has left. */
-    public void endCoalescing() {
-        enabled = false;
+    void resetBuffer(boolean retainsRows) {
+        enabled = retainsRows;
         if (buffer != null) {
             buffer.clearRows();
         }
     }
 
+    void flushRows(Operator consumer) {
+        if (buffer != null) {
+            buffer.flushRows((view, _) -> view.pushRows(consumer));
+        }
+    }
+
+    ViewBuffer createBuffer(List<RowView> views, int capacity) {
+        return new ViewBuffer(views, capacity, mapping, idColumn);
+    }
+
+    /** Returns a selective conjunct that something besides this view refers to. A view's reference counts twice. */
+    @Nullable
+    Node findSharedCondition() {
+        return selectiveConjuncts.stream()
+                .filter(node -> node.referenceCount > 2)
+                .findFirst()
+                .orElse(null);
+    }
+
     @Override
     boolean deferRows(int nextConjunct, Operator consumer) {
-        if (!enabled || (buffer != null && nextConjunct != buffer.firstConjunct)) {
+        if (!enabled || (buffer != null && nextConjunct != firstBufferedConjunct)) {
             return false;
         }
         Selection selection = getView().getSelection();
 
         if (buffer == null && consumer.prefersLargeBatches() && isSelective(nextConjunct)) {
-            buffer = new ViewBuffer(getView(), nextConjunct, mapping, idColumn);
+            beginBuffering(nextConjunct);
         }
         if (buffer == null) {
             return false;
         }
         if (!buffer.acceptsRows(selection)) {
-            buffer.flushRows(consumer);
+            flushRows(consumer);
         }
         if (buffer.isEmpty() && !isSelective(getView().conjuncts.length)) {
             return false;
@@ -89,12 +95,34 @@ public final class CoalescingView extends AdaptiveView {
         return true;
     }
 
+    private void beginBuffering(int nextConjunct) {
+        RowView view = getView();
+        firstBufferedConjunct = nextConjunct;
+        buffer = createBuffer(
+                List.of(new RowView(
+                        view.getGraph(),
+                        Arrays.copyOfRange(view.conjuncts, nextConjunct, view.conjuncts.length),
+                        view.columns)),
+                CAPACITY);
+        double maximumCount = Math.min(
+                SharedViewBuffer.MAXIMUM_FRACTION * view.getRowCount(),
+                (double) MAXIMUM_SHARING_FACTOR * view.getSelection().getCount());
+        for (Node conjunct : Arrays.copyOf(view.conjuncts, nextConjunct)) {
+            if (!conjunct.canFail
+                    && conjunct.isComplete()
+                    && Bitmaps.countBits(conjunct.evaluateBitmap(view.getSelection()), view.getRowCount())
+                            <= maximumCount) {
+                selectiveConjuncts.add(conjunct);
+            }
+        }
+    }
+
     /** Returns true if few rows are selected, and applying the next conjunct costs more than buffering its inputs. */
     private boolean isSelective(int nextConjunct) {
         RowView view = getView();
         int count = view.getSelection().getCount();
         double fraction = (double) count / view.getRowCount();
-        return count <= ViewBuffer.CAPACITY / 2
+        return count <= CAPACITY / 2
                 && fraction <= MAXIMUM_FRACTION
                 && (nextConjunct == view.conjuncts.length
                         || fraction * COPY_NANOS < view.conjuncts[nextConjunct].nanosPerRow);

@@ -2,9 +2,9 @@ package org.skyshard.executor.expression;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.DictionaryCodes;
@@ -14,7 +14,6 @@ import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.expression.graph.ParentMapping;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.CompressKernels;
-import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowBatch.Runs;
 import org.skyshard.executor.operator.RowSelection;
@@ -22,14 +21,11 @@ import org.skyshard.executor.operator.SelectedRuns;
 import org.skyshard.executor.operator.Selection;
 
 /**
- * The input columns of a child table's view at the selected rows of several batches, with a copy of the view over them.
+ * The input columns of a child table's views at the selected rows of several batches, with copies of the views over them.
  * A selective query thus loads its operators and states into the cache once for all those batches.
  */
 final class ViewBuffer extends NodeCopier {
-    static final int CAPACITY = 8192;
-
-    /** The buffered rows satisfy the source view's conjuncts below this index. */
-    final int firstConjunct;
+    private final int capacity;
 
     private final List<InputNode> sources = new ArrayList<>();
     private final ParentMapping sourceMapping;
@@ -41,7 +37,7 @@ final class ViewBuffer extends NodeCopier {
 
     private long[] parentIds = new long[0];
     private int rowCount;
-    private final AdaptiveView view;
+    private final List<AdaptiveView> views;
     private final ReleaseSchedule schedule;
     private final BufferedBatch batch = new BufferedBatch();
     private final int idColumn;
@@ -83,22 +79,23 @@ final class ViewBuffer extends NodeCopier {
     }
 
     /** @param idColumn the source graph's input column that has the parent ID */
-    ViewBuffer(RowView source, int firstConjunct, ParentMapping sourceMapping, int idColumn) {
-        super(source.getGraph());
-        this.firstConjunct = firstConjunct;
+    ViewBuffer(List<RowView> sourceViews, int capacity, ParentMapping sourceMapping, int idColumn) {
+        super(sourceViews.getFirst().getGraph());
+        this.capacity = capacity;
         this.sourceMapping = sourceMapping;
         this.idColumn = idColumn;
         parentMapping = new ParentMapping(sourceMapping.parentGraph);
-        Node[] conjuncts = Arrays.copyOfRange(source.conjuncts, firstConjunct, source.conjuncts.length);
-        RowView copy = new RowView(graph, copyNodes(conjuncts), copyNodes(source.columns));
-        view = new AdaptiveView(copy);
-        schedule = new ReleaseSchedule(List.of(copy));
+        List<RowView> copies = sourceViews.stream()
+                .map(view -> new RowView(graph, copyNodes(view.conjuncts), copyNodes(view.columns)))
+                .toList();
+        views = copies.stream().map(AdaptiveView::new).toList();
+        schedule = new ReleaseSchedule(copies);
         sourceNodes = sources.toArray(InputNode[]::new);
         columns = new BufferedColumn[sourceNodes.length];
         for (int index = 0; index < columns.length; index++) {
             InputNode node = sourceNodes[index];
             if (node.columnIndex != idColumn || node.type != DataType.BIGINT) {
-                columns[index] = new BufferedColumn(node, CAPACITY);
+                columns[index] = new BufferedColumn(node, capacity);
             }
         }
     }
@@ -114,7 +111,7 @@ final class ViewBuffer extends NodeCopier {
                 return false;
             }
         }
-        return rowCount + selection.getCount() <= CAPACITY;
+        return rowCount + selection.getCount() <= capacity;
     }
 
     /** Appends rows of the source graph's current batch, which has parents. */
@@ -141,14 +138,16 @@ final class ViewBuffer extends NodeCopier {
         CompressKernels.gatherValues(source.evaluateRuns(), runs.sourceIndexes(), runs.count(), parentIds, runCount);
     }
 
-    /** Requires that the parent graph still has the batch of the rows' parents. */
-    void flushRows(Operator consumer) {
+    /** Passes on each view's copy with its index. The parent graph must still have the batch of the rows' parents. */
+    void flushRows(ObjIntConsumer<AdaptiveView> consumer) {
         if (isEmpty()) {
             return;
         }
         graph.beginBatch(batch);
-        view.pushRows(consumer);
-        schedule.releaseAfter(0);
+        for (int index = 0; index < views.size(); index++) {
+            consumer.accept(views.get(index), index);
+            schedule.releaseAfter(index);
+        }
         graph.releaseScratch();
         clearRows();
     }

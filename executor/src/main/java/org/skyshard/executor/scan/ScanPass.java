@@ -12,6 +12,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.executor.expression.AdaptiveView;
+import org.skyshard.executor.expression.Coalescer;
 import org.skyshard.executor.expression.CoalescingView;
 import org.skyshard.executor.expression.ReleaseSchedule;
 import org.skyshard.executor.expression.RowView;
@@ -55,6 +56,7 @@ final class ScanPass {
         final ExpressionGraph graph;
         final @Nullable ParentMapping parentMapping;
         final int idColumn;
+        final Coalescer coalescer = new Coalescer();
         final List<Consumer> compiledConsumers = new ArrayList<>();
 
         /** Those of active instances, in the order of execution. */
@@ -232,15 +234,21 @@ final class ScanPass {
     }
 
     private static void beginCoalescing(TableScan child) {
-        CoalescingView.beginCoalescing(Lists.transform(child.consumers, consumer -> (CoalescingView) consumer.view()));
+        child.coalescer.beginCoalescing(
+                Lists.transform(child.consumers, consumer -> (CoalescingView) consumer.view()), child.batchRowCount);
     }
 
     private static void endCoalescing(SliceExecution execution, TableScan child) {
-        for (Consumer consumer : child.consumers) {
-            CoalescingView view = (CoalescingView) consumer.view();
-            execution.runStep(consumer.address(), (_, pipeline) -> view.flushRows(pipeline.head()));
-            view.endCoalescing();
-        }
+        child.coalescer.endCoalescing(createRunner(execution, child));
+    }
+
+    private static Coalescer.StepRunner createRunner(SliceExecution execution, TableScan table) {
+        return (index, step) -> execution.runStep(table.consumers.get(index).address(), (instance, pipeline) -> {
+            instance.getFragment().getContext().checkCancelled();
+            if (!pipeline.head().isSatisfied()) {
+                step.accept(pipeline.head());
+            }
+        });
     }
 
     private void scanOrphans(SliceExecution execution, ChildCursor child, int parentRowCount) {
@@ -256,15 +264,12 @@ final class ScanPass {
 
     private void pushBatch(SliceExecution execution, TableScan table, TableRowBatch batch) {
         table.graph.beginBatch(batch);
+        Coalescer.StepRunner runner = createRunner(execution, table);
+        BitSet bufferedViews = table.coalescer.bufferSharedRows(runner);
         for (int index = 0; index < table.consumers.size(); index++) {
-            AdaptiveView view = table.consumers.get(index).view();
-
-            execution.runStep(table.consumers.get(index).address(), (instance, pipeline) -> {
-                instance.getFragment().getContext().checkCancelled();
-                if (!pipeline.head().isSatisfied()) {
-                    view.pushRows(pipeline.head());
-                }
-            });
+            if (!bufferedViews.get(index)) {
+                runner.runStep(index, table.consumers.get(index).view()::pushRows);
+            }
             Objects.requireNonNull(schedule, "schedule").releaseAfter(table.firstViewIndex + index);
         }
     }

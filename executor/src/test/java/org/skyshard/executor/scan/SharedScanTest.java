@@ -291,7 +291,7 @@ class SharedScanTest {
 
     /** The selected rows of many batches are buffered, and those of the larger filters overflow the buffer. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3, 4})
     void matchesReferenceForSelectiveAggregatesThatCoalesceBatches(int seed) {
         Random random = new Random(seed);
         RandomChunk chunk = new RandomChunk(random, 900);
@@ -300,11 +300,16 @@ class SharedScanTest {
         List<FragmentInstance> instances = new ArrayList<>();
         while (instances.size() < 16) {
             // IDs are multiples of 3. The selectivity changes at one of them.
-            Expression remainder = createCall(ValueType.BIGINT, Function.MOD, ID, 3 * random.nextLong(2, 12));
+            // From seed 3 on, several queries have the same condition, and so share a buffer.
+            Expression remainder = createCall(
+                    ValueType.BIGINT,
+                    Function.MOD,
+                    ID,
+                    3 * (seed < 3 ? random.nextLong(2, 12) : random.nextLong(6, 9)));
             Expression condition = createTest(
                     Function.OR,
                     createTest(Function.EQUAL, remainder, 0L),
-                    createTest(Function.GREATER, ID, random.nextLong(1500, 3000)));
+                    createTest(Function.GREATER, ID, seed < 3 ? random.nextLong(1500, 3000) : 2400L));
             PlanNode children = plans.addFilter(createFilter(createScan(CHILD), condition));
             PlanNode joined = switch (random.nextInt(3)) {
                 case 0 -> plans.joinInputs(children, plans.createTable(PARENT), 0);

@@ -184,8 +184,9 @@ public final class ExpressionGraph {
                         : operation,
                 arguments);
         // A cheap test of looked-up values is faster than looking bits up, and other nodes may need those values.
-        double savedNanos = node.type == DataType.BOOLEAN ? node.ownNanosPerRow : node.nanosPerRow;
-        if (savedNanos >= Operation.SCALAR_NANOS / 2
+        boolean isCostly = node.ownNanosPerRow >= Operation.SCALAR_NANOS / 2
+                || (node.type != DataType.BOOLEAN && node.nanosPerRow >= Operation.SCALAR_NANOS);
+        if (isCostly
                 && dictionaryResults.size() < MAXIMUM_DICTIONARY_RESULT_COUNT
                 && node.findSoleInput() instanceof InputNode column) {
             column.usesCodes = true;
