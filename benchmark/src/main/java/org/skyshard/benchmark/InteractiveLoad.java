@@ -3,10 +3,14 @@ package org.skyshard.benchmark;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -21,11 +25,14 @@ final class InteractiveLoad {
     /** Starting a request can take 30 microseconds, so higher rates need several threads. */
     private static final int RATE_PER_SCHEDULER = 10_000;
 
+    private static final int MAX_PLATFORM_THREAD_COUNT = 256;
     private static final int RETAINED_ANSWER_COUNT = 1000;
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
 
     /** The latency of a failed query is infinite. */
     record Timing(QueryGroup group, double scheduledSeconds, double latencyMillis) {}
+
+    private record PendingQuery(InteractiveQuery query, double scheduledSeconds) {}
 
     record Answer(InteractiveQuery query, List<List<@Nullable String>> rows) {}
 
@@ -34,7 +41,19 @@ final class InteractiveLoad {
 
     private final Coordinators coordinators;
     private final Problems problems;
-    private final ExecutorService requests = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService virtualThreads = Executors.newVirtualThreadPerTaskExecutor();
+
+    /** A response wakes one platform thread, but a virtual one only through two pollers. So only a backlog uses virtual threads. */
+    private final ExecutorService requests = new ThreadPoolExecutor(
+            0,
+            MAX_PLATFORM_THREAD_COUNT,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().daemon().name("interactive-request").factory(),
+            (request, _) -> virtualThreads.execute(request));
+
+    private final Map<Thread, PendingQuery> pendingQueries = new ConcurrentHashMap<>();
     private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_COUNT);
     private final long startNanos = System.nanoTime();
     private final List<Timing> timings = new ArrayList<>();
@@ -67,11 +86,19 @@ final class InteractiveLoad {
             scheduler.join();
         }
         requests.shutdown();
-        if (!requests.awaitTermination(DRAIN_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
-            requests.shutdownNow();
-        }
-        requests.close();
+        virtualThreads.shutdown();
+        long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+        requests.awaitTermination(DRAIN_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        virtualThreads.awaitTermination(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         synchronized (this) {
+            // Their threads end when the clients are closed.
+            pendingQueries
+                    .keySet()
+                    .forEach(thread -> recordFailure(
+                            thread,
+                            new SkyshardException(
+                                    ErrorCode.CANCELLED,
+                                    "no response within " + DRAIN_TIMEOUT.toSeconds() + " s of the end of the run")));
             return new Outcome(timings, answers);
         }
     }
@@ -98,6 +125,7 @@ final class InteractiveLoad {
     private void sendQuery(InteractiveQuery query, long scheduledNanos) {
         QueryGroup group = query.template().group();
         double scheduledSeconds = (scheduledNanos - startNanos) / 1e9;
+        pendingQueries.put(Thread.currentThread(), new PendingQuery(query, scheduledSeconds));
         try {
             List<List<@Nullable String>> rows = fetchRows(query.sql());
             double latencyMillis = (System.nanoTime() - scheduledNanos) / 1e6;
@@ -105,10 +133,26 @@ final class InteractiveLoad {
             if (check != null && !check.isSatisfied(query.objects(), rows)) {
                 problems.recordWrongAnswer(rows.size() + " rows do not satisfy " + check, query.sql());
             }
-            recordTiming(new Timing(group, scheduledSeconds, latencyMillis), new Answer(query, rows));
+            recordAnswer(new Timing(group, scheduledSeconds, latencyMillis), new Answer(query, rows));
         } catch (RuntimeException e) {
-            problems.recordFailure(e, query.sql());
-            recordTiming(new Timing(group, scheduledSeconds, Double.POSITIVE_INFINITY), null);
+            recordFailure(Thread.currentThread(), e);
+        }
+    }
+
+    private synchronized void recordAnswer(Timing timing, Answer answer) {
+        if (pendingQueries.remove(Thread.currentThread()) != null) {
+            recordTiming(timing, answer);
+        }
+    }
+
+    private synchronized void recordFailure(Thread thread, RuntimeException failure) {
+        PendingQuery pending = pendingQueries.remove(thread);
+        if (pending != null) {
+            problems.recordFailure(failure, pending.query().sql());
+            recordTiming(
+                    new Timing(
+                            pending.query().template().group(), pending.scheduledSeconds(), Double.POSITIVE_INFINITY),
+                    null);
         }
     }
 
