@@ -15,6 +15,9 @@ public final class ReadAdvisor {
     /** Preemption slows an occasional cached read too, so a slow read starts only a short trial. */
     static final long TRIAL_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** A busy machine has many slow cached reads, so trials would otherwise follow each other without a gap. */
+    static final long TRIAL_GAP_NANOS = Duration.ofMillis(900).toNanos();
+
     static final long ACTIVE_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final LongSupplier clock;
@@ -23,7 +26,7 @@ public final class ReadAdvisor {
     /** @param clock returns monotonic nanoseconds */
     public ReadAdvisor(LongSupplier clock) {
         this.clock = clock;
-        activeUntilNanos = clock.getAsLong();
+        activeUntilNanos = clock.getAsLong() - TRIAL_GAP_NANOS;
     }
 
     public boolean isActive() {
@@ -31,7 +34,7 @@ public final class ReadAdvisor {
     }
 
     public void recordRead(long nanos) {
-        if (nanos >= SLOW_READ_NANOS && !isActive()) {
+        if (nanos >= SLOW_READ_NANOS && clock.getAsLong() - activeUntilNanos >= TRIAL_GAP_NANOS) {
             activeUntilNanos = clock.getAsLong() + TRIAL_NANOS;
         }
     }

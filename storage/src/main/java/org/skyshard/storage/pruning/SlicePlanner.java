@@ -56,10 +56,12 @@ public final class SlicePlanner {
                 && childTables.stream()
                         .anyMatch(child -> chunkRead.getPart(child).getOrphanCount() > 0);
         rows.clear(parentRowCount);
-        List<PageDirectory> children = childTables.stream()
-                .filter(child -> chunkRead.getPart(child).hasRows())
-                .map(child -> chunkRead.getParquetTable(child).getDirectory())
-                .toList();
+        List<PageDirectory> children = new ArrayList<>();
+        for (String child : childTables) {
+            if (chunkRead.getPart(child).hasRows()) {
+                children.add(chunkRead.getParquetTable(child).getDirectory());
+            }
+        }
         SlicePlanner planner = new SlicePlanner(sliceTable, children, targetRowCount);
         planner.addRows(rows);
         if (includesOrphans) {

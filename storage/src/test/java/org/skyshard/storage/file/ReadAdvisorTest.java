@@ -9,6 +9,17 @@ class ReadAdvisorTest {
     private final ReadAdvisor advisor = new ReadAdvisor(() -> nanos);
 
     @Test
+    void waitsBetweenTrialsWithoutAMiss() {
+        advisor.recordRead(ReadAdvisor.SLOW_READ_NANOS);
+        nanos += ReadAdvisor.TRIAL_NANOS + ReadAdvisor.TRIAL_GAP_NANOS - 1;
+        advisor.recordRead(ReadAdvisor.SLOW_READ_NANOS);
+        assertThat(advisor.isActive()).isFalse();
+        nanos++;
+        advisor.recordRead(ReadAdvisor.SLOW_READ_NANOS);
+        assertThat(advisor.isActive()).isTrue();
+    }
+
+    @Test
     void slowReadStartsATrialThatOnlyAMissExtends() {
         advisor.recordRead(ReadAdvisor.SLOW_READ_NANOS - 1);
         assertThat(advisor.isActive()).isFalse();
