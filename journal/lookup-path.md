@@ -32,10 +32,21 @@ Four workers and a coordinator on a shared machine. Only the first row is a timi
 | Loops for the costliest streams | about 13% of a worker and 4% of the coordinator, less the loops |
 | A gap between the read advisor's trials | advice took 5% of a worker whose files were all cached; trials now cover at most a tenth of the time |
 
+All of them but the last, against the build before them. Both clusters had 150,000 objects and ran at the same time, at a load average of 90 to 130.
+Processor time excludes the compilers. The newer build also has a few unrelated changes of the executor.
+
+| three runs | before | after |
+| --- | --- | --- |
+| one row at 2,000/s, µs | 1,618, 1,213, 1,378 | 919, 792, 893 |
+| its median latency, ms | 4.1, 6.1, 5.8 | 1.8, 2.7, 2.3 |
+| the mix at 1,200/s, µs | 2,378, 2,486, 1,935 | 1,524, 1,483, 1,440 |
+
+That misses the goals of 350 µs and 2.5 times less.
+
 ## What failed or was left
 - **Platform threads for HTTP requests**, with virtual threads beyond 64. On a saturated machine they cost the same, and the gate refused 1,377 and 4,447 queries where it had refused none.
 - **The client's scheduler options.** Over half of the benchmark client's time was in the virtual thread scheduler and its pollers. Platform pollers and fewer carriers changed nothing (506, 589 and 531 µs).
-  It now sends from platform threads, at about 400 µs in later runs.
+  It now sends from platform threads, and sets no timer for a buffered response: 358 and 566 µs against 771 and 707, in alternating runs at 3,000 a second.
 - **A second scheduler for lookups.** `QueryExecution` is about 9% of the coordinator, and `RunningTask` with its slots and scopes about 7% of a worker. A bypass would repeat hedging, demotion and the ledger outside the simulation,
   for perhaps half of that.
 
