@@ -74,3 +74,6 @@ Percent of the whole list's samples, before shared buffers:
 
 Most of the rest is methods that do almost no work, such as `Node.evaluate`. They appear to wait for each scan's nodes and buffers, which the other scans evict between batches.
 A flat program in a few arrays for each scan would touch fewer cache lines. Decoding only the selected ranges of a column would save at most a part of 6%, since pages are verified and unpacked whole.
+
+## A gap in the tests
+The executor's test of buffered rows scans nine columns, and only scans of up to eight were buffered, so it never reached a buffer. The limit is now ten, since the budget in bytes bounds the memory.

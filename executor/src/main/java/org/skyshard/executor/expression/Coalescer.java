@@ -13,7 +13,7 @@ import org.skyshard.executor.operator.Operator;
 /** Decides which views of one child table buffer their rows while the parent table has one batch, and which share a buffer. */
 public final class Coalescer {
     /** Bounds the memory of one view's buffer. */
-    private static final int MAXIMUM_COLUMN_COUNT = 8;
+    private static final int MAXIMUM_COLUMN_COUNT = 10;
 
     /** The operators and states of fewer queries stay in the cache between batches. */
     private static final int MINIMUM_VIEW_COUNT = 4;
