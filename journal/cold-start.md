@@ -97,6 +97,17 @@ second, in three alternating runs. The new build had 25 s for its warm-ups, and 
 
 On 300 workers with one core, the first run's p99 was 1,474 ms with the workers' warm-up, against 486 ms on an earlier build without it. It stays off there.
 
+## Idle nodes
+HotSpot unloads a compiled method that no thread has entered for some collections, and `IdleHeapReleaser` runs two at every idle timeout. An idle node
+thus became cold again. After one short survey day and three to four idle minutes with `memory.idle_timeout=20s`, `jcmd Compiler.codecache` counted these methods (one run each):
+
+| | worker | coordinator |
+| --- | --- | --- |
+| default | 14,967, then 3,193 | 16,695, then 3,083 |
+| `-XX:NmethodSweepActivity=0` (chosen) | 15,183, then 11,587 | 16,240, then 14,687 |
+
+The option disables only the unloading by age. Superseded versions of a method, and the code of unloaded classes, are still freed.
+
 ## Not solved
 - Three quarters of that remaining tail is the wait for the coordinator's processors. Its job code is not warmed.
 - Threads that run profiled code together contend for its counters. A first load took 135 processor seconds on 24 threads

@@ -52,6 +52,8 @@ public final class JvmOptions {
                 "-XX:ActiveProcessorCount=" + coreCount,
                 // Vector API code is up to 700 times slower until it is compiled.
                 "-XX:CICompilerCount=" + Math.clamp(coreCount, 2, 16),
+                // The collections of an idle node would otherwise unload its compiled code (journal/cold-start.md).
+                "-XX:NmethodSweepActivity=0",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=15",
                 // Column buffers below half a region are allocated in the young generation.
