@@ -62,7 +62,10 @@ public final class WorkerNode implements AutoCloseable {
                                 .findValue(NodeSettings.SCAN_READ_AHEAD)
                                 .orElse(bufferBytes)),
                 configuration.settings().getValue(NodeSettings.SCAN_SHARING),
-                configuration.settings().getValue(NodeSettings.SCAN_IDLE_PRIORITY));
+                configuration
+                        .settings()
+                        .findValue(NodeSettings.SCAN_IDLE_PRIORITY)
+                        .orElse(configuration.isLocal() && configuration.coreCount() >= 4));
         ConvoyCounters counters = ConvoyCounters.create(runtime.getCounters()::getCounter);
         this.convoys = new ConvoyScheduler(storage.getScanStore(), settings, counters);
         this.lookups = new LookupRunner(storage);

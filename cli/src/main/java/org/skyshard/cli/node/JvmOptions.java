@@ -69,8 +69,7 @@ public final class JvmOptions {
                 // An arena never frees its last 2 MB, and the default is two arenas for each core.
                 "-Dio.grpc.netty.shaded.io.netty.allocator.numDirectArenas=" + Math.clamp(coreCount / 4, 2, 8),
                 "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
-                // A virtual thread keeps its carrier during file I/O.
-                "-Djdk.virtualThreadScheduler.parallelism=" + Math.max(4, coreCount));
+                "-Djdk.virtualThreadScheduler.parallelism=" + computeCarrierCount(role, coreCount));
         if (role == NodeRole.METADATA) {
             // A full collection could outlast an election timeout, so an idle member shrinks its heap concurrently.
             options.addAll(List.of("-XX:G1PeriodicGCInterval=20000", "-XX:MaxHeapFreeRatio=60"));
@@ -89,5 +88,13 @@ public final class JvmOptions {
             options.add("-XX:+UseTransparentHugePages");
         }
         return options;
+    }
+
+    /**
+     * A virtual thread keeps its carrier during file I/O and computation. With more carriers than cores, the operating system
+     * interleaves a coordinator's lookups with a burst of jobs (journal/peak-day-tail.md).
+     */
+    private static int computeCarrierCount(NodeRole role, int coreCount) {
+        return role == NodeRole.COORDINATOR && coreCount >= 4 ? 4 * coreCount : Math.max(4, coreCount);
     }
 }

@@ -245,14 +245,15 @@ public final class NodeSettings {
             WORKER,
             "none",
             "A limit on all scan reads, cached or not; 0 is none.");
-    // Gains up to one time slice for each lookup. Off, because a starved scan thread can hold a lock of the JVM for
-    // over a
-    // second (journal/interactive-lane.md). Turn it on only where other programs need the cores more than lookups do.
+    // Halves the lookups' p99 where coordinators share the workers' cores (journal/peak-day-tail.md). It is off
+    // elsewhere, because on
+    // few cores a scan thread that holds a lock of the JVM can stall lookups for a second
+    // (journal/interactive-lane.md).
     public static final Setting<Boolean> SCAN_IDLE_PRIORITY = defineSetting(
             "scan.idle_priority",
             BOOLEAN,
             WORKER,
-            "false",
+            "true from 4 cores if bound to loopback",
             "Runs scan threads only on otherwise idle cores (Linux). Lookups can then stall behind them while other threads are busy.");
     public static final Setting<String> SCAN_MODE = defineSetting(
             "scan.mode",

@@ -1,0 +1,51 @@
+# What queues lookups on the peak day
+
+## Problem
+With 400 scans and 5,000 interactive queries per second on 32 cores, 0.3.0 had a worst p99 of 653, 759 and 895 ms. Without scans it was 4 to 18 ms.
+
+## Method
+`measure_peak_day.py` on otherwise idle virtual machines, with each thread's running and waiting time from `/proc/PID/task/*/schedstat`, the
+JVM's safepoint log, and the query log's phases. Every row is one run. Each table is another machine, and the host took processor time away in the rows marked *.
+
+Between 60 and 99% of a slow lookup was `admission`: the wait for one of the coordinator's 8 carriers. It came in waves, whenever a pass ended and hundreds of jobs
+were completed, downloaded and submitted together. The carriers themselves waited 2.5 times as long for a core as they ran, although scan threads have nice 12.
+
+## Options
+Before the changes to the lookup path:
+
+| change | thousand scans per hour | worst p99, ms | median of one row, ms |
+| --- | --- | --- | --- |
+| none | 171 | 795 | 38 |
+| all nodes in one session | 183 | 1,079 | 43 |
+| one session, ZGC | 165 | 731 | 57 |
+
+| change | thousand scans per hour | worst p99, ms | median of one row, ms |
+| --- | --- | --- | --- |
+| 24 carriers | 211 | 608 | 46 |
+| `SCHED_IDLE` scans * | 111 | 258 | 7 |
+| `SCHED_IDLE`, one session * | 68 | 852 | 17 |
+| nice 19 with a slice of 6 ms, one session, 24 carriers | 150 | 710 | 17 |
+| `SCHED_IDLE`, one session, 24 carriers, ZGC | 143 | 172 | 6 |
+
+With the plan cache, plain sockets and the cheaper client. The carriers were raised on all nodes:
+
+| change | thousand scans per hour | worst p99, ms | median of one row, ms |
+| --- | --- | --- | --- |
+| 32 carriers | 150 | 274 | 12 |
+| **32 carriers, `SCHED_IDLE`** * | 133 | 85 | 4 |
+| the same, a young generation from 256 MB and tenuring after one collection | 147 | 218 | 4 |
+| the same as the second, with ZGC | 202 | 146 | 3 |
+
+`SCHED_IDLE` alone, at an intermediate commit, gave 189,000 and 345 ms, against 178,000 and 1,465 refused lookups.
+
+- The first guess was wrong. `setsid` gives each node a scheduling group, so nice values do not apply between processes, but one session gained nothing.
+  Only `SCHED_IDLE` helped, probably because the kernel then treats a scanning core as idle when it places a woken thread.
+- Neither change suffices alone: carriers that get no core are useless, and 8 carriers that do are still filled by jobs.
+
+## Choice
+Coordinators of 4 cores or more get 4 carriers for each core. Workers of 4 cores or more that bind to loopback, and so share their machine, run scans in `SCHED_IDLE`. Only
+8 cores were measured; smaller and dedicated workers keep nice 12, because of the priority inversion in [interactive-lane.md](interactive-lane.md).
+Lookups take a third or more of the machine, so serving them first can cost scans.
+
+G1 stays. Its pauses of up to 108 ms are much of the remaining tail, but `HeapWatchdog` and the heap sizing depend on it, and the single runs above differ more by host load than by collector.
+ZGC for large heaps is the next thing to compare.
