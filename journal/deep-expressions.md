@@ -26,11 +26,14 @@ Each row is against the row before it, as a share of the whole list's time.
 
 With 50 detections for each object and random visits, the first three rows gained 5%, and the last one changed nothing. The two in between lost 3.6% there, probably because
 `FLOOR(mjd / 4)` became a lookup in 160 kB; expressions that cheap no longer use the dictionary. Four lone joins were up to 11% faster on the deep catalog after the first five rows. On the other
-they were within 3%, except one at +9%. Another measured +38% after 20 warm-up rounds and 0% after 40.
+two were within 3%. One measured +38% after 20 warm-up rounds and 0% after 40. One measured +9%, 0% and +18% in three JVMs; the last reached 0% in its final round, which suggests late compilation.
 
 **Dictionary entries.** A chunk's visits lie on as many cache lines of each visit column, so a lookup cost 0.8 to 1.4 ns in the mix, against 0.25 in a table that fits the first-level cache.
 An expression of one dictionary-encoded column is now computed for the entries, and looked up by code. Its cost for each row then does not depend on the size of `visit`; 2 million visits were not timed.
 Expressions that can fail are excluded, since no selected row need have the failing entry. Assigning codes in the executor would work for any encoding, but costs one scattered lookup for each row, and was not built.
+
+The results were at first bounded by their count, 256 for each graph. With 19,500 entries, 80 scans of sines of `mjd` then held 571 MB and ended a 1 GB worker of 8 cores. They now have a 64th of the heap, and are dropped
+after each slice, and those scans hold 145 MB (97 MB in 295433e3). The figures above predate that; one thread used to keep them for all slices of a segment.
 
 **Shared buffers.** Scans with `band = 'r'` each copied their columns, and each ran for every batch to do so. They now run only when their common buffer is full. With 8,192 rows, as in a scan's own
 buffer, that gained 1.6%, -1.3% and 1.3% on the three lists. The rest comes from 16,384 rows, which a few shared buffers can afford.

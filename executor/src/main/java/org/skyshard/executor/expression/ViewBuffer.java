@@ -12,6 +12,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.expression.graph.InputNode;
 import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.expression.graph.ParentMapping;
+import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.CompressKernels;
 import org.skyshard.executor.operator.RowBatch;
@@ -28,6 +29,7 @@ final class ViewBuffer extends NodeCopier {
     private final int capacity;
 
     private final List<InputNode> sources = new ArrayList<>();
+    private final List<VectorBuffer> inputBuffers = new ArrayList<>();
     private final ParentMapping sourceMapping;
     private final ParentMapping parentMapping;
     private final InputNode[] sourceNodes;
@@ -149,6 +151,7 @@ final class ViewBuffer extends NodeCopier {
             schedule.releaseAfter(index);
         }
         graph.releaseScratch();
+        inputBuffers.forEach(VectorBuffer::release);
         clearRows();
     }
 
@@ -167,6 +170,7 @@ final class ViewBuffer extends NodeCopier {
         sources.add(source);
         InputNode copy = (InputNode) graph.getInputNode(sources.size() - 1, source.type);
         copy.usesCodes = true;
+        inputBuffers.add(copy.buffer);
         return copy;
     }
 

@@ -36,6 +36,10 @@ final class ScanPass {
     /** Very wide queries get smaller batches, so that one thread's vectors of one table stay within this size. */
     private static final int MAXIMUM_VECTOR_BYTES = 32 << 20;
 
+    /** Keeps the results for one table's dictionary entries, over all scan threads, within a 64th of the heap. */
+    private static final long MAXIMUM_DICTIONARY_BYTES =
+            Runtime.getRuntime().maxMemory() / 64 / Runtime.getRuntime().availableProcessors();
+
     private static final int MINIMUM_BATCH_ROW_COUNT = 64;
 
     /** The children of one parent form one batch up to this multiple of the batch size, and are divided beyond it. */
@@ -84,7 +88,8 @@ final class ScanPass {
         maximumBatchRowCount = batchRowCount;
 
         this.pool = pool;
-        parent = new TableScan(sliceTable, new ExpressionGraph(pool), null, TableSchema.NO_COLUMN);
+        parent = new TableScan(
+                sliceTable, new ExpressionGraph(pool, MAXIMUM_DICTIONARY_BYTES), null, TableSchema.NO_COLUMN);
         tables.put(new TableKey(sliceTable, TableSchema.NO_COLUMN), parent);
         parent.batchRowCount = batchRowCount;
     }
@@ -107,7 +112,10 @@ final class ScanPass {
                 : tables.computeIfAbsent(
                         new TableKey(name, instance.getFragment().getContext().getIdColumn(name)),
                         key -> new TableScan(
-                                name, new ExpressionGraph(pool), new ParentMapping(parent.graph), key.idColumn()));
+                                name,
+                                new ExpressionGraph(pool, MAXIMUM_DICTIONARY_BYTES),
+                                new ParentMapping(parent.graph),
+                                key.idColumn()));
         RowView view = instance.getFragment().compileView(pipeline.view(), table.graph, table.parentMapping);
         table.compiledConsumers.add(new Consumer(
                 address,

@@ -26,8 +26,6 @@ import org.skyshard.executor.operator.Selection;
  * exists returns it, so every query that uses it shares its result.
  */
 public final class ExpressionGraph {
-    /** Bounds the memory of {@link DictionaryResults}. */
-    private static final int MAXIMUM_DICTIONARY_RESULT_COUNT = 256;
 
     public final BufferPool pool;
 
@@ -40,7 +38,9 @@ public final class ExpressionGraph {
     /** By the node that looks the rows up. */
     final Map<Node, RowTests> rowTests = new HashMap<>();
 
-    final List<DictionaryResults> dictionaryResults = new ArrayList<>();
+    private final List<DictionaryResults> dictionaryResults = new ArrayList<>();
+    private final long maximumDictionaryBytes;
+    private long dictionaryBytes;
 
     private final Map<NodeKey, Node> nodes = new HashMap<>();
     private final Map<Object, Object> sharedValues = new HashMap<>();
@@ -53,8 +53,15 @@ public final class ExpressionGraph {
 
     private record NodeKey(Object signature, DataType type, List<Node> arguments) {}
 
+    /** Creates a graph without {@link DictionaryResults}. */
     public ExpressionGraph(BufferPool pool) {
+        this(pool, 0);
+    }
+
+    /** @param maximumDictionaryBytes bounds all {@link DictionaryResults}, which are retained until {@link #detachInput} */
+    public ExpressionGraph(BufferPool pool, long maximumDictionaryBytes) {
         this.pool = pool;
+        this.maximumDictionaryBytes = maximumDictionaryBytes;
     }
 
     /** Invalidates all results. The batch's selected rows are the available ones. */
@@ -70,6 +77,7 @@ public final class ExpressionGraph {
     /** Drops the references to the last batch, and so to its chunk. */
     public void detachInput() {
         input = null;
+        clearDictionaryResults();
         sharedValues.clear();
     }
 
@@ -143,6 +151,19 @@ public final class ExpressionGraph {
         return availableRows;
     }
 
+    boolean tryReserveDictionaryBytes(long byteCount) {
+        if (dictionaryBytes + byteCount > maximumDictionaryBytes) {
+            return false;
+        }
+        dictionaryBytes += byteCount;
+        return true;
+    }
+
+    void clearDictionaryResults() {
+        dictionaryResults.forEach(DictionaryResults::clearResults);
+        dictionaryBytes = 0;
+    }
+
     long getBatchNumber() {
         return batchNumber;
     }
@@ -186,9 +207,7 @@ public final class ExpressionGraph {
         // A cheap test of looked-up values is faster than looking bits up, and other nodes may need those values.
         boolean isCostly = node.ownNanosPerRow >= Operation.SCALAR_NANOS / 2
                 || (node.type != DataType.BOOLEAN && node.nanosPerRow >= Operation.SCALAR_NANOS);
-        if (isCostly
-                && dictionaryResults.size() < MAXIMUM_DICTIONARY_RESULT_COUNT
-                && node.findSoleInput() instanceof InputNode column) {
+        if (isCostly && maximumDictionaryBytes > 0 && node.findSoleInput() instanceof InputNode column) {
             column.usesCodes = true;
             node.dictionaryResults = new DictionaryResults(node);
             dictionaryResults.add(node.dictionaryResults);

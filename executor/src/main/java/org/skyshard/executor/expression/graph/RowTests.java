@@ -46,7 +46,7 @@ public final class RowTests implements Kernel {
         int bit = 1 << tests.rowSets.size();
         tests.rowSets.add(rowSet);
         tests.packedSets = null;
-        graph.dictionaryResults.forEach(DictionaryResults::clearResults);
+        graph.clearDictionaryResults();
         Node bits =
                 graph.applyOperation(tests, new Operation(tests, DataType.INTEGER, Operation.SCALAR_NANOS / 2), row);
         return graph.applyOperation(rowSet, PredicateKernels.createIntegerRange(bit, bit, bit), bits);
