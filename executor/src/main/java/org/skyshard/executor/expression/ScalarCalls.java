@@ -1,5 +1,6 @@
 package org.skyshard.executor.expression;
 
+import org.skyshard.plan.FunctionRegistry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,28 +42,21 @@ final class ScalarCalls {
                 graph.applyOperation(function, ShiftKernels.createShift(function), widenAll(arguments));
             case IN_SAMPLE -> createSampleTest(arguments);
             case RANDOM -> graph.applyOperation(function, ControlKernels.createRandom(), arguments);
-            case CONCAT,
-                    LOWER,
-                    UPPER,
-                    CHAR_LENGTH,
-                    SUBSTRING,
-                    TRIM,
-                    LEFT_TRIM,
-                    RIGHT_TRIM,
-                    POSITION,
-                    REPLACE,
-                    LIKE,
-                    ILIKE ->
-                graph.applyOperation(function, StringKernels.create(function, arguments.length), widenAll(arguments));
             case POLYGON_CONTAINS, POLYGON_EDGE_DISTANCE -> createPolygonCall(function, widenAll(arguments));
-            case TIMESTAMP_ADD, TIMESTAMP_FIELD, TIMESTAMP_MICROSECONDS ->
-                graph.applyOperation(function, TimestampKernels.create(function), widenAll(arguments));
             case HEALPIX_INDEX -> createHealpixIndex(widenAll(arguments));
             case FRAME_LONGITUDE, FRAME_LATITUDE -> createFrameConversion(function, widenAll(arguments));
-            case DISTANCE, POLYGON_AREA, POLYGONS_INTERSECT, POLYGON_WITHIN_POLYGON ->
-                graph.applyOperation(function, GeometryKernels.create(function), widenAll(arguments));
+            default -> createByFamily(function, widenAll(arguments));
+        };
+    }
 
-            default -> Arithmetic.create(function, widenAll(arguments));
+    private static Node createByFamily(Function function, Node[] arguments) {
+        ExpressionGraph graph = arguments[0].graph;
+        return switch (FunctionRegistry.getDefinition(function).family()) {
+            case NUMERIC -> Arithmetic.create(function, arguments);
+            case TEXT -> graph.applyOperation(function, StringKernels.create(function, arguments.length), arguments);
+            case GEOMETRY -> graph.applyOperation(function, GeometryKernels.create(function), arguments);
+            case TIMESTAMP -> graph.applyOperation(function, TimestampKernels.create(function), arguments);
+            case INTRINSIC -> throw new IllegalArgumentException("function " + function + " has no kernel");
         };
     }
 

@@ -1,5 +1,7 @@
 package org.skyshard.planner.binding;
 
+import org.skyshard.plan.FunctionDefinition;
+import org.skyshard.plan.FunctionRegistry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,24 +28,9 @@ final class ScalarFunctions {
     private static final Map<String, Definition> DEFINITIONS = new HashMap<>();
 
     static {
-        for (Function function : List.of(
-                Function.SQRT,
-                Function.EXP,
-                Function.LOG10,
-                Function.SIN,
-                Function.COS,
-                Function.TAN,
-                Function.COT,
-                Function.ASIN,
-                Function.ACOS,
-                Function.ATAN,
-                Function.DEGREES,
-                Function.RADIANS)) {
-            defineOnDoubles(function.name(), function, 1);
+        for (FunctionDefinition definition : FunctionRegistry.getDefinitions()) {
+            definition.signature().ifPresent(signature -> defineBySignature(definition.function(), signature));
         }
-        defineOnDoubles("LN LOG", Function.LN, 1);
-        defineOnDoubles("POWER POW", Function.POWER, 2);
-        defineOnDoubles("ATAN2", Function.ATAN2, 2);
         defineCoordinate("GALACTIC_LONGITUDE GALACTIC_L", SkyFrame.GALACTIC, 0);
         defineCoordinate("GALACTIC_LATITUDE GALACTIC_B", SkyFrame.GALACTIC, 1);
         defineCoordinate("ECLIPTIC_LONGITUDE", SkyFrame.ECLIPTIC, 0);
@@ -60,25 +47,6 @@ final class ScalarFunctions {
         define("CEILING CEIL", 1, 1, (name, arguments) -> bindRounding(name, Function.CEILING, arguments));
         define("ROUND", 1, 2, (name, arguments) -> bindRounding(name, Function.ROUND, arguments));
         define("TRUNCATE TRUNC", 1, 2, (name, arguments) -> bindRounding(name, Function.TRUNCATE, arguments));
-        for (Function function : List.of(
-                Function.BIT_AND,
-                Function.BIT_OR,
-                Function.BIT_XOR,
-                Function.BIT_NOT,
-                Function.SHIFT_LEFT,
-                Function.SHIFT_RIGHT)) {
-            int count = function == Function.BIT_NOT ? 1 : 2;
-            define(
-                    function.name(),
-                    count,
-                    count,
-                    (name, arguments) -> new Call(
-                            function,
-                            ValueType.BIGINT,
-                            arguments.stream()
-                                    .map(value -> Coercions.toBigint(name, value))
-                                    .toList()));
-        }
         for (Function function : List.of(Function.COALESCE, Function.GREATEST, Function.LEAST)) {
             define(function.name(), 1, Integer.MAX_VALUE, (name, arguments) -> {
                 List<Scalar> values = Coercions.unify(name, arguments);
@@ -127,11 +95,6 @@ final class ScalarFunctions {
                         .orElseThrow());
         define("STRPOS", 2, 2, (_, arguments) -> bindCall("POSITION", arguments.reversed()));
         define("LEFT RIGHT", 2, 2, ScalarFunctions::bindAffix);
-        defineOnStrings("LOWER", Function.LOWER, ValueType.VARCHAR, 1);
-        defineOnStrings("UPPER", Function.UPPER, ValueType.VARCHAR, 1);
-        defineOnStrings("CHAR_LENGTH CHARACTER_LENGTH LENGTH", Function.CHAR_LENGTH, ValueType.BIGINT, 1);
-        defineOnStrings("POSITION", Function.POSITION, ValueType.BIGINT, 2);
-        defineOnStrings("REPLACE", Function.REPLACE, ValueType.VARCHAR, 3);
         define("TRIM", 1, 2, (name, arguments) -> bindTrim(name, Function.TRIM, arguments));
         define("LTRIM", 1, 2, (name, arguments) -> bindTrim(name, Function.LEFT_TRIM, arguments));
         define("RTRIM", 1, 2, (name, arguments) -> bindTrim(name, Function.RIGHT_TRIM, arguments));
@@ -228,17 +191,20 @@ final class ScalarFunctions {
         return Scalars.apply(function, strings.getFirst(), strings.size() == 1 ? Constant.of(" ") : strings.get(1));
     }
 
-    private static void defineOnDoubles(String names, Function function, int argumentCount) {
-        define(
-                names,
-                argumentCount,
-                argumentCount,
-                (name, arguments) -> new Call(
-                        function,
-                        ValueType.DOUBLE,
-                        arguments.stream()
-                                .map(value -> Coercions.toDouble(name, value))
-                                .toList()));
+    private static void defineBySignature(Function function, FunctionDefinition.Signature signature) {
+        List<ValueType> types = signature.parameterTypes();
+        define(String.join(" ", signature.sqlNames()), types.size(), types.size(), (name, arguments) -> {
+            List<Scalar> converted = new ArrayList<>();
+            for (Scalar argument : arguments) {
+                ValueType type = types.get(converted.size());
+                converted.add(switch (type) {
+                    case DOUBLE -> Coercions.toDouble(name, argument);
+                    case BIGINT -> Coercions.toBigint(name, argument);
+                    default -> Coercions.requireType(name, argument, type);
+                });
+            }
+            return new Call(function, signature.resultType(), converted);
+        });
     }
 
     private static void defineCoordinate(String names, SkyFrame frame, int coordinateIndex) {
@@ -253,14 +219,6 @@ final class ScalarFunctions {
                                 SkyFrame.ICRS,
                                 frame)
                         .get(coordinateIndex));
-    }
-
-    private static void defineOnStrings(String names, Function function, ValueType type, int argumentCount) {
-        define(
-                names,
-                argumentCount,
-                argumentCount,
-                (name, arguments) -> new Call(function, type, toStrings(name, arguments)));
     }
 
     /** {@code names} are separated by spaces. */

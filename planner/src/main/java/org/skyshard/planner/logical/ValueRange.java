@@ -1,5 +1,7 @@
 package org.skyshard.planner.logical;
 
+import org.skyshard.plan.FunctionDefinition;
+import org.skyshard.plan.FunctionRegistry;
 import com.google.common.base.Enums;
 import java.time.temporal.ChronoField;
 import java.util.Arrays;
@@ -22,9 +24,6 @@ public record ValueRange(double minimum, double maximum) {
     private static final double MAXIMUM_COUNT = 1e15;
     /** Exceeds the magnitude of the natural logarithm of every finite DOUBLE. */
     private static final double MAXIMUM_LOGARITHM = 750;
-
-    /** Exceeds the distance from 1970 of every timestamp in the years 1 to 9999. */
-    private static final double MAXIMUM_MICROSECONDS = 3e17;
 
     /** Derives the bounds from column statistics. They hold up to rounding errors of a few ulps. */
     public static ValueRange derive(Relation relation, Scalar value) {
@@ -115,12 +114,7 @@ public record ValueRange(double minimum, double maximum) {
                         : UNBOUNDED;
             case FLOOR, CEILING -> first.roundOutward();
             case CAST -> Types.isInteger(call.type()) ? first.roundOutward() : UNBOUNDED;
-            case SIN, COS, SIGN -> enclose(-1, 1);
-            case DISTANCE -> enclose(0, 180);
-            case TIMESTAMP_MICROSECONDS -> enclose(-MAXIMUM_MICROSECONDS, MAXIMUM_MICROSECONDS);
             case TIMESTAMP_FIELD -> deriveTimestampField(String.valueOf(((Constant) call.getArgument(0)).value()));
-            case FRAME_LONGITUDE -> enclose(0, 360);
-            case FRAME_LATITUDE -> enclose(-90, 90);
             case RADIANS -> first.multiply(enclose(Math.PI / 180));
             case DEGREES -> first.multiply(enclose(180 / Math.PI));
             case ROUND, TRUNCATE -> last.minimum >= 0 ? first.roundOutward() : UNBOUNDED;
@@ -132,7 +126,10 @@ public record ValueRange(double minimum, double maximum) {
                                 .filter(index -> index % 2 == 1 || index == ranges.size() - 1)
                                 .mapToObj(ranges::get)
                                 .toList());
-            default -> UNBOUNDED;
+            default -> {
+FunctionDefinition definition = FunctionRegistry.getDefinition(call.function());
+yield new ValueRange(definition.minimum(), definition.maximum());
+}
         };
     }
 

@@ -1,5 +1,7 @@
 package org.skyshard.planner.scalar;
 
+import org.skyshard.plan.FunctionDefinition.Trait;
+import org.skyshard.plan.FunctionRegistry;
 import java.math.BigInteger;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -159,29 +161,12 @@ public final class Scalars {
 
     /** Returns true if the call itself fails for some values of its arguments. */
     public static boolean isFallible(Call call) {
-        return switch (call.function()) {
-            case CAST -> !Types.isWidening(call.getArgument(0).type(), call.type());
-            case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE, ABS, ROUND -> Types.isInteger(call.type());
-            default -> false;
-        };
+        return call.function() == Function.CAST ? !Types.isWidening(call.getArgument(0).type(), call.type())
+ : Types.isInteger(call.type()) && FunctionRegistry.hasTrait(call.function(), Trait.OVERFLOWS);
     }
 
     /** Returns true if the function's result is NULL whenever one of its arguments is. */
     public static boolean isStrict(Function function) {
-        return switch (function) {
-            case AND,
-                    OR,
-                    IS_NULL,
-                    IS_NOT_NULL,
-                    IS_NOT_DISTINCT_FROM,
-                    IN,
-                    CASE,
-                    COALESCE,
-                    GREATEST,
-                    LEAST,
-                    RANDOM,
-                    FAIL_IF -> false;
-            default -> true;
-        };
+        return !FunctionRegistry.hasTrait(function, Trait.ACCEPTS_NULL);
     }
 }
