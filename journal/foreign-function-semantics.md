@@ -22,6 +22,6 @@ A domain is a `CASE` around the existing expression. A kernel for each function 
 older workers lack during a rolling upgrade, and its own rules for ranges. `ValueRange` gives no bounds for a `CASE` with a NULL branch, and
 `MonotoneFunction` does not look into one, so neither can contradict the domain.
 
-That alone would stop a magnitude cut from becoming a range of the flux. `RelationBuilder` therefore splits a filter
+That alone would stop a magnitude cut from becoming a range of the flux. `DomainChecks` therefore splits a filter
 `CASE WHEN c THEN x END < k` into `c AND x < k`. `FunctionDomainTest` checks that the plan equals that of `FLUX_TO_MAG` with `flux < Infinity`.
 The time of the check in other positions, such as a color, was not measured.

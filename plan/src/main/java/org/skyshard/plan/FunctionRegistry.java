@@ -21,56 +21,116 @@ public final class FunctionRegistry {
     private static final Map<Function, FunctionDefinition> DEFINITIONS = new EnumMap<>(Function.class);
 
     static {
-        registerAll(Family.INTRINSIC, Set.of(Trait.ACCEPTS_NULL), Function.AND, Function.OR, Function.IS_NULL, Function.IS_NOT_NULL,
-            Function.IS_NOT_DISTINCT_FROM, Function.IN, Function.CASE, Function.COALESCE, Function.GREATEST, Function.LEAST, Function.RANDOM, Function.FAIL_IF);
-        registerAll(Family.INTRINSIC, Set.of(), Function.NOT, Function.EQUAL, Function.NOT_EQUAL, Function.LESS, Function.LESS_OR_EQUAL,
-            Function.GREATER, Function.GREATER_OR_EQUAL, Function.CAST, Function.IN_SAMPLE);
+        registerAll(
+                Family.INTRINSIC,
+                Set.of(Trait.ACCEPTS_NULL),
+                Function.AND,
+                Function.OR,
+                Function.IS_NULL,
+                Function.IS_NOT_NULL,
+                Function.IS_NOT_DISTINCT_FROM,
+                Function.IN,
+                Function.CASE,
+                Function.COALESCE,
+                Function.GREATEST,
+                Function.LEAST,
+                Function.RANDOM,
+                Function.FAIL_IF);
+        registerAll(
+                Family.INTRINSIC,
+                Set.of(),
+                Function.NOT,
+                Function.EQUAL,
+                Function.NOT_EQUAL,
+                Function.LESS,
+                Function.LESS_OR_EQUAL,
+                Function.GREATER,
+                Function.GREATER_OR_EQUAL,
+                Function.CAST,
+                Function.IN_SAMPLE);
 
-        registerAll(Family.NUMERIC, Set.of(Trait.OVERFLOWS), Function.ADD, Function.SUBTRACT, Function.MULTIPLY, Function.DIVIDE, Function.NEGATE, Function.ABS, Function.ROUND);
+        registerAll(
+                Family.NUMERIC,
+                Set.of(Trait.OVERFLOWS),
+                Function.ADD,
+                Function.SUBTRACT,
+                Function.MULTIPLY,
+                Function.DIVIDE,
+                Function.NEGATE,
+                Function.ABS,
+                Function.ROUND);
         registerAll(Family.NUMERIC, Set.of(), Function.MOD, Function.FLOOR, Function.CEILING, Function.TRUNCATE);
-        registerEntries(Family.NUMERIC,
-            new Entry(Function.SIGN).setRange(-1, 1),
-            new Entry(Function.BIT_AND).setSignature("BIT_AND", BIGINT, BIGINT, BIGINT),
-            new Entry(Function.BIT_OR).setSignature("BIT_OR", BIGINT, BIGINT, BIGINT),
-            new Entry(Function.BIT_XOR).setSignature("BIT_XOR", BIGINT, BIGINT, BIGINT),
-            new Entry(Function.BIT_NOT).setSignature("BIT_NOT", BIGINT, BIGINT),
-            new Entry(Function.SHIFT_LEFT).setSignature("SHIFT_LEFT", BIGINT, BIGINT, BIGINT),
-            new Entry(Function.SHIFT_RIGHT).setSignature("SHIFT_RIGHT", BIGINT, BIGINT, BIGINT),
-            new Entry(Function.SQRT).setSignature("SQRT", DOUBLE, DOUBLE),
-            new Entry(Function.EXP).setSignature("EXP", DOUBLE, DOUBLE),
-            new Entry(Function.LN).setSignature("LN LOG", DOUBLE, DOUBLE),
-            new Entry(Function.LOG10).setSignature("LOG10", DOUBLE, DOUBLE),
-            new Entry(Function.POWER).setSignature("POWER POW", DOUBLE, DOUBLE, DOUBLE),
-            new Entry(Function.SIN).setSignature("SIN", DOUBLE, DOUBLE).setRange(-1, 1),
-            new Entry(Function.COS).setSignature("COS", DOUBLE, DOUBLE).setRange(-1, 1),
-            new Entry(Function.TAN).setSignature("TAN", DOUBLE, DOUBLE),
-            new Entry(Function.COT).setSignature("COT", DOUBLE, DOUBLE),
-            new Entry(Function.ASIN).setSignature("ASIN", DOUBLE, DOUBLE),
-            new Entry(Function.ACOS).setSignature("ACOS", DOUBLE, DOUBLE),
-            new Entry(Function.ATAN).setSignature("ATAN", DOUBLE, DOUBLE),
-            new Entry(Function.ATAN2).setSignature("ATAN2", DOUBLE, DOUBLE, DOUBLE),
-            new Entry(Function.DEGREES).setSignature("DEGREES", DOUBLE, DOUBLE),
-            new Entry(Function.RADIANS).setSignature("RADIANS", DOUBLE, DOUBLE));
+        registerEntries(
+                Family.NUMERIC,
+                new Entry(Function.SIGN).setRange(-1, 1),
+                new Entry(Function.BIT_AND).setSignature("BIT_AND", BIGINT, BIGINT, BIGINT),
+                new Entry(Function.BIT_OR).setSignature("BIT_OR", BIGINT, BIGINT, BIGINT),
+                new Entry(Function.BIT_XOR).setSignature("BIT_XOR", BIGINT, BIGINT, BIGINT),
+                new Entry(Function.BIT_NOT).setSignature("BIT_NOT", BIGINT, BIGINT),
+                new Entry(Function.SHIFT_LEFT).setSignature("SHIFT_LEFT", BIGINT, BIGINT, BIGINT),
+                new Entry(Function.SHIFT_RIGHT).setSignature("SHIFT_RIGHT", BIGINT, BIGINT, BIGINT),
+                new Entry(Function.SQRT).setSignature("SQRT", DOUBLE, DOUBLE),
+                new Entry(Function.EXP).setSignature("EXP", DOUBLE, DOUBLE),
+                new Entry(Function.LN).setSignature("LN LOG", DOUBLE, DOUBLE),
+                new Entry(Function.LOG10).setSignature("LOG10", DOUBLE, DOUBLE),
+                new Entry(Function.LOG2).setSignature("LOG2", DOUBLE, DOUBLE),
+                new Entry(Function.ASINH).setSignature("ASINH", DOUBLE, DOUBLE),
+                new Entry(Function.ERF).setSignature("ERF", DOUBLE, DOUBLE).setRange(-1, 1),
+                new Entry(Function.WIDTH_BUCKET)
+                        .setSignature("WIDTH_BUCKET", BIGINT, DOUBLE, DOUBLE, DOUBLE, BIGINT)
+                        .setRange(0, Integer.MAX_VALUE + 1.0),
+                new Entry(Function.WRAP_LONGITUDE).setRange(0, 360),
+                new Entry(Function.POWER).setSignature("POWER POW", DOUBLE, DOUBLE, DOUBLE),
+                new Entry(Function.SIN).setSignature("SIN", DOUBLE, DOUBLE).setRange(-1, 1),
+                new Entry(Function.COS).setSignature("COS", DOUBLE, DOUBLE).setRange(-1, 1),
+                new Entry(Function.TAN).setSignature("TAN", DOUBLE, DOUBLE),
+                new Entry(Function.COT).setSignature("COT", DOUBLE, DOUBLE),
+                new Entry(Function.ASIN).setSignature("ASIN", DOUBLE, DOUBLE),
+                new Entry(Function.ACOS).setSignature("ACOS", DOUBLE, DOUBLE),
+                new Entry(Function.ATAN).setSignature("ATAN", DOUBLE, DOUBLE),
+                new Entry(Function.ATAN2).setSignature("ATAN2", DOUBLE, DOUBLE, DOUBLE),
+                new Entry(Function.DEGREES).setSignature("DEGREES", DOUBLE, DOUBLE),
+                new Entry(Function.RADIANS).setSignature("RADIANS", DOUBLE, DOUBLE));
 
-        registerAll(Family.TEXT, Set.of(), Function.CONCAT, Function.SUBSTRING, Function.TRIM, Function.LEFT_TRIM, Function.RIGHT_TRIM, Function.LIKE, Function.ILIKE);
-        registerEntries(Family.TEXT,
-            new Entry(Function.LOWER).setSignature("LOWER", VARCHAR, VARCHAR),
-            new Entry(Function.UPPER).setSignature("UPPER", VARCHAR, VARCHAR),
-            new Entry(Function.CHAR_LENGTH).setSignature("CHAR_LENGTH CHARACTER_LENGTH LENGTH", BIGINT, VARCHAR),
-            new Entry(Function.POSITION).setSignature("POSITION", BIGINT, VARCHAR, VARCHAR),
-            new Entry(Function.REPLACE).setSignature("REPLACE", VARCHAR, VARCHAR, VARCHAR, VARCHAR));
+        registerAll(
+                Family.TEXT,
+                Set.of(),
+                Function.CONCAT,
+                Function.SUBSTRING,
+                Function.TRIM,
+                Function.LEFT_TRIM,
+                Function.RIGHT_TRIM,
+                Function.LIKE,
+                Function.ILIKE,
+                Function.REGEXP_LIKE);
+        registerEntries(
+                Family.TEXT,
+                new Entry(Function.LOWER).setSignature("LOWER", VARCHAR, VARCHAR),
+                new Entry(Function.UPPER).setSignature("UPPER", VARCHAR, VARCHAR),
+                new Entry(Function.CHAR_LENGTH).setSignature("CHAR_LENGTH CHARACTER_LENGTH LENGTH", BIGINT, VARCHAR),
+                new Entry(Function.POSITION).setSignature("POSITION", BIGINT, VARCHAR, VARCHAR),
+                new Entry(Function.REPLACE).setSignature("REPLACE", VARCHAR, VARCHAR, VARCHAR, VARCHAR));
 
-        registerAll(Family.GEOMETRY, Set.of(), Function.POLYGON_CONTAINS, Function.POLYGON_AREA, Function.POLYGON_EDGE_DISTANCE,
-            Function.POLYGONS_INTERSECT, Function.POLYGON_WITHIN_POLYGON, Function.HEALPIX_INDEX);
-        registerEntries(Family.GEOMETRY,
-            new Entry(Function.DISTANCE).setRange(0, 180),
-            new Entry(Function.FRAME_LONGITUDE).setRange(0, 360),
-            new Entry(Function.FRAME_LATITUDE).setRange(-90, 90));
+        registerAll(
+                Family.GEOMETRY,
+                Set.of(),
+                Function.POLYGON_CONTAINS,
+                Function.POLYGON_AREA,
+                Function.POLYGON_EDGE_DISTANCE,
+                Function.POLYGONS_INTERSECT,
+                Function.POLYGON_WITHIN_POLYGON,
+                Function.HEALPIX_INDEX);
+        registerEntries(
+                Family.GEOMETRY,
+                new Entry(Function.DISTANCE).setRange(0, 180),
+                new Entry(Function.FRAME_LONGITUDE).setRange(0, 360),
+                new Entry(Function.FRAME_LATITUDE).setRange(-90, 90));
 
-        registerEntries(Family.TIMESTAMP,
-            new Entry(Function.TIMESTAMP_ADD),
-            new Entry(Function.TIMESTAMP_FIELD),
-            new Entry(Function.TIMESTAMP_MICROSECONDS).setRange(-MAXIMUM_MICROSECONDS, MAXIMUM_MICROSECONDS));
+        registerEntries(
+                Family.TIMESTAMP,
+                new Entry(Function.TIMESTAMP_ADD),
+                new Entry(Function.TIMESTAMP_FIELD),
+                new Entry(Function.TIMESTAMP_MICROSECONDS).setRange(-MAXIMUM_MICROSECONDS, MAXIMUM_MICROSECONDS));
     }
 
     private FunctionRegistry() {}
@@ -127,7 +187,8 @@ public final class FunctionRegistry {
     }
 
     private static void registerEntry(Family family, Set<Trait> traits, Entry entry) {
-        FunctionDefinition definition = new FunctionDefinition(entry.function, family, traits, entry.signature, entry.minimum, entry.maximum);
+        FunctionDefinition definition =
+                new FunctionDefinition(entry.function, family, traits, entry.signature, entry.minimum, entry.maximum);
         if (DEFINITIONS.put(entry.function, definition) != null) {
             throw new IllegalStateException("function " + entry.function + " is registered twice");
         }

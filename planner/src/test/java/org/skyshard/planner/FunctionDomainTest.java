@@ -55,7 +55,7 @@ class FunctionDomainTest {
                 .plan();
     }
 
-    private static List<List<Object>> executeQuery(String sql) {
+    static List<List<Object>> executeQuery(String sql) {
         return PlanRunner.execute(TestCatalog.WITHOUT_ORPHANS, planQuery(sql), 1, 1L << 30);
     }
 }

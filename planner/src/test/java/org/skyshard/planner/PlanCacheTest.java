@@ -83,6 +83,13 @@ class PlanCacheTest {
                 "SELECT ra FROM object WHERE 1 = CONTAINS(POINT('ICRS', ra, dec), CIRCLE('ICRS', 20.1#, -30.1#, 5 / 3600.))",
                 "SELECT TOP 5 DISTANCE(ra, dec, 20.1#, 30.1#) AS s FROM object WHERE DISTANCE(ra, dec, 20.1#, 30.1#) < 0.01# ORDER BY s",
                 "SELECT ra FROM object WHERE 1 = CONTAINS(POINT(ra, dec), POLYGON(10.1#, 20.1#, 11.1#, 20.2#, 10.2#, 21.1#))",
+                "SELECT ra FROM object WHERE scisql_s2PtInCircle(ra, dec, 20.1#, -30.1#, 0.01#) = 1",
+                "SELECT ra FROM object WHERE scisql_s2PtInBox(ra, dec, 20.1#, -30.2#, 20.2#, -30.1#) = 1",
+                "SELECT ra FROM object WHERE scisql_s2PtInEllipse(ra, dec, 20.1#, -30.1#, 9.#, 4.#, 33.#) = 1",
+                "SELECT ra FROM object WHERE scisql_s2PtInCPoly(ra, dec, 10.1#, 20.1#, 11.1#, 20.2#, 10.2#, 21.1#) = 1",
+                "SELECT ra FROM object WHERE scisql_angSep(ra, dec, 20.1#, -30.1#) < 0.01#",
+                "SELECT IF(flux > 5.#, ASINH(flux / 2.#), LOG2(3.#)), WIDTH_BUCKET(flux, 7.#, 90.#, 2#) FROM object WHERE object_id = 1000#",
+                "SELECT o.ra, COUNT(*) FROM object o JOIN detection d WHERE d.object_id = o.object_id AND o.object_id = 1000# GROUP BY o.object_id",
                 "SELECT ra FROM object WHERE ra BETWEEN 20.1# - 0.5 AND 20.1# + 0.5 AND dec BETWEEN 3.1# AND 3.2#",
                 "SELECT o.object_id, COUNT(*) FROM object o JOIN detection d ON d.object_id = o.object_id WHERE 1 = CONTAINS(POINT(o.ra, o.dec), CIRCLE(20.1#, 30.1#, 1.1#e-2)) GROUP BY o.object_id"
             })

@@ -78,6 +78,13 @@ class PlanShapeTest implements PlanningContext {
             C | Prune object by 1 ID(s) | SELECT * FROM object WHERE object_id = 5
             C S | Prune detection by 2 ID(s) | SELECT mjd FROM detection WHERE object_id IN (5, 6) ORDER BY mjd
             C | cone(1.0, 2.0, 0.1) or cone(3.0, 4.0, 0.2) | SELECT ra FROM object WHERE CONTAINS(POINT(ra, dec), CIRCLE(1, 2, 0.1)) = 1 OR DISTANCE(3, 4, ra, dec) < 0.2
+            C | cone(1.0, 2.0, 0.1) or cone(3.0, 4.0, 0.2) | SELECT ra FROM object WHERE scisql_s2PtInCircle(ra, dec, 1, 2, 0.1) = 1 OR scisql_angSep(3, 4, ra, dec) < 0.2
+            C | cone(1.0, 2.0, 1.01 | SELECT ra FROM object WHERE scisql_s2PtInEllipse(ra, dec, 1, 2, 3600, 50, 30) = 1
+            C | polygon of 3 vertices | SELECT ra FROM object WHERE scisql_s2PtInCPoly(ra, dec, 1, 2, 3, 2, 2, 4) = 1
+            C | ra in [1.0, 3.0], dec in [2.0, 4.0] | SELECT ra FROM object WHERE scisql_s2PtInBox(ra, dec, 1, 2, 3, 4) = 1
+            C | ra in [359.0, 360.0] | SELECT ra FROM object WHERE scisql_s2PtInBox(ra, dec, -1, 2, 3, 4) = 1
+            S C | Prune object by cone( | SELECT o.ra FROM object o JOIN TAP_UPLOAD.targets t ON scisql_s2PtInCircle(o.ra, o.dec, t.ra, t.dec, 0.01) = 1
+            C | NeighborJoin INNER within 0.001 | SELECT a.ra FROM object a JOIN object b ON scisql_angSep(a.ra, a.dec, b.ra, b.dec) < 0.001
             C | polygon of 4 vertices | SELECT ra FROM object WHERE CONTAINS(POINT(ra, dec), BOX(1, 2, 3, 4)) = 1
             C | Prune object by cone(266.40498 | SELECT ra FROM object WHERE CONTAINS(POINT(ra, dec), CIRCLE('GALACTIC', 0, 0, 1)) = 1
             C | Prune object by cone(266.40498 | SELECT ra FROM object WHERE DISTANCE(POINT('GALACTIC', GALACTIC_L(ra, dec), GALACTIC_B(ra, dec)), POINT('GALACTIC', 0, 0)) < 1

@@ -1,6 +1,5 @@
 package org.skyshard.executor.expression;
 
-import org.skyshard.plan.FunctionRegistry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,8 +18,10 @@ import org.skyshard.executor.kernel.TimestampKernels;
 import org.skyshard.executor.kernel.numeric.GeometryKernels;
 import org.skyshard.executor.kernel.numeric.HealpixKernel;
 import org.skyshard.executor.kernel.numeric.ShiftKernels;
+import org.skyshard.executor.kernel.text.RegexKernel;
 import org.skyshard.executor.kernel.text.StringKernels;
 import org.skyshard.plan.Function;
+import org.skyshard.plan.FunctionRegistry;
 
 /** Builds the functions whose arguments are all values, as opposed to conditions. */
 final class ScalarCalls {
@@ -43,6 +44,11 @@ final class ScalarCalls {
             case IN_SAMPLE -> createSampleTest(arguments);
             case RANDOM -> graph.applyOperation(function, ControlKernels.createRandom(), arguments);
             case POLYGON_CONTAINS, POLYGON_EDGE_DISTANCE -> createPolygonCall(function, widenAll(arguments));
+            case REGEXP_LIKE -> {
+                String pattern = String.valueOf(((ConstantNode) arguments[1]).value);
+                yield graph.applyOperation(
+                        List.of(function, pattern), RegexKernel.createOperation(pattern), arguments[0]);
+            }
             case HEALPIX_INDEX -> createHealpixIndex(widenAll(arguments));
             case FRAME_LONGITUDE, FRAME_LATITUDE -> createFrameConversion(function, widenAll(arguments));
             default -> createByFamily(function, widenAll(arguments));

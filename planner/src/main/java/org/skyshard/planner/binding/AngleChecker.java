@@ -138,7 +138,7 @@ final class AngleChecker {
                     default -> ValueOperands.findArithmeticOperands(call);
                 });
         AngleFacts facts = mergeFacts(operands);
-        if (name.equals("DISTANCE")) {
+        if (name.equals("DISTANCE") || name.equals(SciSqlGeometry.SEPARATION)) {
             facts = facts.markDistance();
         } else if (ANGLE_FUNCTIONS.contains(name) || PositionBinder.isConversion(name)) {
             facts = facts.withAngle(true);

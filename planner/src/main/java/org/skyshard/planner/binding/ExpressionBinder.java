@@ -285,6 +285,7 @@ final class ExpressionBinder {
         }
         return switch (name) {
             case "IN_UNIT" -> new UnitBinder(this).bindConversion(call);
+            case "GENERATE_SERIES" -> throw new InvalidCallException(name + " is valid only as a table in FROM");
             case "RAND", "RANDOM" -> {
                 Coercions.checkArgumentCount(name, call.operandCount(), 0, 1);
 

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
+import org.skyshard.planner.function.DomainChecks;
+import org.skyshard.planner.function.NumberSeries;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Failures;
 import org.skyshard.planner.logical.JoinCondition;
@@ -46,10 +48,12 @@ import org.skyshard.planner.typing.Coercions;
 final class FromBinder {
     private final QueryBinder queries;
     private final Scope parent;
+    private final boolean hasWhereClause;
 
-    FromBinder(QueryBinder queries, Scope parent) {
+    FromBinder(QueryBinder queries, Scope parent, boolean hasWhereClause) {
         this.queries = queries;
         this.parent = parent;
+        this.hasWhereClause = hasWhereClause;
     }
 
     BoundQuery bindFrom(SqlNode node) {
@@ -111,15 +115,36 @@ final class FromBinder {
         if (node.getKind() == SqlKind.AS) {
             List<SqlNode> operands = ((SqlCall) node).getOperandList();
             BoundQuery table = bindTableList(operands.getFirst(), lateralFields);
-            return qualify(table.renameFields(operands.subList(2, operands.size())), (SqlIdentifier) operands.get(1));
+            // As in PostgreSQL, the alias of a table function without a column list also names its column.
+            int firstNameIndex =
+                    operands.size() == 2 && operands.getFirst().getKind() == SqlKind.COLLECTION_TABLE ? 1 : 2;
+            return qualify(table.renameFields(operands.subList(firstNameIndex, operands.size())), (SqlIdentifier)
+                    operands.get(1));
         }
         if (node.getKind() == SqlKind.LATERAL) {
             return queries.bindQuery(((SqlCall) node).operand(0), new Scope(parent, lateralFields));
+        }
+        if (node.getKind() == SqlKind.COLLECTION_TABLE) {
+            return bindTableFunction(((SqlCall) node).operand(0), lateralFields);
         }
         if (!node.isA(SqlKind.QUERY)) {
             throw SqlErrors.create(node, "expected a table name, a subquery or a join");
         }
         return queries.bindQuery(node, parent);
+    }
+
+    private BoundQuery bindTableFunction(SqlCall call, List<Field> lateralFields) {
+        String name = ExpressionBinder.getFunctionName(call);
+        if (!name.equalsIgnoreCase(NumberSeries.NAME)) {
+            throw SqlErrors.create(call, "unknown table function " + name);
+        }
+        ExpressionBinder expressions = new ExpressionBinder(queries, new Scope(parent, lateralFields));
+        List<Scalar> arguments = call.getOperandList().stream()
+                .map(operand -> expressions.bind(Clause.VALUES, operand))
+                .toList();
+        Relation series = ExpressionBinder.reportAt(call, () -> NumberSeries.createRelation(arguments));
+        Field field = Field.create(NumberSeries.NAME, series.getColumns().getFirst());
+        return new BoundQuery(series, List.of(field.withQualifier(List.of(NumberSeries.NAME))));
     }
 
     private static BoundQuery qualify(BoundQuery table, SqlIdentifier alias) {
@@ -154,14 +179,23 @@ final class FromBinder {
 
     private BoundQuery bindJoin(SqlJoin join, JoinType type, BoundQuery left, BoundQuery right) {
         boolean isCross = join.getJoinType() == org.apache.calcite.sql.JoinType.CROSS;
-        if ((join.isNatural() || isCross) != (join.getConditionType() == JoinConditionType.NONE)) {
-            throw SqlErrors.create(join, "a join needs ON or USING unless it is CROSS or NATURAL, which take neither");
+        boolean hasCondition = join.getConditionType() != JoinConditionType.NONE;
+        // Without a WHERE clause, a missing condition is more likely a mistake than a cross join.
+        boolean isValid = join.isNatural() || isCross
+                ? !hasCondition
+                : hasCondition || (type == JoinType.INNER && hasWhereClause);
+        if (!isValid) {
+            throw SqlErrors.create(
+                    join,
+                    "a join needs ON or USING unless it is CROSS or NATURAL, which take neither; an inner join may have its condition in WHERE");
         }
         Scope scope = new Scope(parent, Relations.concatenate(left.fields(), right.fields()));
         if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
             return bindUsing(join, type, left, right, scope);
         }
         Scalar condition = new ExpressionBinder(queries, scope).bindCondition(Clause.JOIN, join.getCondition());
+        // A CASE must keep guarding its subqueries.
+        condition = scope.deferredValues.isEmpty() ? DomainChecks.splitBoundCondition(condition) : condition;
         return new BoundQuery(createJoin(type, left.relation(), right.relation(), condition, scope), scope.fields);
     }
 

@@ -243,7 +243,7 @@ public record Geometry(
         return new Call(function, ValueType.BOOLEAN, arguments);
     }
 
-    private static Scalar isAtMost(Scalar value, Scalar bound) {
+    static Scalar isAtMost(Scalar value, Scalar bound) {
         return Scalars.createPredicate(Function.LESS_OR_EQUAL, value, bound);
     }
 

@@ -1,9 +1,11 @@
 package org.skyshard.planner.binding;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,10 +13,14 @@ import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
+import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Aggregation;
+import org.skyshard.planner.logical.DependentColumns;
 import org.skyshard.planner.logical.Determinism;
+import org.skyshard.planner.logical.FunctionalDependencies;
+import org.skyshard.planner.logical.Nullability;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Call;
@@ -68,23 +74,107 @@ final class GroupingBinder {
         return branches.size() == 1 ? branches.getFirst() : new Call(Function.CASE, ValueType.BIGINT, branches);
     }
 
-    /** Aggregates the input, and returns the builder for the clauses that follow. */
-    RelationBuilder aggregate(RelationBuilder input, SqlNode select) {
+    /** Aggregates the input, and returns the builder for the clauses that follow. {@code laterValues} are their expressions outside windows. */
+    RelationBuilder aggregate(RelationBuilder input, SqlNode select, List<Scalar> laterValues) {
         Map<GroupingKey, Column> keyColumns = new LinkedHashMap<>();
         keys.getKeys().forEach(key -> keyColumns.put(key, materializeKey(input, key)));
         Map<Column, Aggregation> calls = new LinkedHashMap<>();
         scope.aggregates.forEach((call, placeholder) -> calls.put(placeholder, call.mapScalars(input::resolve)));
         List<Column> columns = keyColumns.values().stream().distinct().toList();
+        Set<Column> ungrouped = new HashSet<>(input.getRelation().getColumns());
+        columns.forEach(ungrouped::remove);
+        Map<Column, Scalar> dependents =
+                aggregateDependents(input.getRelation(), findReferences(laterValues, keyColumns, ungrouped), calls);
         Relation aggregated = keys.hasSeveralSets()
                 ? aggregateSets(input.getRelation(), columns, calls)
                 : new Relation.Aggregate(input.getRelation(), columns, calls);
-        Set<Column> ungrouped = new HashSet<>(input.getRelation().getColumns());
-        columns.forEach(ungrouped::remove);
-        return new RelationBuilder(scope, aggregated, value -> {
-            Scalar rewritten = substituteKeys(value, keyColumns, ungrouped);
-            checkGrouped(rewritten, ungrouped, select);
-            return rewritten;
-        });
+        Set<Column> unavailable = Sets.difference(ungrouped, dependents.keySet());
+        return new RelationBuilder(
+                scope, dependents.isEmpty() ? aggregated : Relations.extend(aggregated, dependents), value -> {
+                    Scalar rewritten = substituteKeys(value, keyColumns, ungrouped);
+                    checkGrouped(rewritten, unavailable, select);
+                    return rewritten;
+                });
+    }
+
+    /** Returns the {@code ungrouped} columns that {@code laterValues} and the windows read outside keys and aggregates. */
+    private Set<Column> findReferences(
+            List<Scalar> laterValues, Map<GroupingKey, Column> keyColumns, Set<Column> ungrouped) {
+        List<Scalar> values = new ArrayList<>(laterValues);
+        for (WindowBinder.Request window : scope.windows.keySet()) {
+            values.addAll(window.function().getScalars());
+            values.addAll(window.specification().partition());
+            window.specification().order().forEach(key -> values.add(key.value()));
+        }
+        Set<Column> references = new LinkedHashSet<>();
+        for (Scalar value : values) {
+            references.addAll(RelationBuilder.getDependencies(scope, substituteKeys(value, keyColumns, ungrouped)));
+        }
+        references.retainAll(ungrouped);
+        return references;
+    }
+
+    /** Returns the group's value of each of the {@code references} that every grouping set determines, and adds the {@code calls} for it. */
+    private Map<Column, Scalar> aggregateDependents(
+            Relation input, Set<Column> references, Map<Column, Aggregation> calls) {
+        if (references.isEmpty()) {
+            return Map.of();
+        }
+        Set<Column> dependents = new LinkedHashSet<>(references);
+        Set<Column> unproven = new HashSet<>();
+        for (Set<Integer> ordinals : keys.getSets()) {
+            List<Column> ids = new ArrayList<>();
+            for (GroupingKey key : keys.getKeys()) {
+                if (ordinals.contains(key.ordinal()) && key.value() instanceof Column id) {
+                    ids.add(id);
+                }
+            }
+            dependents.retainAll(DependentColumns.findColumns(input, ids));
+            ids.removeIf(id -> !Nullability.isNeverNull(input, id));
+            dependents.stream()
+                    .filter(column ->
+                            ids.stream().noneMatch(id -> FunctionalDependencies.determines(input, id, column)))
+                    .forEach(unproven::add);
+        }
+        Map<Column, Scalar> values = new LinkedHashMap<>();
+        for (Column column : dependents) {
+            Column minimum = addCall(calls, Aggregation.of(AggregateFunction.MIN, column.type(), column));
+            values.put(column, unproven.contains(column) ? requireSingleValue(column, minimum, calls) : minimum);
+        }
+        return values;
+    }
+
+    /** Returns an expression that fails unless {@code column} equals {@code minimum}, or is NULL, in all rows of the group. */
+    private Scalar requireSingleValue(Column column, Column minimum, Map<Column, Aggregation> calls) {
+        Column maximum = addCall(calls, Aggregation.of(AggregateFunction.MAX, column.type(), column));
+        Column valueCount = addCall(calls, Aggregation.of(AggregateFunction.COUNT, ValueType.BIGINT, column));
+        Scalar hasValueAndNull = Scalars.conjoin(
+                Scalars.createPredicate(Function.IS_NOT_NULL, minimum),
+                Scalars.createPredicate(Function.LESS, valueCount, addCall(calls, Aggregation.COUNT_ROWS)));
+        return Scalars.createFailure(
+                Scalars.disjoin(Scalars.createPredicate(Function.NOT_EQUAL, minimum, maximum), hasValueAndNull),
+                "column " + findName(column)
+                        + " has several values in one group; add it to GROUP BY or use an aggregate function",
+                minimum);
+    }
+
+    private static Column addCall(Map<Column, Aggregation> calls, Aggregation call) {
+        for (Map.Entry<Column, Aggregation> entry : calls.entrySet()) {
+            if (entry.getValue().equals(call)) {
+                return entry.getKey();
+            }
+        }
+        Column output = new Column(call.type());
+        calls.put(output, call);
+        return output;
+    }
+
+    private String findName(Column column) {
+        return scope.fields.stream()
+                .filter(field -> field.column() == column)
+                .map(Field::getName)
+                .findFirst()
+                .orElse("of a geometry");
     }
 
     /**
@@ -123,14 +213,9 @@ final class GroupingBinder {
             for (Column dependency : dependencies) {
                 if (ungrouped.contains(dependency)) {
                     SqlIdentifier reference = scope.references.get(dependency);
-                    String name = scope.fields.stream()
-                            .filter(field -> field.column() == dependency)
-                            .map(Field::getName)
-                            .findFirst()
-                            .orElse("of a geometry");
                     throw SqlErrors.create(
                             reference == null ? select : reference,
-                            "column " + name + " must appear in GROUP BY or in an aggregate function");
+                            "column " + findName(dependency) + " must appear in GROUP BY or in an aggregate function");
                 }
             }
         }

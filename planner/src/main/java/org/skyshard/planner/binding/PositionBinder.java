@@ -40,6 +40,12 @@ final class PositionBinder {
 
     /** Binds the arguments of a scalar function, of which the last two may be a position. */
     List<Scalar> bindArguments(String name, List<SqlNode> nodes) {
+        if (name.equals(SciSqlGeometry.SEPARATION)) {
+            expressions.getQueries().recordDistance();
+        }
+        if (SciSqlGeometry.takesAngles(name, nodes.size())) {
+            return bindAngles(name, nodes);
+        }
         if (isConversion(name) && nodes.size() == 2) {
             Geometry point = bindPosition(name, nodes);
             point.system().checkConversion(SkyFrame.ICRS);
@@ -50,6 +56,20 @@ final class PositionBinder {
                         List.of(expressions.bind(nodes.getFirst())),
                         GeometryBinder.getIndexedPosition(name, bindPosition(name, nodes.subList(1, 3))))
                 : expressions.bindAll(nodes);
+    }
+
+    /** sciSQL converts neither frames nor units. Its angles are in degrees, except for the semi-axes of an ellipse. */
+    private List<Scalar> bindAngles(String name, List<SqlNode> nodes) {
+        List<Scalar> angles = expressions.bindAll(nodes);
+        AngleChecker checker = new AngleChecker(expressions);
+        for (int index = 0; index < nodes.size(); index++) {
+            checker.checkAngle(nodes.get(index));
+            boolean isSemiAxis = name.equals(SciSqlGeometry.ELLIPSE_TEST) && (index == 4 || index == 5);
+            if (!isSemiAxis) {
+                checker.checkDegrees(nodes.get(index));
+            }
+        }
+        return angles;
     }
 
     /** Returns the point of the first two {@code nodes}. */

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
-import org.skyshard.plan.ValueType;
+import org.skyshard.planner.function.DomainChecks;
 import org.skyshard.planner.logical.Failures;
 import org.skyshard.planner.logical.KeyedRelation;
 import org.skyshard.planner.logical.Relation;
@@ -19,7 +19,6 @@ import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.logical.RowHash;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
-import org.skyshard.planner.scalar.Comparisons;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
@@ -103,7 +102,7 @@ final class RelationBuilder {
             if (Scalars.referencesAny(conjunct, scope.deferredValues.keySet())) {
                 deferred.add(conjunct);
             } else {
-                plain.addAll(splitDomainCheck(conjunct));
+                plain.addAll(Scalars.getConjuncts(DomainChecks.splitCondition(conjunct)));
             }
         }
         if (!plain.isEmpty()) {
@@ -123,30 +122,6 @@ final class RelationBuilder {
                 relation = Relations.filter(relation, expanded);
             }
         }
-    }
-
-    /**
-     * Rewrites {@code CASE WHEN c THEN x END < 1} as {@code c} and {@code x < 1}, which a scan can turn into column ranges. That holds only
-     * where NULL counts as FALSE, and only if {@code x} cannot fail.
-     */
-    private static List<Scalar> splitDomainCheck(Scalar conjunct) {
-        if (conjunct instanceof Call comparison
-                && Comparisons.isComparison(comparison.function())
-                && comparison.getArgument(1) instanceof Constant bound
-                && comparison.getArgument(0) instanceof Call choice
-                && choice.function() == Function.CASE
-                && choice.arguments().size() == 3
-                && choice.getArgument(2).equals(Constant.createNull(ValueType.DOUBLE))
-                && !Scalars.contains(
-                        choice,
-                        term -> term instanceof Call call
-                                && (Scalars.isFallible(call) || call.function() == Function.FAIL_IF))) {
-            return Relations.concatenate(
-                    Scalars.getConjuncts(choice.getArgument(0)),
-                    List.of(Simplifier.simplify(
-                            Scalars.createPredicate(comparison.function(), choice.getArgument(1), bound))));
-        }
-        return List.of(conjunct);
     }
 
     private Scalar expand(Scalar value) {

@@ -1,7 +1,5 @@
 package org.skyshard.planner.binding;
 
-import org.skyshard.plan.FunctionDefinition;
-import org.skyshard.plan.FunctionRegistry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,7 +8,11 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.Function;
+import org.skyshard.plan.FunctionDefinition;
+import org.skyshard.plan.FunctionRegistry;
 import org.skyshard.plan.ValueType;
+import org.skyshard.planner.function.PhotometryFunctions;
+import org.skyshard.planner.function.RegexFunctions;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
@@ -81,6 +83,12 @@ final class ScalarFunctions {
                 1,
                 2,
                 (_, arguments) -> Intervals.bindLiteral(arguments).toDays());
+        define("IF", 3, 3, (name, arguments) -> {
+            List<Scalar> results = Coercions.unify(name, arguments.subList(1, 3));
+            return Scalars.createCase(
+                    Coercions.toCondition(name, arguments.getFirst()), results.get(0), results.get(1));
+        });
+        define("REGEXP_LIKE", 2, 3, RegexFunctions::bindMatch);
         define("IFNULL", 2, 2, (_, arguments) -> bindCall("COALESCE", arguments));
         define("ISFINITE", 1, 1, (name, arguments) -> compareWithInfinity(name, Function.LESS, arguments));
         define("ISINF", 1, 1, (name, arguments) -> compareWithInfinity(name, Function.EQUAL, arguments));
@@ -119,6 +127,11 @@ final class ScalarFunctions {
         define("SCISQL_NANOJANSKYTOABMAG", 1, 1, PhotometryFunctions::bindSciSqlMagnitude);
         define("SCISQL_ABMAGTONANOJANSKY", 1, 1, PhotometryFunctions::bindSciSqlFlux);
         define("SCISQL_NANOJANSKYTOABMAGSIGMA", 2, 2, PhotometryFunctions::bindSciSqlMagnitudeError);
+        defineOnDoubles(SciSqlGeometry.SEPARATION, 4, 6, SciSqlGeometry::computeSeparation);
+        defineOnDoubles("SCISQL_S2PTINCIRCLE", 5, 5, SciSqlGeometry::testCircle);
+        defineOnDoubles("SCISQL_S2PTINBOX", 6, 6, SciSqlGeometry::testBox);
+        defineOnDoubles(SciSqlGeometry.ELLIPSE_TEST, 7, 7, SciSqlGeometry::testEllipse);
+        defineOnDoubles("SCISQL_S2PTINCPOLY", 8, Integer.MAX_VALUE, SciSqlGeometry::testPolygon);
     }
 
     private ScalarFunctions() {}
@@ -197,14 +210,29 @@ final class ScalarFunctions {
             List<Scalar> converted = new ArrayList<>();
             for (Scalar argument : arguments) {
                 ValueType type = types.get(converted.size());
-                converted.add(switch (type) {
-                    case DOUBLE -> Coercions.toDouble(name, argument);
-                    case BIGINT -> Coercions.toBigint(name, argument);
-                    default -> Coercions.requireType(name, argument, type);
-                });
+                converted.add(
+                        switch (type) {
+                            case DOUBLE -> Coercions.toDouble(name, argument);
+                            case BIGINT -> Coercions.toBigint(name, argument);
+                            default -> Coercions.requireType(name, argument, type);
+                        });
             }
             return new Call(function, signature.resultType(), converted);
         });
+    }
+
+    private static void defineOnDoubles(
+            String names,
+            int minimumArguments,
+            int maximumArguments,
+            java.util.function.Function<List<Scalar>, Scalar> expansion) {
+        define(
+                names,
+                minimumArguments,
+                maximumArguments,
+                (name, arguments) -> expansion.apply(arguments.stream()
+                        .map(value -> Coercions.toDouble(name, value))
+                        .toList()));
     }
 
     private static void defineCoordinate(String names, SkyFrame frame, int coordinateIndex) {

@@ -51,7 +51,7 @@ final class SelectBinder {
         SqlNode fromNode = select.getFrom();
         BoundQuery from = fromNode == null
                 ? new BoundQuery(Relations.SINGLE_ROW, List.of())
-                : new FromBinder(queries, parent).bindFrom(fromNode);
+                : new FromBinder(queries, parent, select.getWhere() != null).bindFrom(fromNode);
         long limit = Math.min(
                 suffix.limit(),
                 Literals.bindRowCount(queries.getText(), ParsedStatement.getTop(select), Relation.Sort.NO_LIMIT));
@@ -94,13 +94,30 @@ final class SelectBinder {
         List<WindowBinder.SortExpression> order = bindOrder(Clause.ORDER_BY, select, suffix, selectList, outputs);
 
         boolean aggregated = groupBy != null || select.getHaving() != null || scope.isAggregated();
-        RelationBuilder builder = aggregated ? new GroupingBinder(scope, keys).aggregate(input, select) : input;
+        RelationBuilder builder = aggregated
+                ? new GroupingBinder(scope, keys)
+                        .aggregate(input, select, collectValues(outputs, order, having, qualify))
+                : input;
         builder.addFilter(having);
         WindowBinder.addWindows(scope, builder, aggregated ? List.of() : inheritedOrder);
         builder.addFilter(qualify);
         boolean inheritsOrder = order.isEmpty() && !aggregated && !select.isDistinct();
         return buildOutput(
                 builder, outputs, select.isDistinct() ? select : null, inheritsOrder ? inheritedOrder : order, suffix);
+    }
+
+    private static List<Scalar> collectValues(
+            List<SelectList.Output> outputs, List<WindowBinder.SortExpression> order, Scalar... conditions) {
+        List<Scalar> values = new ArrayList<>(List.of(conditions));
+        for (SelectList.Output output : outputs) {
+            values.add(output.value());
+            Geometry geometry = output.geometry();
+            if (geometry != null) {
+                values.addAll(geometry.components());
+            }
+        }
+        order.forEach(key -> values.add(key.value()));
+        return values;
     }
 
     private List<SelectList.Output> bindOutputs(SelectList selectList) {

@@ -44,6 +44,7 @@ final class UnitBinder {
     private String getResultUnit(SqlNode node) {
         return switch (ExpressionBinder.getFunctionName(node)) {
             case "DISTANCE",
+                    SciSqlGeometry.SEPARATION,
                     "COORD1",
                     "COORD2",
                     "GALACTIC_L",

@@ -27,6 +27,7 @@ final class ValueOperands {
             default ->
                 switch (ExpressionBinder.getFunctionName(call)) {
                     case "COALESCE", "IFNULL", "GREATEST", "LEAST" -> operands;
+                    case "IF" -> operands.subList(1, 3);
                     case "REGR_AVGX" -> operands.subList(1, 2);
                     case "LAG", "LEAD" ->
                         Stream.concat(

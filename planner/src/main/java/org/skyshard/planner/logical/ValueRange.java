@@ -1,7 +1,5 @@
 package org.skyshard.planner.logical;
 
-import org.skyshard.plan.FunctionDefinition;
-import org.skyshard.plan.FunctionRegistry;
 import com.google.common.base.Enums;
 import java.time.temporal.ChronoField;
 import java.util.Arrays;
@@ -10,6 +8,8 @@ import java.util.stream.IntStream;
 import org.skyshard.common.schema.ColumnStatistics;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.plan.Function;
+import org.skyshard.plan.FunctionDefinition;
+import org.skyshard.plan.FunctionRegistry;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
@@ -127,9 +127,9 @@ public record ValueRange(double minimum, double maximum) {
                                 .mapToObj(ranges::get)
                                 .toList());
             default -> {
-FunctionDefinition definition = FunctionRegistry.getDefinition(call.function());
-yield new ValueRange(definition.minimum(), definition.maximum());
-}
+                FunctionDefinition definition = FunctionRegistry.getDefinition(call.function());
+                yield new ValueRange(definition.minimum(), definition.maximum());
+            }
         };
     }
 

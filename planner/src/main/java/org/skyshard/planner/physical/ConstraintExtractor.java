@@ -206,7 +206,7 @@ final class ConstraintExtractor {
     /** Bounds are closed, because converting to DOUBLE can make a strictly smaller value equal. */
     private void addRange(Call call, Map<Distribution.StoredColumn, ColumnRange> ranges) {
         boolean isBound = Comparisons.isComparison(call.function()) && call.function() != Function.NOT_EQUAL;
-        Distribution.StoredColumn source = isBound ? chunked.findSource(call.getArgument(0)) : null;
+        Distribution.StoredColumn source = isBound ? findBoundedColumn(call.getArgument(0)) : null;
         if (source == null
                 || !source.inSlice()
                 || !Types.isNumeric(call.getArgument(0).type())) {
@@ -224,6 +224,13 @@ final class ConstraintExtractor {
             range.setMaximum(Math.min(range.getMaximum(), bound));
         }
         ranges.put(source, range.build());
+    }
+
+    /** A stored right ascension is in [0, 360), so WRAP_LONGITUDE does not change it. */
+    private Distribution.@Nullable StoredColumn findBoundedColumn(Scalar value) {
+        Call wrapping = Scalars.matchCall(value, Function.WRAP_LONGITUDE);
+        Distribution.StoredColumn source = chunked.findSource(wrapping == null ? value : wrapping.getArgument(0));
+        return wrapping == null || (source != null && source.isRa()) ? source : null;
     }
 
     private static ColumnRange createFullRange(Distribution.StoredColumn source) {

@@ -99,12 +99,16 @@ public final class ParameterTrace {
         return conversion.apply(text.getNumber(literal));
     }
 
-    /** Applies a pure function, whose result is a parameter if it is a number and {@code source} has parameters. */
+    /** Applies a pure function, whose result is a parameter if it is a number and {@code source} has parameters. A BOOLEAN result is guarded. */
     public static Scalar deriveConstant(Scalar source, UnaryOperator<Scalar> function) {
         ParameterTrace trace = findActiveTrace();
         BitSet tokenNumbers = trace == null ? null : trace.findTokenNumbers(source);
         if (trace != null && tokenNumbers != null) {
             Scalar result = trace.runInMode(Mode.SUSPENDED, () -> function.apply(source));
+            if (result instanceof Constant && result.type() == ValueType.BOOLEAN) {
+                trace.guards.add(binding -> result.equals(function.apply(binding.substituteParameters(source))));
+                return result;
+            }
             if (trace.tryAddParameter(
                     result, tokenNumbers, binding -> function.apply(binding.substituteParameters(source)))) {
                 return result;

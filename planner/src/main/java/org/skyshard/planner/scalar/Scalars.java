@@ -1,7 +1,5 @@
 package org.skyshard.planner.scalar;
 
-import org.skyshard.plan.FunctionDefinition.Trait;
-import org.skyshard.plan.FunctionRegistry;
 import java.math.BigInteger;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -12,6 +10,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
+import org.skyshard.plan.FunctionDefinition.Trait;
+import org.skyshard.plan.FunctionRegistry;
 import org.skyshard.plan.ValueType;
 
 /** Builds and traverses expressions. Nothing here checks types or simplifies. */
@@ -161,8 +161,9 @@ public final class Scalars {
 
     /** Returns true if the call itself fails for some values of its arguments. */
     public static boolean isFallible(Call call) {
-        return call.function() == Function.CAST ? !Types.isWidening(call.getArgument(0).type(), call.type())
- : Types.isInteger(call.type()) && FunctionRegistry.hasTrait(call.function(), Trait.OVERFLOWS);
+        return call.function() == Function.CAST
+                ? !Types.isWidening(call.getArgument(0).type(), call.type())
+                : Types.isInteger(call.type()) && FunctionRegistry.hasTrait(call.function(), Trait.OVERFLOWS);
     }
 
     /** Returns true if the function's result is NULL whenever one of its arguments is. */

@@ -12,6 +12,7 @@ public enum QueryLimits {
     EXPRESSION_SIZE("terms in one expression, with aliases expanded", 1_000_000),
     OPERATORS("operators", 50_000),
     IN_LIST("values in one IN list", 100_000),
+    SERIES_ROWS("rows of one generate_series", 100_000),
     GROUPING_SETS("grouping sets", 256),
     PLAN_DEPTH("nested relational operators, with WITH queries expanded", 400),
     PLAN_SIZE("relational operators, with WITH queries expanded", 5_000);

@@ -22,11 +22,13 @@ class FunctionRegistryTest {
     void definesEveryFunction() {
         assertThat(FunctionRegistry.getDefinitions())
                 .extracting(FunctionDefinition::function)
-                .containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(Function.FUNCTION_UNSPECIFIED, Function.UNRECOGNIZED)));
+                .containsExactlyElementsOf(
+                        EnumSet.complementOf(EnumSet.of(Function.FUNCTION_UNSPECIFIED, Function.UNRECOGNIZED)));
     }
 
     static Stream<FunctionDefinition> findDefinitionsWithSignature() {
-        return FunctionRegistry.getDefinitions().stream().filter(definition -> definition.signature().isPresent());
+        return FunctionRegistry.getDefinitions().stream()
+                .filter(definition -> definition.signature().isPresent());
     }
 
     /** Constant folding runs the executor's kernel. */
@@ -37,7 +39,9 @@ class FunctionRegistryTest {
         for (String name : signature.sqlNames()) {
             for (long value : new long[] {-1000, -1, 0, 1, 2, 1000}) {
                 List<Scalar> arguments = new ArrayList<>();
-                signature.parameterTypes().forEach(type -> arguments.add(Scalars.cast(Constant.of(value + arguments.size()), type)));
+                signature
+                        .parameterTypes()
+                        .forEach(type -> arguments.add(Scalars.cast(Constant.of(value + arguments.size()), type)));
                 Scalar result = Simplifier.simplify(ScalarFunctions.bindCall(name, arguments));
                 assertThat(result).isInstanceOf(Constant.class);
                 assertThat(result.type()).isEqualTo(signature.resultType());

@@ -90,6 +90,11 @@ public record CapabilitiesDocument(List<String> securityMethods, long maxUploadB
                         "ivo_epoch_prop_pos(ra DOUBLE, dec DOUBLE, pm_ra DOUBLE, pm_dec DOUBLE, epoch DOUBLE, target_epoch DOUBLE) -> POINT",
                         "ivo_epoch_prop_pos(ra DOUBLE, dec DOUBLE, parallax DOUBLE, pm_ra DOUBLE, pm_dec DOUBLE, radial_velocity DOUBLE,"
                                 + " epoch DOUBLE, target_epoch DOUBLE) -> POINT",
+                        "scisql_angSep(lon1 DOUBLE, lat1 DOUBLE, lon2 DOUBLE, lat2 DOUBLE) -> DOUBLE",
+                        "scisql_s2PtInCircle(lon DOUBLE, lat DOUBLE, center_lon DOUBLE, center_lat DOUBLE, radius DOUBLE) -> INTEGER",
+                        "scisql_s2PtInBox(lon DOUBLE, lat DOUBLE, lon_min DOUBLE, lat_min DOUBLE, lon_max DOUBLE, lat_max DOUBLE) -> INTEGER",
+                        "scisql_s2PtInEllipse(lon DOUBLE, lat DOUBLE, center_lon DOUBLE, center_lat DOUBLE, semi_major DOUBLE,"
+                                + " semi_minor DOUBLE, position_angle DOUBLE) -> INTEGER",
                         "scisql_nanojanskyToAbMag(flux DOUBLE) -> DOUBLE",
                         "scisql_nanojanskyToAbMagSigma(flux DOUBLE, flux_error DOUBLE) -> DOUBLE",
                         "scisql_abMagToNanojansky(magnitude DOUBLE) -> DOUBLE"));

@@ -147,6 +147,8 @@ final class ExpressionGenerator {
                                 ? "NULLIF(" + first + ", " + generateComparand(choices, first) + ")"
                                 : first.sql();
                     case 4 -> choices.pickText("GREATEST(", "LEAST(") + first + ", " + second + ")";
+                    case 5 ->
+                        "{IF(@CASE WHEN }" + condition + "{, @ THEN }" + first + "{, @ ELSE }" + second + "{)@ END}";
                     default -> "CASE WHEN " + condition + " THEN " + first + " ELSE " + second + " END";
                 });
     }
@@ -258,7 +260,9 @@ final class ExpressionGenerator {
             case 0 -> new Term(Kind.DOUBLE, createCall("SQRT", argument.sql()), magnitude, true);
             case 1 ->
                 createInexact(
-                        choices.pickText("{LN@ref_LN}(", "{LOG@ref_LN}(", "{@ref_}LOG10(") + argument + ")", 1000);
+                        choices.pickText("{LN@ref_LN}(", "{LOG@ref_LN}(", "{@ref_}LOG10(", "{@ref_}LOG2(", "ASINH(")
+                                + argument + ")",
+                        1000);
             case 2 ->
                 createInexact(
                         "(" + createLiteral(31.4) + " - " + createLiteral(2.5) + " * "

@@ -58,6 +58,11 @@ final class PredicateGenerator {
                     + choices.pickText(" < ", " > ", " <= ", " >= ")
                     + createLiteral(choices.pickFraction() * choices.pickElement(List.of(1, 4, 40, 1000, -1)));
         }
+        if (alternative == 10 && term.kind() == Kind.STRING) {
+            return "{REGEXP_LIKE(@(}" + term + "{, @ SIMILAR TO }"
+                    + choices.pickText("{'^(s|g|star)$'@'s|g|star'}", "{'^[a-z]+$'@'[a-z]+'}", "{'^[^é7]*$'@'[^é7]*'}")
+                    + ")";
+        }
         if (alternative > 10 && term.kind() == Kind.STRING) {
             return term
                     + choices.pickText(" LIKE ", " NOT LIKE ", " ILIKE ")

@@ -23,6 +23,7 @@ public final class ReferenceDatabase implements AutoCloseable {
             List.of("sqrt(x)", "FLOAT8", "sqrt(CASE WHEN x >= 0 THEN x END)"),
             List.of("ln(x)", "FLOAT8", "ln(CASE WHEN x > 0 THEN x END)"),
             List.of("log10(x)", "FLOAT8", "log10(CASE WHEN x > 0 THEN x END)"),
+            List.of("log2(x)", "FLOAT8", "ln(CASE WHEN x > 0 THEN x END) / ln(2::FLOAT8)"),
             List.of("asin(x)", "FLOAT8", "asin(CASE WHEN abs(x) <= 1 THEN x END)"),
             List.of("acos(x)", "FLOAT8", "acos(CASE WHEN abs(x) <= 1 THEN x END)"),
             List.of("power(x, y)", "FLOAT8", "power(CASE WHEN x >= 0 OR y = floor(y) THEN x END, y)"),

@@ -25,7 +25,8 @@ final class RegionGenerator {
                 Math.pow(
                         10,
                         choices.pickChance(70) ? 2.3 - 3.5 * choices.pickFraction() : -6.6 * choices.pickFraction()));
-        return switch (choices.pickIndex(7)) {
+        return switch (choices.pickIndex(8)) {
+            case 7 -> generateSciSqlTest(choices, position, center, Math.min(radius, 170));
             case 0, 1, 2 -> generateWithin(choices, position.toString(), formatPosition(center), createLiteral(radius));
             case 3 ->
                 generateDistance(choices, position, List.of())
@@ -59,6 +60,7 @@ final class RegionGenerator {
                 "1 = CONTAINS(POINT(%s), CIRCLE(%s, %s))",
                 "CONTAINS(POINT('ICRS', %s), CIRCLE('ICRS', %s, %s)) = 1",
                 "INTERSECTS(CIRCLE(POINT(%2$s), %3$s), POINT(%1$s)) = 1",
+                "scisql_angSep(%s, %s) <= %s",
                 "DISTANCE(%s, %s) * 3600 < %s * 3600");
         return createAlternatives(
                 spelling.formatted(first, second, radius), "ref_within(" + first + ", " + second + ", " + radius + ")");
@@ -72,6 +74,33 @@ final class RegionGenerator {
                 .mapToObj(index -> formatPosition(FuzzCatalog.movePosition(
                         center, radius, direction * (index + choices.pickFraction() * 0.4) * 360 / vertexCount)))
                 .toList();
+    }
+
+    /** Returns a circle, or a box that may wrap at ra = 0. A NULL position is outside both. */
+    private static String generateSciSqlTest(Choices choices, Position position, SkyPosition center, double radius) {
+        String arguments = position + ", " + formatPosition(center) + ", " + createLiteral(radius);
+        String call = "scisql_s2PtInCircle(" + arguments + ")";
+        String reference = "ref_within(" + arguments + ")";
+        if (choices.pickChance(50)) {
+            String minimumDec = createLiteral(Math.max(-90, center.dec() - radius));
+            String maximumDec = createLiteral(Math.min(90, center.dec() + radius));
+            call = "scisql_s2PtInBox(%s, %s, %s, %s, %s)"
+                    .formatted(
+                            position,
+                            createLiteral(center.ra() - radius),
+                            minimumDec,
+                            createLiteral(center.ra() + radius),
+                            maximumDec);
+            reference = "%s BETWEEN %s AND %s AND 180 - abs(180 - abs(%s - %s)) <= %s"
+                    .formatted(
+                            position.dec(),
+                            minimumDec,
+                            maximumDec,
+                            position.ra(),
+                            createLiteral(center.ra()),
+                            createLiteral(radius));
+        }
+        return createAlternatives(call + " = 1", "COALESCE(" + reference + ", FALSE)");
     }
 
     private static String generatePolygon(Choices choices, Position position, SkyPosition center, double radius) {

@@ -65,6 +65,11 @@ public final class DoubleKernels {
             case ASIN -> createCall(StrictMath::asin);
             case ACOS -> createCall(StrictMath::acos);
             case ATAN -> createCall(StrictMath::atan);
+            case LOG2 -> createCall(SpecialFunctions::computeLog2);
+            case ASINH -> createCall(SpecialFunctions::computeAsinh);
+            case ERF -> createCall(SpecialFunctions::computeErf);
+            case WRAP_LONGITUDE -> createCall(SpecialFunctions::wrapLongitude);
+            case WIDTH_BUCKET -> new Operation(new WidthBucketKernel(), DataType.BIGINT, 4 * SCALAR_NANOS);
             case ATAN2 -> createBinary(2 * SCALAR_NANOS, Arctangent::computeAngles);
             case MOD -> createBinary(2 * SCALAR_NANOS, DoubleKernels::computeRemainders);
             case POWER -> new Operation(Power::computeVectors, DataType.DOUBLE, 4 * SCALAR_NANOS);

@@ -1,18 +1,17 @@
-package org.skyshard.planner.binding;
+package org.skyshard.planner.function;
 
+import static org.skyshard.planner.function.DomainChecks.restrictDomain;
 import static org.skyshard.planner.scalar.Scalars.apply;
 import static org.skyshard.planner.scalar.Scalars.createPredicate;
 
 import java.util.List;
 import org.skyshard.plan.Function;
-import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
-import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.typing.Coercions;
 
 /** Converts between fluxes and magnitudes. As in sciSQL, its functions give NULL if an argument or the result is infinite. */
-final class PhotometryFunctions {
+public final class PhotometryFunctions {
     /** The AB magnitude of one nanojansky. */
     private static final Constant NANOJANSKY_ZERO_POINT = Constant.of(31.4);
 
@@ -21,7 +20,7 @@ final class PhotometryFunctions {
 
     private PhotometryFunctions() {}
 
-    static Scalar bindMagnitude(String name, List<Scalar> arguments) {
+    public static Scalar bindMagnitude(String name, List<Scalar> arguments) {
         Scalar logarithm = apply(Function.LOG10, Coercions.toDouble(name, arguments.getFirst()));
         return apply(
                 Function.SUBTRACT,
@@ -29,24 +28,24 @@ final class PhotometryFunctions {
                 apply(Function.MULTIPLY, logarithm, Constant.of(2.5)));
     }
 
-    static Scalar bindFlux(String name, List<Scalar> arguments) {
+    public static Scalar bindFlux(String name, List<Scalar> arguments) {
         Scalar difference =
                 apply(Function.SUBTRACT, getZeroPoint(name, arguments), Coercions.toDouble(name, arguments.getFirst()));
         return apply(Function.POWER, Constant.of(10.0), apply(Function.DIVIDE, difference, Constant.of(2.5)));
     }
 
-    static Scalar bindSciSqlMagnitude(String name, List<Scalar> arguments) {
+    public static Scalar bindSciSqlMagnitude(String name, List<Scalar> arguments) {
         return restrictDomain(
                 bindMagnitude(name, arguments), isBelowInfinity(Coercions.toDouble(name, arguments.getFirst())));
     }
 
-    static Scalar bindSciSqlFlux(String name, List<Scalar> arguments) {
+    public static Scalar bindSciSqlFlux(String name, List<Scalar> arguments) {
         Scalar flux = bindFlux(name, arguments);
         return restrictDomain(
                 flux, isBelowInfinity(Coercions.toDouble(name, arguments.getFirst())), isBelowInfinity(flux));
     }
 
-    static Scalar bindSciSqlMagnitudeError(String name, List<Scalar> arguments) {
+    public static Scalar bindSciSqlMagnitudeError(String name, List<Scalar> arguments) {
         Scalar flux = Coercions.toDouble(name, arguments.get(0));
         Scalar fluxError = Coercions.toDouble(name, arguments.get(1));
         Scalar magnitudeError =
@@ -57,11 +56,6 @@ final class PhotometryFunctions {
                 isBelowInfinity(flux),
                 createPredicate(Function.GREATER_OR_EQUAL, fluxError, ZERO),
                 isBelowInfinity(magnitudeError));
-    }
-
-    /** Returns {@code value} where all {@code conditions} hold, and NULL elsewhere. */
-    private static Scalar restrictDomain(Scalar value, Scalar... conditions) {
-        return Scalars.createCase(Scalars.conjoin(conditions), value, Constant.createNull(ValueType.DOUBLE));
     }
 
     private static Scalar isBelowInfinity(Scalar value) {
