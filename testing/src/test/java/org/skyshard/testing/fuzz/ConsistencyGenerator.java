@@ -39,7 +39,8 @@ final class ConsistencyGenerator {
     static GeneratedQuery generate(FuzzCatalog catalog, Choices choices) {
         QueryGenerator generator = new QueryGenerator(catalog, false);
         ConsistencyGenerator shapes = new ConsistencyGenerator(generator);
-        String sql = generator.subqueries.runWithoutSubqueries(() -> switch (choices.pickIndex(8)) {
+        String sql = generator.subqueries.runWithoutSubqueries(() -> switch (choices.pickIndex(9)) {
+            case 8 -> shapes.generateDependentColumn(choices.fork());
             case 0, 1, 2 -> shapes.generateComparison(choices.fork(), null);
             case 3, 4 -> shapes.generateCorrelatedComparison(choices.fork());
             case 5, 6 -> shapes.generateLateralChain(choices.fork());
@@ -119,6 +120,26 @@ final class ConsistencyGenerator {
             scope = scope.combine(new Scope(List.of(column), List.of(), 1, true), scope.rowCount());
         }
         return "SELECT COUNT(*) FROM " + outer.sql() + joins + " WHERE " + differences;
+    }
+
+    /** Omitting a key that the grouped ID determines changes no group, and neither does moving an inner join's condition to WHERE. */
+    private String generateDependentColumn(Choices choices) {
+        boolean isReplicated = choices.pickChance(50);
+        String id = isReplicated ? "visit_id" : "object_id";
+        String column = "p."
+                + (isReplicated
+                        ? choices.pickText("band", "color", "is_primary", "created")
+                        : choices.pickText("name", "flux", "is_primary", "created", "tract"));
+        String joinType = choices.pickText("INNER", "LEFT", "RIGHT", "FULL");
+        String select = "SELECT p.%s, %s, COUNT(d.flux) AS n FROM %s AS p %s JOIN detection AS d"
+                .formatted(id, column, isReplicated ? "visit" : "object", joinType);
+        String grouping = " d.%1$s = p.%1$s GROUP BY p.%1$s".formatted(id)
+                + choices.pickText("", ", d.band", ", ROLLUP (d.band, d.detector)");
+        List<String> queries = List.of(
+                select + (joinType.equals("INNER") ? " WHERE" : " ON") + grouping,
+                select + " ON" + grouping + ", " + column);
+        return "SELECT COUNT(*) FROM ("
+                + String.join(" EXCEPT ALL ", choices.pickChance(50) ? queries : queries.reversed()) + ") AS d";
     }
 
     /** A key that is written twice labels each group once, and with a seed like the same key by its position. */
