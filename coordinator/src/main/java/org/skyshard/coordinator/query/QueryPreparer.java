@@ -17,6 +17,7 @@ import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.exchange.task.StartLimiter;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Stage;
 import org.skyshard.planner.Planner;
@@ -38,6 +39,10 @@ public final class QueryPreparer {
 
     private final PlanningThreads planningThreads;
     private final PlanningThreads mediumTextThreads;
+
+    /** The jobs of a shared pass end together, and planning their successors must leave most carriers to lookups. */
+    private final StartLimiter jobPlanning;
+
     private final Membership membership;
     private final ReleaseCatalog catalog;
     private final Planner planner;
@@ -54,6 +59,7 @@ public final class QueryPreparer {
                 2,
                 Math.max(2, configuration.coreCount() / 2)));
         mediumTextThreads = new PlanningThreads(Math.max(4, configuration.coreCount() / 2));
+        jobPlanning = new StartLimiter(Math.max(1, configuration.coreCount() / 8));
         tapSchema = new TapSchemaCache(catalog);
         planner = new Planner(
                 PlannerOptions.scaleTo(configuration.settings().getValue(NodeSettings.PLANNER_EXCHANGE_BYTES)));
@@ -81,9 +87,14 @@ public final class QueryPreparer {
             QueryRegistry.Registration registration)
             throws InterruptedException {
         if (request.sql().length() <= MAXIMUM_SHORT_TEXT_LENGTH) {
+            if (!registration.isJob()) {
+                return planQuery(request, queryId, earlierVersions, planCache::planQuery);
+            }
             // Every attempt of a job needs the same plan, whatever its coordinator has cached.
-            return planQuery(
-                    request, queryId, earlierVersions, registration.isJob() ? planner::plan : planCache::planQuery);
+            PreparedQuery[] query = new PreparedQuery[1];
+            jobPlanning.runWork(
+                    request.user(), () -> query[0] = planQuery(request, queryId, earlierVersions, planner::plan));
+            return query[0];
         }
         PlanningThreads threads =
                 request.sql().length() <= MAXIMUM_MEDIUM_TEXT_LENGTH ? mediumTextThreads : planningThreads;

@@ -8,16 +8,16 @@ import java.util.concurrent.TimeUnit;
 import org.skyshard.exchange.AdmissionQueue;
 
 /**
- * Limits the scan tasks or merges that start at once. A thread of low priority can hold a lock that lookups need, such as the
+ * Limits the jobs, scan tasks or merges that start at once. A thread of low priority can hold a lock that lookups need, such as the
  * JVM's own for allocation, and releases it only after every other runnable thread of that priority has had a time slice. Thread-safe.
  */
-final class StartLimiter {
+public final class StartLimiter {
     /** A start that takes longer is waiting for its input or for a permit, or is costly, and must not delay the others. */
     private static final long SLOT_MILLIS = 250;
 
     private final AdmissionQueue slots;
 
-    StartLimiter(int coreCount) {
+    public StartLimiter(int coreCount) {
         this.slots = new AdmissionQueue(() -> coreCount + 1, Integer.MAX_VALUE);
     }
 
@@ -26,7 +26,7 @@ final class StartLimiter {
     }
 
     /** Waits for a slot, and runs {@code work} on the calling thread. */
-    void runWork(String user, Runnable work) {
+    public void runWork(String user, Runnable work) {
         CompletableFuture<AdmissionQueue.Ticket> admission = new CompletableFuture<>();
         slots.enqueue(user, admission::complete);
         runWithTicket(admission.join(), work);
