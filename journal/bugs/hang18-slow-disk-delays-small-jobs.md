@@ -12,5 +12,7 @@ since a job completes only with all its replicas. Nothing is hedged before one w
 
 The overtaken worker may have the file after all. Deleting it at once could remove a replica that a repair had just adopted, and would leave the job's
 directories. The worker is instead recorded as a former holder of the job, whose surplus files and deletion were already handled.
+For a result part this happens in the completing commit: an independent model-run test stopped the coordinator before a later commit, and the replica outlived its job.
+Other files are still recorded 2 to 4 s later.
 
 **Test.** `HedgedWritesTest`. With the frozen file system, the slowest of 69 jobs took 0.7 s (one run).

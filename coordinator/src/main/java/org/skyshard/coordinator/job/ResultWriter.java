@@ -79,6 +79,7 @@ final class ResultWriter implements AutoCloseable {
     private final Set<String> formerHolderIds = new ConcurrentSkipListSet<>();
     private Subscription pendingWrite = () -> {};
 
+    private Subscription surplusListener = () -> {};
     private final Stopwatch writeTime = Stopwatch.createUnstarted();
     private volatile boolean closed;
 
@@ -253,6 +254,7 @@ final class ResultWriter implements AutoCloseable {
     private CompletableFuture<StoredPart> startPart(Executor executor, Function<String, StoredPart> writing) {
         if (!writeTime.isRunning()) {
             writeTime.start();
+            surplusListener = files.getReplicatedFiles().addSurplusListener(this::recordOvertakenWrite);
         }
         String name = JobFiles.createName(key.getId(), DIRECTORY_PREFIX + key.getEpoch());
         CompletableFuture<StoredPart> part = CompletableFuture.supplyAsync(
@@ -265,6 +267,13 @@ final class ResultWriter implements AutoCloseable {
                 executor);
         unlistedPartsByName.put(name, part);
         return part;
+    }
+
+    /** The commit that completes the job then names the worker, even if this coordinator stops right afterwards. */
+    private void recordOvertakenWrite(String fileName, String workerId) {
+        if (fileName.startsWith(JobFiles.getDirectory(key.getId()) + "/")) {
+            formerHolderIds.add(workerId);
+        }
     }
 
     private StoredPart replicatePartial(Partial partial, NodeInfo holder, String name) {
@@ -303,6 +312,7 @@ final class ResultWriter implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        surplusListener.close();
         pendingWrite.close();
         threads.shutdown();
         for (CompletableFuture<StoredPart> part : unlistedPartsByName.values()) {
