@@ -16,3 +16,24 @@ of which woke a thread. At 300 workers, throughput was 74% of linear.
 - **Flow control.** The receiver only enqueues. The sender keeps its own queues while the transport is not ready, and small events overtake large ones.
 
 Rejected without building: a heartbeat with the worker's progress counters, for which the coordinator would have to know which tasks have joined a convoy.
+
+## Measurements
+`MetadataLoad` with 450 simulated workers, one coordinator, 80 scans of 9,000 chunks and a pass of 20 s, in three alternating runs on a shared machine at load 25 to 40.
+
+| cores of the coordinator | a call for each task (5f0a9cdf) | streams and the changes below |
+| --- | --- | --- |
+| whole pass | 2.43, 2.02, 2.31 | 1.44, 1.47, 1.55 |
+| an interval of 10 s within it | 1.81, 1.61, 1.59 | 0.94, 0.98, 1.02 |
+
+The later build also has the first changes to lookups, of which these runs had only 20 a second. With 200 scans of 27,000 chunks, streams by themselves took 1.84 cores,
+and all scans were right, also across a restart of all workers. With a call for each task all 200 failed, but the machine's load had doubled, so those single runs do not compare.
+
+A profile with streams alone showed three more costs. Their removal was not timed separately.
+
+| share of the coordinator's samples | cause | change |
+| --- | --- | --- |
+| 11%, and much of the 23% in Netty | Every job of over a second asked every worker for surplus result parts. | A job whose parts were all written quickly, in its first execution, says so in its record. |
+| 9% | Every scan stored the same backlog of each worker. | It is stored only if it differs. |
+| part of the 17% in the thread scheduler | Each event woke its scan's driver. | From 16 tasks on, the driver waits 100 us for each, and then handles all events. |
+
+The cost still grows with scans times workers: each task is started, checked four times a second, and returns at least one partial.
