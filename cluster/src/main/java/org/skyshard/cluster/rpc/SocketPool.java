@@ -109,7 +109,7 @@ public final class SocketPool implements ClientInterceptor {
             connections.add(connection);
             Thread.ofPlatform().daemon().name("rpc-socket-reader").start(connection::readFrames);
             return true;
-        } catch (IOException _) {
+        } catch (IOException | RuntimeException _) {
             FrameSocket.closeSocket(transport);
             SOCKET_PERMITS.release();
             return false;
