@@ -3,11 +3,13 @@ package org.skyshard.executor;
 import java.util.List;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.expression.ExpressionEvaluator;
 import org.skyshard.executor.expression.Literals;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.plan.Call;
 import org.skyshard.plan.Expression;
+import org.skyshard.plan.PlanTypes;
 
 /** Evaluates constant subexpressions with the executor's own kernels, so that folding never changes a value. */
 public final class ConstantFolder {
@@ -23,9 +25,10 @@ public final class ConstantFolder {
         }
         if (isConstant(expression)) {
             try {
-                Object value = new ExpressionEvaluator(expression)
-                        .evaluate(new PlainRowBatch(new Batch(1, List.of())))
-                        .getObject(0);
+                Object value = Vectors.getValue(
+                        new ExpressionEvaluator(expression).evaluate(new PlainRowBatch(new Batch(1, List.of()))),
+                        PlanTypes.toDataType(expression.getType()),
+                        0);
                 return expression.toBuilder()
                         .setLiteral(Literals.toLiteral(value))
                         .build();

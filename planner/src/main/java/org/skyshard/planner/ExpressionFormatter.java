@@ -26,6 +26,7 @@ final class ExpressionFormatter {
             case LONG_VALUE -> Long.toString(literal.getLongValue());
             case DOUBLE_VALUE -> Double.toString(literal.getDoubleValue());
             case STRING_VALUE -> "'" + literal.getStringValue().replace("'", "''") + "'";
+            case ARRAY_VALUE -> "ARRAY[...]";
             case VALUE_NOT_SET -> "NULL";
         };
     }

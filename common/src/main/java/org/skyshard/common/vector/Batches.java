@@ -74,6 +74,28 @@ public final class Batches {
         return bytes;
     }
 
+    /** Returns how many of the rows {@code [firstRow, firstRow + count)} it takes for their arrays to reach {@code byteLimit}, or {@code count}. */
+    public static int limitRowCount(Batch batch, List<DataType> types, int firstRow, int count, long byteLimit) {
+        List<BytesColumn> arrays = new ArrayList<>();
+        for (int column = 0; column < types.size(); column++) {
+            if (types.get(column).isArray()) {
+                arrays.add((BytesColumn) batch.getColumn(column));
+            }
+        }
+        long byteCount = 0;
+        for (int index = 0; index < count && !arrays.isEmpty(); index++) {
+            for (BytesColumn column : arrays) {
+                int code = column.codes()[firstRow + index];
+                byteCount +=
+                        code == BytesColumn.NULL_CODE ? 0 : column.dictionary().getLength(code);
+            }
+            if (byteCount >= byteLimit) {
+                return index + 1;
+            }
+        }
+        return count;
+    }
+
     private static Batch transform(Batch source, int rowCount, UnaryOperator<ColumnVector> function) {
         ColumnVector[] columns = new ColumnVector[source.columns().size()];
         Arrays.setAll(columns, index -> function.apply(source.getColumn(index)));

@@ -1,8 +1,10 @@
 package org.skyshard.common.vector;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** VARCHAR (UTF-8, whose unsigned byte order is code point order) and BINARY values, as dictionary codes. */
+/** VARCHAR (UTF-8, whose unsigned byte order is code point order), BINARY and array values, as dictionary codes. */
 public record BytesColumn(int[] codes, BytesDictionary dictionary) implements ColumnVector {
     public static final int NULL_CODE = -1;
 
@@ -14,5 +16,12 @@ public record BytesColumn(int[] codes, BytesDictionary dictionary) implements Co
     @Override
     public @Nullable Object getObject(int row) {
         return isNull(row) ? null : dictionary.getString(codes[row]);
+    }
+
+    public @Nullable ByteBuffer copyBytes(int row) {
+        int[] offsets = dictionary.offsets();
+        return isNull(row)
+                ? null
+                : ByteBuffer.wrap(Arrays.copyOfRange(dictionary.data(), offsets[codes[row]], offsets[codes[row] + 1]));
     }
 }

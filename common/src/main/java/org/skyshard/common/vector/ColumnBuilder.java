@@ -1,6 +1,7 @@
 package org.skyshard.common.vector;
 
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
@@ -25,8 +26,8 @@ public abstract sealed class ColumnBuilder permits BitmapColumnBuilder, Floating
             case DOUBLE -> new FloatingColumnBuilder(Double.BYTES);
             case DECIMAL -> new DecimalColumnBuilder();
             case VARCHAR -> new BytesColumnBuilder(true);
-            // Serialized aggregate states hardly ever repeat.
-            case BINARY -> new BytesColumnBuilder(false);
+            // Arrays and serialized aggregate states hardly ever repeat.
+            default -> new BytesColumnBuilder(false);
         };
     }
 
@@ -72,18 +73,20 @@ public abstract sealed class ColumnBuilder permits BitmapColumnBuilder, Floating
         throw rejectValue("decimal");
     }
 
-    /** For VARCHAR (UTF-8) and BINARY. */
+    /** For VARCHAR (UTF-8), BINARY and arrays. */
     public void appendBytes(byte[] data, int offset, int length) {
         throw rejectValue("bytes");
     }
 
-    /** Appends null, a Boolean, Number, String or byte array. Not for inner loops. */
+    /** Appends null, a Boolean, Number, String, byte array or ByteBuffer. Not for inner loops. */
     public final void appendObject(@Nullable Object value) {
         switch (value) {
             case null -> appendNull();
             case Boolean flag -> appendBoolean(flag);
             case String text -> appendObject(text.getBytes(StandardCharsets.UTF_8));
             case byte[] bytes -> appendBytes(bytes, 0, bytes.length);
+            case ByteBuffer bytes ->
+                appendBytes(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
             case BigInteger integer -> appendDecimal(integer.shiftRight(64).longValueExact(), integer.longValue());
             case Number number when this instanceof FloatingColumnBuilder -> appendDouble(number.doubleValue());
             case Long _, Integer _, Short _, Byte _ -> appendLong(((Number) value).longValue());

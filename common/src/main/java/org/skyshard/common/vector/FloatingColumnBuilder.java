@@ -60,6 +60,22 @@ final class FloatingColumnBuilder extends ColumnBuilder {
         }
     }
 
+    void appendLittleEndian(byte[] data, int offset, int count) {
+        reserve(count);
+        if (valueBytes == Float.BYTES) {
+            for (int index = 0; index < count; index++) {
+                floats[rowCount + index] =
+                        Float.intBitsToFloat((int) ArrayView.INTS.get(data, offset + index * Float.BYTES));
+            }
+        } else {
+            for (int index = 0; index < count; index++) {
+                doubles[rowCount + index] =
+                        Double.longBitsToDouble((long) ArrayView.LONGS.get(data, offset + index * Double.BYTES));
+            }
+        }
+        rowCount += count;
+    }
+
     @Override
     public ColumnVector getVector() {
         return valueBytes == Float.BYTES ? new FloatColumn(floats) : new DoubleColumn(doubles);

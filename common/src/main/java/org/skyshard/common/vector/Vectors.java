@@ -2,6 +2,7 @@ package org.skyshard.common.vector;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
 
 /** Copies of column vectors. */
 public final class Vectors {
@@ -101,6 +102,11 @@ public final class Vectors {
                         + 4L * dictionary.size()
                         + (dictionary.size() == 0 ? 0 : dictionary.offsets()[dictionary.size()]);
         };
+    }
+
+    /** As {@link ColumnVector#getObject}, with a ByteBuffer for an array, so that {@link ColumnBuilder#appendObject} restores any value. */
+    public static @Nullable Object getValue(ColumnVector vector, DataType type, int row) {
+        return type.isArray() ? ((BytesColumn) vector).copyBytes(row) : vector.getObject(row);
     }
 
     public static boolean hasMissingRow(int[] rows, int offset, int count) {

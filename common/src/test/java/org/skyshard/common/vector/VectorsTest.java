@@ -103,7 +103,7 @@ class VectorsTest {
             case REAL -> random.nextFloat();
             case DOUBLE -> random.nextGaussian();
             case DECIMAL -> new BigInteger(120, random).subtract(BigInteger.TWO.pow(119));
-            case VARCHAR, BINARY -> ("é" + random.nextInt(cardinality)).repeat(random.nextInt(3) * 9);
+            default -> ("é" + random.nextInt(cardinality)).repeat(random.nextInt(3) * 9);
         };
     }
 }

@@ -232,9 +232,9 @@ final class InputPlan {
         return switch (type) {
             case BOOLEAN -> 1;
             case SMALLINT -> 2;
-            case INTEGER, REAL, VARCHAR, BINARY -> 4;
             case BIGINT, DOUBLE, TIMESTAMP -> 8;
             case DECIMAL -> 16;
+            default -> 4;
         };
     }
 }

@@ -21,6 +21,7 @@ public record VoTableType(
             case VARCHAR -> new VoTableType("unicodeChar", "*", null);
             case BINARY -> new VoTableType("char", "*", null);
             case TIMESTAMP -> new VoTableType("char", "*", "timestamp");
+            default -> new VoTableType(fromDataType(type.getElementType()).datatype, "*", null);
         };
     }
 

@@ -96,7 +96,7 @@ public final class RowConstraints {
         return switch (id.getValueCase()) {
             case LONG_VALUE -> IdKeys.getKey(id.getLongValue());
             case STRING_VALUE -> IdKeys.getKey(id.getStringValue());
-            case BOOLEAN_VALUE, DOUBLE_VALUE, VALUE_NOT_SET ->
+            case BOOLEAN_VALUE, DOUBLE_VALUE, ARRAY_VALUE, VALUE_NOT_SET ->
                 throw new IllegalArgumentException("an ID cannot be a " + id.getValueCase());
         };
     }

@@ -38,11 +38,11 @@ final class BufferedColumn {
         int length = capacity + ArrayLease.PADDING;
         values = switch (source.type) {
             case BOOLEAN -> new BooleanColumn(Bitmaps.allocate(length), null);
-            case SMALLINT, INTEGER, VARCHAR, BINARY -> new IntColumn(new int[length], null);
             case BIGINT, TIMESTAMP -> new LongColumn(new long[length], null);
             case REAL -> new FloatColumn(new float[length]);
             case DOUBLE -> new DoubleColumn(new double[length]);
             case DECIMAL -> new DecimalColumn(new long[length], new long[length], null);
+            default -> new IntColumn(new int[length], null);
         };
     }
 

@@ -1,18 +1,20 @@
 package org.skyshard.executor.expression;
 
+import com.google.protobuf.ByteString;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
-import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.plan.Literal;
 
-/** Converts between the plan's literals and the values of {@link ColumnVector#getObject}. */
+/** Converts between the plan's literals and the values of {@code Vectors.getValue}. */
 public final class Literals {
     private Literals() {}
 
     public static @Nullable Object toObject(Literal literal, DataType type) {
         return switch (literal.getValueCase()) {
             case VALUE_NOT_SET -> null;
+            case ARRAY_VALUE -> ByteBuffer.wrap(literal.getArrayValue().toByteArray());
             case BOOLEAN_VALUE -> literal.getBooleanValue();
             case DOUBLE_VALUE -> convertNumber(literal.getDoubleValue(), type);
             case LONG_VALUE -> convertNumber(literal.getLongValue(), type);
@@ -25,6 +27,7 @@ public final class Literals {
         Literal.Builder literal = Literal.newBuilder();
         switch (value) {
             case null -> {}
+            case ByteBuffer array -> literal.setArrayValue(ByteString.copyFrom(array.duplicate()));
             case Boolean truth -> literal.setBooleanValue(truth);
             case Float _, Double _ -> literal.setDoubleValue(((Number) value).doubleValue());
             case Integer _, Long _ -> literal.setLongValue(((Number) value).longValue());

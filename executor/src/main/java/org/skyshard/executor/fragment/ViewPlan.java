@@ -14,6 +14,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.api.FragmentContext;
 import org.skyshard.executor.expression.PrecomputedColumns;
 import org.skyshard.executor.expression.RowView;
@@ -106,7 +107,11 @@ final class ViewPlan {
         }
         Batch single = join.getLeftKeysCount() == 0 ? reader.readRows(node.getInputs(1), 1, Long.MAX_VALUE) : null;
         if (single != null && single.rowCount() == 1) {
-            joins.put(node, new ViewJoin.SingleRow(Batches.toRows(single).getFirst()));
+            List<@Nullable Object> values = new ArrayList<>();
+            for (DataType type : PlanTypes.getOutputTypes(node.getInputs(1))) {
+                values.add(Vectors.getValue(single.getColumn(values.size()), type, 0));
+            }
+            joins.put(node, new ViewJoin.SingleRow(values));
         }
         for (int key = 0; key < join.getLeftKeysCount() && !joins.containsKey(node); key++) {
             ViewJoin view =

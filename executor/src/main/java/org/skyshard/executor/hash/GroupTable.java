@@ -155,7 +155,7 @@ public final class GroupTable {
 
     private KeyEncoder createEmptyEncoder() {
         for (int key = 0; key < interners.length; key++) {
-            if (keyTypes.get(key) == DataType.VARCHAR || keyTypes.get(key) == DataType.BINARY) {
+            if (keyTypes.get(key).isBytes()) {
                 interners[key] = new BytesInterner();
             }
         }

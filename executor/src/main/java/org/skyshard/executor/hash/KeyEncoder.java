@@ -97,7 +97,6 @@ final class KeyEncoder {
                         gatherWords(groupWords[word + 1], groupIds, count),
                         decodeNullFlags(key, groupWords, groupIds, count));
             case SMALLINT, INTEGER -> new IntColumn(narrowWords(values), findNullIntegers(values));
-            case VARCHAR, BINARY -> new BytesColumn(narrowWords(values), interners[key].getDictionary());
             case BOOLEAN -> {
                 long[] bits = Bitmaps.allocate(count);
                 for (int i = 0; i < count; i++) {
@@ -105,6 +104,7 @@ final class KeyEncoder {
                 }
                 yield new BooleanColumn(bits, findNullIntegers(values));
             }
+            default -> new BytesColumn(narrowWords(values), interners[key].getDictionary());
             case REAL -> {
                 float[] floats = new float[count];
                 for (int i = 0; i < count; i++) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.aggregate.range.Ranges;
@@ -49,7 +50,7 @@ final class SpilledValues implements SpilledCall {
         for (int row : rows) {
             int position = candidates.findPosition(indexes[row]);
             int source = blocks.findBlock(position);
-            values[row] = getArgument(source, 0).getObject(position - blocks.getStart(source));
+            values[row] = copyValue(getArgument(source, 0), position - blocks.getStart(source));
         }
         Arrays.stream(values).forEach(results::appendObject);
     }
@@ -70,7 +71,7 @@ final class SpilledValues implements SpilledCall {
             return (int) index;
         }
         if (shift == 0 || call.getArgumentColumnsCount() > 1) {
-            values[row] = getArgument(block, shift == 0 ? 0 : 1).getObject(row);
+            values[row] = copyValue(getArgument(block, shift == 0 ? 0 : 1), row);
         }
         return NO_ROW;
     }
@@ -87,6 +88,10 @@ final class SpilledValues implements SpilledCall {
             remaining -= Math.max(0, end - start);
         }
         return NO_ROW;
+    }
+
+    private static @Nullable Object copyValue(ColumnVector vector, int row) {
+        return vector instanceof BytesColumn bytes ? bytes.copyBytes(row) : vector.getObject(row);
     }
 
     private ColumnVector getArgument(int block, int index) {

@@ -157,6 +157,7 @@ public final class TestRows {
             case VARCHAR, BINARY ->
                 extreme < 4 ? List.of("", "\0", "\uFFFD", "\uD83D\uDE00").get(extreme) : "prefix" + number;
             case DECIMAL -> BigInteger.valueOf(number).shiftLeft(extreme * 4);
+            default -> throw new IllegalArgumentException("unsupported type " + type);
         };
     }
 }

@@ -53,7 +53,7 @@ public final class ManifestParser {
     private static final List<String> COLUMN_KEYS = List.of("name", "type", "unit", "ucd", "description", "frame");
     private static final List<TableKind> KINDS = List.of(TableKind.PARTITIONED, TableKind.CHILD, TableKind.REPLICATED);
     private static final List<DataType> TYPES = Arrays.stream(DataType.values())
-            .filter(type -> type != DataType.BINARY)
+            .filter(type -> type != DataType.BINARY && !type.isArray())
             .toList();
     private static final double DEFAULT_OVERLAP_ARCSEC = 60;
     private static final int MAXIMUM_OVERLAP_ARCSEC = 36_000;

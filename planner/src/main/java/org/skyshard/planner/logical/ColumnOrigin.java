@@ -8,6 +8,7 @@ import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.Vectors;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Column;
@@ -66,7 +67,7 @@ public record ColumnOrigin(Relation.Scan scan, int index) {
             ColumnVector vector = batch.getColumn(index);
             for (int row = 0; row < batch.rowCount(); row++) {
                 values.add(
-                        switch (vector.getObject(row)) {
+                        switch (Vectors.getValue(vector, PlanTypes.toDataType(type), row)) {
                             case null -> Constant.createNull(type);
                             case Integer value -> new Constant(type, value.longValue());
                             case Float value -> new Constant(type, value.doubleValue());

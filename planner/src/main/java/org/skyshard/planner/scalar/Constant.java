@@ -4,7 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.ValueType;
 
-/** A literal: a Boolean, a Long (integers and TIMESTAMP), a Double, a BigInteger (DECIMAL), a String, or null. */
+/** A literal: a Boolean, a Long (integers and TIMESTAMP), a Double, a BigInteger (DECIMAL), a String, a ByteBuffer (arrays), or null. */
 public record Constant(ValueType type, @Nullable Object value) implements Scalar {
     public static final Constant TRUE = new Constant(ValueType.BOOLEAN, true);
     public static final Constant FALSE = new Constant(ValueType.BOOLEAN, false);

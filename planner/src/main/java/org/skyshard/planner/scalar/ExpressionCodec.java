@@ -1,6 +1,8 @@
 package org.skyshard.planner.scalar;
 
+import com.google.protobuf.ByteString;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Literal;
@@ -44,6 +46,7 @@ public final class ExpressionCodec {
         Literal.Builder literal = Literal.newBuilder();
         switch (constant.value()) {
             case null -> {}
+            case ByteBuffer array -> literal.setArrayValue(ByteString.copyFrom(array.duplicate()));
             case Boolean value -> literal.setBooleanValue(value);
             case Long value -> literal.setLongValue(value);
             case Double value -> literal.setDoubleValue(value);
@@ -55,6 +58,8 @@ public final class ExpressionCodec {
     public static Constant decodeLiteral(Literal literal, ValueType type) {
         return switch (literal.getValueCase()) {
             case VALUE_NOT_SET -> Constant.createNull(type);
+            case ARRAY_VALUE ->
+                new Constant(type, ByteBuffer.wrap(literal.getArrayValue().toByteArray()));
             case BOOLEAN_VALUE -> Constant.of(literal.getBooleanValue());
             case LONG_VALUE -> new Constant(type, literal.getLongValue());
             case DOUBLE_VALUE -> new Constant(type, literal.getDoubleValue());

@@ -1,6 +1,7 @@
 package org.skyshard.planner.scalar;
 
 import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.ValueType;
 
 /** The rules for implicit conversions. */
@@ -31,7 +32,7 @@ public final class Types {
     }
 
     public static String getName(ValueType type) {
-        return type == NULL ? "NULL" : type.name();
+        return type == NULL ? "NULL" : PlanTypes.toDataType(type).toString();
     }
 
     /** Returns the type to which both convert implicitly, or null if there is none. */
@@ -69,6 +70,7 @@ public final class Types {
             case BIGINT, DOUBLE, TIMESTAMP -> 8;
             case DECIMAL, VARCHAR -> 16;
             case BINARY -> 40;
+            default -> 400;
         };
     }
 }

@@ -55,20 +55,22 @@ final class ColumnChunkWriter {
     /** Field 32767 of type binary, which Parquet reserves for extensions and other readers skip. */
     private static final byte[] EXTENSION_FIELD = {8, (byte) 0xFE, (byte) 0xFF, 3};
 
-    /** A column chunk that has been written. */
+    /** A column chunk that has been written. Each page but the last has {@code pageRowCount} rows. */
     record WrittenChunk(
+            int rowCount,
+            int pageRowCount,
             ColumnChunk metadata,
             @Nullable ColumnIndex columnIndex,
             OffsetIndex offsetIndex,
             PageEntry dictionary,
             List<PageEntry> pages) {
         WrittenChunk dropIndexes() {
-            return new WrittenChunk(metadata, null, new OffsetIndex(), dictionary, pages);
+            return new WrittenChunk(rowCount, pageRowCount, metadata, null, new OffsetIndex(), dictionary, pages);
         }
     }
 
     private final CountingOutputStream output;
-    private final int pageRowCount;
+    private int pageRowCount;
     private final ByteSink body = new ByteSink();
     private final ByteSink header = new ByteSink();
     private final WordDictionary dictionary = new WordDictionary();
@@ -83,6 +85,15 @@ final class ColumnChunkWriter {
     ColumnChunkWriter(CountingOutputStream output, int pageRowCount) {
         this.output = output;
         this.pageRowCount = pageRowCount;
+    }
+
+    /** Sets the page size of the following chunks: a multiple of 64, and at most the initial size. */
+    void setPageRowCount(int rowCount) {
+        pageRowCount = rowCount;
+    }
+
+    int getPageRowCount() {
+        return pageRowCount;
     }
 
     /** Compresses the floating-point column chunks that get no dictionary. */
@@ -109,7 +120,9 @@ final class ColumnChunkWriter {
         values.extractWords(rowCount, words, validity);
         int valueCount = countValues(0, rowCount);
         long chunkOffset = output.getCount();
-        boolean coded = !(vector instanceof BooleanColumn || vector instanceof DecimalColumn)
+        ArrayPageEncoder arrays = column.type().isArray() ? new ArrayPageEncoder(column.type()) : null;
+        boolean coded = arrays == null
+                && !(vector instanceof BooleanColumn || vector instanceof DecimalColumn)
                 && dictionary.tryBuild(words, valueCount);
         SharedCodes sharing = coded && valueCount == rowCount && !(vector instanceof BytesColumn) ? sharedCodes : null;
         SharedCodes.Source codeSource = sharing == null ? null : sharing.adoptCodes(dictionary, words);
@@ -123,6 +136,7 @@ final class ColumnChunkWriter {
         SplitPageEncoder encoder =
                 isFloatingPoint && !coded && valueCount >= MIN_SPLIT_VALUE_COUNT ? splitEncoder : null;
         savedBytes = 0;
+        long totalLevelCount = 0;
         List<PageEntry> pages = new ArrayList<>();
         List<PageLocation> locations = new ArrayList<>();
         List<@Nullable WordRange> ranges = new ArrayList<>();
@@ -130,13 +144,20 @@ final class ColumnChunkWriter {
         for (int firstRow = 0, from = 0; firstRow < rowCount; firstRow += pageRowCount) {
             int pageRows = Math.min(pageRowCount, rowCount - firstRow);
             int to = from + countValues(firstRow, firstRow + pageRows);
-            WordRange range = from == to ? null : values.findRange(words, from, to);
+            WordRange range = from == to || arrays != null ? null : values.findRange(words, from, to);
             body.reset();
-            DefinitionLevels.encode(validity, firstRow, pageRows, to - from, body);
-            Encoding encoding = encoder != null ? Encoding.BYTE_STREAM_SPLIT : encodeValues(values, coded, from, to);
+            int levelCount = pageRows;
+            Encoding encoding = Encoding.PLAIN;
+            if (arrays != null) {
+                levelCount = arrays.encodePage(vector, firstRow, firstRow + pageRows, body);
+            } else {
+                DefinitionLevels.encode(validity, firstRow, pageRows, to - from, body);
+                encoding = encoder != null ? Encoding.BYTE_STREAM_SPLIT : encodeValues(values, coded, from, to);
+            }
+            totalLevelCount += levelCount;
             long pageOffset = output.getCount();
             PageHeader pageHeader = new PageHeader(PageType.DATA_PAGE, body.size(), body.size())
-                    .setData_page_header(new DataPageHeader(pageRows, encoding, Encoding.RLE, Encoding.RLE));
+                    .setData_page_header(new DataPageHeader(levelCount, encoding, Encoding.RLE, Encoding.RLE));
             if (encoder != null) {
                 int width = ParquetTypes.getWidth(column.type());
                 encoder.encodePage(body, words, from, to, width, findParentStarts(firstRow, pageRows, to - from));
@@ -144,7 +165,9 @@ final class ColumnChunkWriter {
             } else {
                 encodeHeader(pageHeader, body);
             }
-            pages.add(writePage(to - from, encoding, values, range));
+            // Any range of a BytesColumn is unbounded in the directory.
+            pages.add(
+                    writePage(to - from, encoding, values, arrays != null && from < to ? new WordRange(0, 0) : range));
             locations.add(new PageLocation(pageOffset, (int) (output.getCount() - pageOffset), firstRow));
             ranges.add(range);
             encodings.add(encoding);
@@ -160,21 +183,25 @@ final class ColumnChunkWriter {
             sharing.addSource(dictionary, rowCount, size, pages);
         }
         ColumnMetaData metadata = new ColumnMetaData(
-                        ParquetTypes.getPhysicalType(column.type()),
-                        List.copyOf(encodings),
-                        List.of(column.name()),
-                        encoder != null ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED,
-                        rowCount,
-                        size + savedBytes,
-                        size,
-                        locations.getFirst().getOffset())
-                .setStatistics(createStatistics(values, ranges).setNull_count(rowCount - valueCount));
+                ParquetTypes.getPhysicalType(column.type()),
+                List.copyOf(encodings),
+                ParquetTypes.getPath(column),
+                encoder != null ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED,
+                totalLevelCount,
+                size + savedBytes,
+                size,
+                locations.getFirst().getOffset());
+        if (arrays == null) {
+            metadata.setStatistics(createStatistics(values, ranges).setNull_count(rowCount - valueCount));
+        }
         if (coded) {
             metadata.setDictionary_page_offset(chunkOffset);
         }
         return new WrittenChunk(
+                rowCount,
+                pageRowCount,
                 new ColumnChunk(0).setMeta_data(metadata),
-                createColumnIndex(values, ranges, pages, rowCount),
+                arrays == null ? createColumnIndex(values, ranges, pages, rowCount) : null,
                 new OffsetIndex(locations),
                 dictionaryPage,
                 pages);

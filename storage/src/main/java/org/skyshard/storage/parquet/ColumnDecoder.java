@@ -29,6 +29,7 @@ abstract class ColumnDecoder implements ColumnReader {
             case BOOLEAN -> new BooleanDecoder();
             case DECIMAL -> new DecimalDecoder();
             case VARCHAR, BINARY -> new BytesDecoder(type);
+            default -> new ArrayDecoder(type);
         };
     }
 

@@ -17,7 +17,7 @@ import org.skyshard.storage.parquet.encoding.SplitPageDecoder;
 
 /**
  * Holds one verified page of a column, and a <em>span</em> of its rows. The page's non-NULL values are available as
- * dictionary codes, as planes or in PLAIN form. For one thread.
+ * dictionary codes, as planes or in PLAIN form. {@link ArrayDecoder} reads the levels of its pages itself. For one thread.
  */
 final class PageCursor {
     private static final byte[] NO_BYTES = new byte[0];
@@ -40,6 +40,7 @@ final class PageCursor {
     private int firstRow;
     private int endRow;
     private int valuesOffset;
+    private int spanFirstRow;
     private int spanFirstValue;
     private int spanValueCount;
 
@@ -62,6 +63,7 @@ final class PageCursor {
             loadPage(row);
         }
         int rowCount = Math.min(maximumRowCount, endRow - row);
+        spanFirstRow = row - firstRow;
         if (entry.valueCount() == endRow - firstRow) {
             spanFirstValue = row - firstRow;
             spanValueCount = rowCount;
@@ -76,6 +78,11 @@ final class PageCursor {
             Bitmaps.orRange(pageValidity, row - firstRow, spanValidity, 0, rowCount);
         }
         return rowCount;
+    }
+
+    /** Returns the index of the span's first row in its page. */
+    int getFirstRow() {
+        return spanFirstRow;
     }
 
     /** Returns the index, among the page's non-NULL values, of the span's first one. */
@@ -214,7 +221,7 @@ final class PageCursor {
         }
         if (isSplit()) {
             planes.decodeLevels(rowCount, pageValidity);
-        } else {
+        } else if (!getTable().getDirectory().getType(column).isArray()) {
             DefinitionLevels.decode(body, 0, rowCount, pageValidity);
         }
     }

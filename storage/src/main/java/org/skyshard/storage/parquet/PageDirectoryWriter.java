@@ -18,7 +18,7 @@ import org.skyshard.storage.parquet.encoding.PageEntry;
 import org.skyshard.storage.proto.ColumnSummary;
 
 /** Derives a file's page directory and column summaries from the column chunks of each of its row groups. */
-record PageDirectoryWriter(List<ColumnSchema> columns, int pageRowCount, List<List<WrittenChunk>> rowGroups) {
+record PageDirectoryWriter(List<ColumnSchema> columns, List<List<WrittenChunk>> rowGroups) {
     private static final int ENTRY_BLOCK_BYTES = 32 << 10;
     private static final int BLOCK_OFFSET_COUNT = 4096;
 
@@ -56,10 +56,9 @@ record PageDirectoryWriter(List<ColumnSchema> columns, int pageRowCount, List<Li
         int maximumPageCount = 0;
         for (int rowGroup = 0; rowGroup < rowGroups.size(); rowGroup++) {
             WrittenChunk chunk = rowGroups.get(rowGroup).getFirst();
-            int endRow =
-                    Math.toIntExact(rowCount + chunk.metadata().getMeta_data().getNum_values());
+            int endRow = Math.addExact(rowCount, chunk.rowCount());
             while (rowCount < endRow) {
-                rowCount += Math.min(pageRowCount, endRow - rowCount);
+                rowCount += Math.min(chunk.pageRowCount(), endRow - rowCount);
                 pageFirstRows.add(rowCount);
             }
             rowGroupFirstPages[rowGroup + 1] =
@@ -88,8 +87,11 @@ record PageDirectoryWriter(List<ColumnSchema> columns, int pageRowCount, List<Li
                 ColumnSummary.newBuilder().setMinimum(Double.POSITIVE_INFINITY).setMaximum(Double.NEGATIVE_INFINITY);
         for (WrittenChunk chunk : getChunks(rowGroups, column)) {
             ColumnMetaData metadata = chunk.metadata().getMeta_data();
-            summary.setNullCount(
-                            summary.getNullCount() + metadata.getStatistics().getNull_count())
+            summary.setNullCount(summary.getNullCount()
+                            + chunk.rowCount()
+                            - chunk.pages().stream()
+                                    .mapToInt(PageEntry::valueCount)
+                                    .sum())
                     .setByteCount(summary.getByteCount() + metadata.getTotal_compressed_size())
                     .setDistinctCount(Math.max(
                             summary.getDistinctCount(), chunk.dictionary().valueCount()));

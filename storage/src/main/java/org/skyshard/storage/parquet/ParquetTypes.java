@@ -1,9 +1,11 @@
 package org.skyshard.storage.parquet;
 
+import java.util.List;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DecimalType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.IntType;
+import org.apache.parquet.format.ListType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.MicroSeconds;
 import org.apache.parquet.format.SchemaElement;
@@ -29,25 +31,46 @@ final class ParquetTypes {
             case DOUBLE -> Type.DOUBLE;
             case DECIMAL -> Type.FIXED_LEN_BYTE_ARRAY;
             case VARCHAR, BINARY -> Type.BYTE_ARRAY;
+            default -> getPhysicalType(type.getElementType());
         };
     }
 
-    /** Returns the bytes of a PLAIN value; nominal for BOOLEAN, VARCHAR and BINARY. */
+    /** Returns the bytes of a PLAIN value; nominal for BOOLEAN, VARCHAR, BINARY and arrays. */
     static int getWidth(DataType type) {
         return switch (type) {
             case BOOLEAN -> 1;
             case SMALLINT, INTEGER, REAL -> 4;
-            case BIGINT, TIMESTAMP, DOUBLE, VARCHAR, BINARY -> 8;
             case DECIMAL -> 16;
+            default -> 8;
         };
     }
 
-    static SchemaElement toSchemaElement(ColumnSchema column) {
-        SchemaElement element = new SchemaElement(column.name())
-                .setType(getPhysicalType(column.type()))
-                .setRepetition_type(FieldRepetitionType.OPTIONAL);
-        return switch (column.type()) {
-            case BOOLEAN, INTEGER, BIGINT, REAL, DOUBLE, BINARY -> element;
+    static List<String> getPath(ColumnSchema column) {
+        return column.type().isArray() ? List.of(column.name(), "list", "element") : List.of(column.name());
+    }
+
+    /** An array is a LIST of three levels. */
+    static List<SchemaElement> toSchemaElements(ColumnSchema column) {
+        SchemaElement leaf = createLeaf(getPath(column).getLast(), column.type().getElementType());
+        if (!column.type().isArray()) {
+            return List.of(leaf);
+        }
+        return List.of(
+                new SchemaElement(column.name())
+                        .setRepetition_type(FieldRepetitionType.OPTIONAL)
+                        .setNum_children(1)
+                        .setConverted_type(ConvertedType.LIST)
+                        .setLogicalType(LogicalType.LIST(new ListType())),
+                new SchemaElement("list")
+                        .setRepetition_type(FieldRepetitionType.REPEATED)
+                        .setNum_children(1),
+                leaf);
+    }
+
+    private static SchemaElement createLeaf(String name, DataType type) {
+        SchemaElement element =
+                new SchemaElement(name).setType(getPhysicalType(type)).setRepetition_type(FieldRepetitionType.OPTIONAL);
+        return switch (type) {
             case SMALLINT ->
                 element.setConverted_type(ConvertedType.INT_16)
                         .setLogicalType(LogicalType.INTEGER(new IntType((byte) Short.SIZE, true)));
@@ -62,6 +85,7 @@ final class ParquetTypes {
                         .setScale(0)
                         .setPrecision(DECIMAL_PRECISION)
                         .setLogicalType(LogicalType.DECIMAL(new DecimalType(0, DECIMAL_PRECISION)));
+            default -> element;
         };
     }
 }

@@ -27,6 +27,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.parquet.ColumnChunkWriter.WrittenChunk;
 import org.skyshard.storage.parquet.directory.DirectoryRoot;
@@ -73,6 +74,7 @@ public final class ParquetWriter {
     private final Layout layout;
     private final List<DataType> types;
     private final int bufferRowCount;
+    private final long maximumBufferBytes;
     private final BatchBuilder buffer;
     private final ColumnChunkWriter chunkWriter;
     private final List<RowGroup> rowGroups = new ArrayList<>();
@@ -105,8 +107,10 @@ public final class ParquetWriter {
         int rows = Math.min(MAX_ROW_GROUP_ROW_COUNT, layout.bufferBytes / Math.max(1, rowWidth));
         bufferRowCount = Math.max(1, rows / layout.pageRowCount) * layout.pageRowCount;
         types = columns.stream().map(ColumnSchema::type).toList();
+        boolean hasArrays = types.stream().anyMatch(DataType::isArray);
+        maximumBufferBytes = Math.max(1L << 24, (hasArrays ? 1L : MAX_BUFFER_RATIO) * layout.bufferBytes);
         buffer = new BatchBuilder(types);
-        rowCopyWriter = new RowCopyWriter(this.output, types, layout.pageRowCount);
+        rowCopyWriter = new RowCopyWriter(this.output, types);
         chunkWriter = new ColumnChunkWriter(this.output, layout.pageRowCount);
 
         if (layout.compressed) {
@@ -141,12 +145,13 @@ public final class ParquetWriter {
         while (written < batch.rowCount()) {
             int count = Math.min(
                     batch.rowCount() - written, layout.pageRowCount - buffer.getRowCount() % layout.pageRowCount);
+            count = Batches.limitRowCount(batch, types, written, count, Batch.TARGET_ARRAY_BYTES);
             buffer.appendRange(batch, written, count);
             written += count;
             if (buffer.getRowCount() == bufferRowCount) {
                 writeFullBuffer();
                 buffer.clear();
-            } else if (buffer.getRetainedBytes() > Math.max(1L << 24, (long) MAX_BUFFER_RATIO * layout.bufferBytes)) {
+            } else if (buffer.getRetainedBytes() > maximumBufferBytes) {
                 writeRowGroup(buffer.build());
             }
         }
@@ -161,7 +166,7 @@ public final class ParquetWriter {
     /** Finishes a file with an indexed layout, and returns its entry without the name and checksum. */
     public FileEntry.Builder finishIndexed() throws IOException {
         writeRowGroup(buffer.build());
-        PageDirectoryWriter directory = new PageDirectoryWriter(columns, layout.pageRowCount, indexedChunks);
+        PageDirectoryWriter directory = new PageDirectoryWriter(columns, indexedChunks);
         byte[] bytes = directory
                 .writeBlocks(output, childOffsets, rowCopyWriter.getIndexBlocks())
                 .toByteArray();
@@ -185,15 +190,33 @@ public final class ParquetWriter {
         if (spill == null || spill.getRowCount() + rows.rowCount() >= rowGroupRowCount || spill.isFull()) {
             writeRowGroup(rows);
         } else {
-            writeRowCopy(rows);
+            beginPart(rows);
             spill.addPart(rows);
         }
     }
 
-    private void writeRowCopy(Batch rows) throws IOException {
-        if (layout.rowCopy) {
-            rowCopyWriter.writeRows(rows);
+    /** The first part of a row group determines its page size. */
+    private void beginPart(Batch rows) throws IOException {
+        if (spill == null || spill.getRowCount() == 0) {
+            chunkWriter.setPageRowCount(choosePageRowCount(rows));
         }
+        if (layout.rowCopy) {
+            rowCopyWriter.writeRows(rows, chunkWriter.getPageRowCount());
+        }
+    }
+
+    /** Halves the layout's page size until each page's arrays fit a batch, or no multiple of 64 would remain. */
+    private int choosePageRowCount(Batch rows) {
+        int pageRowCount = layout.pageRowCount;
+        for (int row = 0; row < rows.rowCount() && pageRowCount % (2 * Long.SIZE) == 0; ) {
+            int count = Math.min(pageRowCount, rows.rowCount() - row);
+            if (Batches.limitRowCount(rows, types, row, count, Batch.TARGET_ARRAY_BYTES) < count) {
+                pageRowCount /= 2;
+            } else {
+                row += count;
+            }
+        }
+        return pageRowCount;
     }
 
     /** Writes the spilled rows and then {@code lastRows} as one row group. */
@@ -202,7 +225,7 @@ public final class ParquetWriter {
         if (groupRowCount == 0) {
             return;
         }
-        writeRowCopy(lastRows);
+        beginPart(lastRows);
         if (childOffsets.length > 0) {
             chunkWriter.beginChildRowGroup(IntStream.range(1, childOffsets.length)
                     .filter(parent -> childOffsets[parent] > childOffsets[parent - 1])
@@ -266,7 +289,7 @@ public final class ParquetWriter {
             List<ColumnSchema> columns, Map<String, String> metadata, long rowCount, List<RowGroup> rowGroups) {
         List<SchemaElement> schema = new ArrayList<>();
         schema.add(new SchemaElement("schema").setNum_children(columns.size()));
-        columns.forEach(column -> schema.add(ParquetTypes.toSchemaElement(column)));
+        columns.forEach(column -> schema.addAll(ParquetTypes.toSchemaElements(column)));
         FileMetaData footer = new FileMetaData(2, schema, rowCount, rowGroups)
                 .setCreated_by("skyshard version 1.0.0")
                 .setColumn_orders(Collections.nCopies(columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));

@@ -36,10 +36,9 @@ final class RowCopy implements TableData {
         this.fileRows = fileRows;
         this.directory = directory;
         widths = new int[directory.getColumnCount()];
-        Arrays.setAll(widths, column -> switch (directory.getType(column)) {
-            case VARCHAR, BINARY -> 0;
-            default -> RowCopyWriter.getWidth(directory.getType(column));
-        });
+        Arrays.setAll(
+                widths,
+                column -> directory.getType(column).isBytes() ? 0 : RowCopyWriter.getWidth(directory.getType(column)));
     }
 
     @Override

@@ -31,26 +31,20 @@ final class RowCopyWriter {
 
     private final CountingOutputStream output;
     private final int[] widths;
-    private final int pageRowCount;
     private final List<DirectoryBlock> indexBlocks = new ArrayList<>();
     private final ByteSink records = new ByteSink();
     private final ByteSink offsets = new ByteSink();
     private final int[] starts = new int[GROUP_ROW_COUNT + 1];
     private final int[] positions = new int[GROUP_ROW_COUNT];
 
-    RowCopyWriter(CountingOutputStream output, List<DataType> types, int pageRowCount) {
+    RowCopyWriter(CountingOutputStream output, List<DataType> types) {
         this.output = output;
-        this.pageRowCount = pageRowCount;
         widths = types.stream().mapToInt(RowCopyWriter::getWidth).toArray();
     }
 
     /** Returns the bytes of a value in a record; for a string, those of the length that precedes it. */
     static int getWidth(DataType type) {
-        return switch (type) {
-            case SMALLINT -> Short.BYTES;
-            case VARCHAR, BINARY -> Integer.BYTES;
-            default -> ParquetTypes.getWidth(type);
-        };
+        return type.isBytes() ? Integer.BYTES : type == DataType.SMALLINT ? Short.BYTES : ParquetTypes.getWidth(type);
     }
 
     static int getHeaderBytes(int columnCount) {
@@ -62,7 +56,7 @@ final class RowCopyWriter {
     }
 
     /** Writes rows that start a page. */
-    void writeRows(Batch rows) throws IOException {
+    void writeRows(Batch rows, int pageRowCount) throws IOException {
         for (int pageRow = 0; pageRow < rows.rowCount(); pageRow += pageRowCount) {
             int endRow = Math.min(rows.rowCount(), pageRow + pageRowCount);
             long pageOffset = output.getCount();

@@ -45,8 +45,7 @@ record RowRecord(byte[] bytes, int[] positions) {
             case DECIMAL ->
                 target.appendDecimal(
                         LittleEndian.getLong(bytes, position + Long.BYTES), LittleEndian.getLong(bytes, position));
-            case VARCHAR, BINARY ->
-                target.appendBytes(bytes, position + Integer.BYTES, LittleEndian.getInt(bytes, position));
+            default -> target.appendBytes(bytes, position + Integer.BYTES, LittleEndian.getInt(bytes, position));
         }
     }
 }

@@ -29,7 +29,7 @@ final class BinaryValues {
             case SMALLINT -> 2;
             case INTEGER, REAL -> 4;
             case BIGINT, DOUBLE -> 8;
-            case VARCHAR, BINARY, TIMESTAMP, DECIMAL -> 0;
+            default -> 0;
         };
     }
 

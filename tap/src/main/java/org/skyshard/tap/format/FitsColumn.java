@@ -73,7 +73,7 @@ final class FitsColumn {
             case SMALLINT, INTEGER, BIGINT -> getWidth() == 2 ? "I" : getWidth() == 4 ? "J" : "K";
             case REAL -> "E";
             case DOUBLE -> "D";
-            case VARCHAR, BINARY, TIMESTAMP, DECIMAL -> maxLength + "A";
+            default -> maxLength + "A";
         };
     }
 

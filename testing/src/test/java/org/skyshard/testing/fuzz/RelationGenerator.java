@@ -311,6 +311,7 @@ final class RelationGenerator {
             case VARCHAR, BINARY -> Kind.STRING;
             case BOOLEAN -> Kind.BOOLEAN;
             case TIMESTAMP -> Kind.TIMESTAMP;
+            default -> throw new IllegalArgumentException("unsupported type " + column.type());
         };
         double magnitude = switch (column.name()) {
             case "ratio" -> Double.POSITIVE_INFINITY;

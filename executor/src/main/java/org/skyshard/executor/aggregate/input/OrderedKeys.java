@@ -17,7 +17,7 @@ public final class OrderedKeys {
     private OrderedKeys() {}
 
     public static boolean isSupported(DataType type) {
-        return type != DataType.VARCHAR && type != DataType.BINARY && type != DataType.DECIMAL;
+        return !type.isBytes() && type != DataType.DECIMAL;
     }
 
     /** Returns the key of each position, and clears the NULL positions in {@code valid}. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.kernel.BufferPool;
 import org.skyshard.executor.kernel.DictionaryKernel;
 import org.skyshard.executor.kernel.Operation;
@@ -222,7 +223,7 @@ public final class ExpressionGraph {
         try {
             return getConstant(
                     operation.type(),
-                    operation.kernel().apply(values, 1, getScratchBuffer(0)).getObject(0));
+                    Vectors.getValue(operation.kernel().apply(values, 1, getScratchBuffer(0)), operation.type(), 0));
         } catch (SkyshardException _) {
             return new KernelNode(this, signature, operation, arguments);
         }

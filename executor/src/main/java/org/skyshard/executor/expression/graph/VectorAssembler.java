@@ -50,7 +50,7 @@ final class VectorAssembler {
         rowCount = batchRowCount;
         isEmpty = isFirst;
         nulls = null;
-        if (type == DataType.VARCHAR || type == DataType.BINARY) {
+        if (type.isBytes()) {
             codes = buffer.getInts(rowCount);
             Arrays.fill(codes, 0, rowCount, BytesColumn.NULL_CODE);
             dictionaries.beginAssembly();
@@ -116,7 +116,7 @@ final class VectorAssembler {
             case REAL -> new FloatColumn(buffer.getFloats(rowCount));
             case DOUBLE -> new DoubleColumn(buffer.getDoubles(rowCount));
             case DECIMAL -> new DecimalColumn(decimalHigh, buffer.getLongs(rowCount), nulls);
-            case VARCHAR, BINARY -> new BytesColumn(codes, dictionaries.getDictionary());
+            default -> new BytesColumn(codes, dictionaries.getDictionary());
         };
     }
 

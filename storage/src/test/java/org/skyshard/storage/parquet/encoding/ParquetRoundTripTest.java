@@ -18,6 +18,8 @@ import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,12 +29,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.ArrayEncoder;
+import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnBuilder;
@@ -142,6 +147,64 @@ class ParquetRoundTripTest {
                 assertThat(result.next()).isFalse();
             }
             checkStatistics(statement, file, table);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = ".*_ARRAY", mode = EnumSource.Mode.MATCH_ALL)
+    void storesArraysAsLists(DataType type) throws Exception {
+        Random random = new Random(type.ordinal());
+        int rowCount = 1500;
+        List<List<Object>> expected = new ArrayList<>();
+        ArrayEncoder encoder = new ArrayEncoder(type);
+        for (int row = 0; row < rowCount; row++) {
+            if (row / 320 == 2 || random.nextInt(9) == 0) {
+                expected.add(null);
+                encoder.appendNullArray();
+                continue;
+            }
+            ColumnBuilder elements = ColumnBuilder.create(type.getElementType());
+            for (int remaining = random.nextInt(1 << random.nextInt(9)); remaining > 0; remaining--) {
+                elements.appendObject(
+                        random.nextInt(1 + row % 20) == 0 ? null : toValue(type.getElementType(), random.nextLong()));
+            }
+            expected.add(toList(elements.getVector(), 0, elements.getRowCount()));
+            encoder.appendElements(elements.getVector(), 0, elements.getRowCount());
+            encoder.finishArray();
+        }
+        Table table =
+                new Table(List.of(new ColumnSchema("a", type)), new Batch(rowCount, List.of(encoder.getVector())));
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        FileEntry.Builder entry = writeIndexed(table, output, random);
+        assertThat(entry.getColumns(0).getNullCount()).isEqualTo(Collections.frequency(expected, null));
+        ParquetTable stored = openTable(output.toByteArray(), entry);
+        ArrayView view = new ArrayView(type);
+        for (ColumnReader reader :
+                List.of(stored.openColumn(0), stored.openRowCopy().openColumn(0))) {
+            for (int attempt = 0; attempt < 12; attempt++) {
+                int first = random.nextInt(rowCount);
+                int count = random.nextInt(Math.min(rowCount - first, 700) + 1);
+                ColumnVector arrays = reader.read(first, count);
+                for (int row = 0; row < count; row++) {
+                    assertThat(view.selectRow(arrays, row) ? view.toList() : null)
+                            .isEqualTo(expected.get(first + row));
+                }
+            }
+        }
+        Path file = Files.write(directory.resolve("arrays.parquet"), output.toByteArray());
+        String column = type == DataType.TIMESTAMP_ARRAY ? "[epoch_us(x) FOR x IN a]" : "a";
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery("SELECT " + column + " FROM '" + file + "'")) {
+            for (List<Object> array : expected) {
+                assertThat(result.next()).isTrue();
+                assertThat(
+                                result.getArray(1) == null
+                                        ? "null"
+                                        : Arrays.toString(
+                                                (Object[]) result.getArray(1).getArray()))
+                        .isEqualTo(String.valueOf(array));
+            }
         }
     }
 
@@ -423,7 +486,7 @@ class ParquetRoundTripTest {
     private static Table generateTable(Random random, int rowCount) {
         List<ColumnSchema> columns = new ArrayList<>();
         List<ColumnVector> vectors = new ArrayList<>();
-        for (DataType type : DataType.values()) {
+        for (DataType type : EnumSet.range(DataType.BOOLEAN, DataType.BINARY)) {
             for (Pattern pattern : Pattern.values()) {
                 for (int nullPercent : new int[] {0, 2, 60, 100, -1}) {
                     ColumnBuilder builder = ColumnBuilder.create(type);
@@ -465,6 +528,7 @@ class ParquetRoundTripTest {
             case DOUBLE -> number;
             case DECIMAL -> BigInteger.valueOf(state).multiply(BigInteger.valueOf(1_000_000_007L));
             case VARCHAR, BINARY -> state == 0 ? "" : (state % 97 == 5 ? "é".repeat(200) : "α") + state;
+            default -> throw new IllegalArgumentException("unsupported type " + type);
         };
     }
 }
