@@ -3,6 +3,7 @@ package org.skyshard.tap;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.Executor;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SelectorManager;
 import org.eclipse.jetty.io.SocketChannelEndPoint;
@@ -23,6 +24,24 @@ final class FailStopConnector extends ServerConnector {
         SocketChannelEndPoint endPoint = new ReadAheadEndPoint(channel, selector, key, getScheduler());
         endPoint.setIdleTimeout(getIdleTimeout());
         return endPoint;
+    }
+
+    /**
+     * Closes the sockets first, which fails their pending writes. Jetty would close each connection instead, and that
+     * deadlocks with a write that has just failed (journal/bugs/http-stop-hangs.md).
+     */
+    @Override
+    protected void doStop() throws Exception {
+        getConnectedEndPoints().forEach(EndPoint::close);
+        super.doStop();
+    }
+
+    @Override
+    protected void onEndPointOpened(EndPoint endPoint) {
+        super.onEndPointOpened(endPoint);
+        if (!isRunning()) {
+            endPoint.close();
+        }
     }
 
     @Override

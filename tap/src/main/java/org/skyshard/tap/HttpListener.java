@@ -1,6 +1,5 @@
 package org.skyshard.tap;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -10,11 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeoutException;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -31,15 +26,10 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.tap.http.HttpCall;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The Jetty server: platform threads select, and each request runs on a virtual thread. */
 final class HttpListener implements AutoCloseable {
     private static final int MAX_REQUEST_HEADER_BYTES = 256 << 10;
-
-    private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
     private final Server server;
     private final ServerConnector connector;
@@ -141,21 +131,11 @@ final class HttpListener implements AutoCloseable {
         return connector.getLocalPort();
     }
 
-    /** Jetty can deadlock if a response begins while it closes that connection (journal/bugs/http-stop-hangs.md). */
     @Override
     public void close() {
-        FutureTask<Boolean> stopTask = new FutureTask<>(() -> {
-            server.stop();
-            return true;
-        });
-        Thread.ofPlatform().daemon().name("http-stop").start(stopTask);
         try {
-            Uninterruptibles.getUninterruptibly(stopTask, STOP_TIMEOUT);
-        } catch (TimeoutException _) {
-            LOG.warn(
-                    "the HTTP server did not stop within {}; its remaining connections close when the process exits",
-                    STOP_TIMEOUT);
-        } catch (ExecutionException e) {
+            server.stop();
+        } catch (Exception e) {
             throw SkyshardException.classify(e);
         }
     }
