@@ -7,7 +7,7 @@ In the thread dump, Jetty 12.1.15's selector was closing all connections, and wa
 error document, and waited for that write. No lock of ours was involved.
 
 The hang needs a write that has failed, as to a client that has left, but has not yet returned. `IteratingCallback.abort` then keeps the write's failure as its cause, so the
-cancellation never learns that it is complete. `FailStopConnectorTest` holds a write in that state, and hung at the same line before the change.
+cancellation never learns that it is complete. `FailStopConnectorTest` holds a write in that state; without the change, its stop hangs.
 
 ## Options
 | option | result |

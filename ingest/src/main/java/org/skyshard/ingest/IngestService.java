@@ -15,6 +15,8 @@ import java.util.function.Function;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.file.RemoteFiles;
+import org.skyshard.cluster.membership.FormatLevel;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
@@ -54,6 +56,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     private static final double SORT_MEMORY_FRACTION = 0.3;
 
     private final NodeInfo localNode;
+    private final Membership membership;
     private final RpcChannels channels;
     private final UnitStore store;
     private final StoredParents storedParents;
@@ -77,6 +80,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
             NodeConfiguration configuration,
             NodeInfo localNode,
             Counters counters,
+            Membership membership,
             RpcChannels channels,
             FileStore fileStore,
             RemoteFiles remoteFiles,
@@ -84,6 +88,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
             boolean hasIdlePriority) {
         this.storedParents = new StoredParents(releases, fileStore);
         this.localNode = localNode;
+        this.membership = membership;
         this.channels = channels;
         long memoryBytes = configuration.memoryBytes();
         int threadCount = UnitMemory.getConcurrentUnitCount(memoryBytes, configuration.coreCount());
@@ -117,6 +122,8 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     public void openPhase(PhaseContext context, StreamObserver<Acknowledgment> observer) {
         RpcErrors.sendResponse(observer, () -> {
             String release = context.getKey().getRelease();
+            // An outdated coordinator does not know which formats this worker writes.
+            FormatLevel.checkNodes(membership, "write release " + release);
             retention.registerLoad(release, context.getDirectory());
             ShuffleReader input =
                     new ShuffleReader(localNode, channels, store, context, worker -> isLive(release, worker));

@@ -84,6 +84,7 @@ public final class WorkerNode implements AutoCloseable {
                 runtime.getConfiguration(),
                 runtime.getLocalNode(),
                 runtime.getCounters(),
+                runtime.getMembership(),
                 runtime.getChannels(),
                 runtime.getFileStore(),
                 runtime.getRemoteFiles(),

@@ -2,6 +2,7 @@ package org.skyshard.cluster.membership;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.skyshard.cluster.concurrent.Subscription;
 
 /**
@@ -19,6 +20,13 @@ public interface Membership {
     List<NodeInfo> getCoordinators();
 
     Optional<NodeInfo> findNode(String nodeId);
+
+    /** Returns the live nodes whose {@link FormatLevel} is below this process's. */
+    default List<NodeInfo> listOutdatedNodes() {
+        return Stream.concat(getWorkers().stream(), getCoordinators().stream())
+                .filter(node -> node.formatLevel() < FormatLevel.CURRENT)
+                .toList();
+    }
 
     /** Returns whether this node is connected to a metadata quorum now. */
     boolean isConnected();

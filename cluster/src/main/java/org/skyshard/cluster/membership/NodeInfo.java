@@ -12,6 +12,7 @@ import org.skyshard.common.SkyshardException;
  *
  * @param incarnation random for each start of the process, and unchanged by a metadata session expiry
  * @param url a coordinator's base URL; empty for a worker
+ * @param formatLevel the highest {@link FormatLevel} that the process reads
  */
 public record NodeInfo(
         String id,
@@ -22,7 +23,22 @@ public record NodeInfo(
         String failureDomain,
         int coreCount,
         long memoryBytes,
-        String url) {
+        String url,
+        int formatLevel) {
+    /** Describes a process of this version. */
+    public NodeInfo(
+            String id,
+            NodeRole role,
+            long incarnation,
+            String host,
+            int rpcPort,
+            String failureDomain,
+            int coreCount,
+            long memoryBytes,
+            String url) {
+        this(id, role, incarnation, host, rpcPort, failureDomain, coreCount, memoryBytes, url, FormatLevel.CURRENT);
+    }
+
     public static NodeInfo fromMessage(NodeMessage message) {
         return new NodeInfo(
                 message.getId(),
@@ -33,7 +49,8 @@ public record NodeInfo(
                 message.getFailureDomain(),
                 message.getCoreCount(),
                 message.getMemoryBytes(),
-                message.getUrl());
+                message.getUrl(),
+                message.getFormatLevel());
     }
 
     public static NodeInfo parseBytes(byte[] bytes) {
@@ -59,6 +76,7 @@ public record NodeInfo(
                 .setCoreCount(coreCount)
                 .setMemoryBytes(memoryBytes)
                 .setUrl(url)
+                .setFormatLevel(formatLevel)
                 .build();
     }
 

@@ -47,6 +47,16 @@ public final class OnDemandMembership implements Membership {
     }
 
     @Override
+    public synchronized List<NodeInfo> listOutdatedNodes() {
+        if (Membership.super.listOutdatedNodes().isEmpty()) {
+            return List.of();
+        }
+        // The cached view may predate the end of the upgrade.
+        nextCheckNanos = System.nanoTime();
+        return Membership.super.listOutdatedNodes();
+    }
+
+    @Override
     public boolean isConnected() {
         return store.isConnected();
     }

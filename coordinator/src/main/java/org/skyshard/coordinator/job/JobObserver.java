@@ -9,6 +9,7 @@ import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.PinnedVersions;
+import org.skyshard.coordinator.job.store.ColumnFormats;
 import org.skyshard.coordinator.job.store.JobLease;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.StoredTables;
@@ -66,6 +67,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
             PinnedVersions earlierPins,
             QueryMemory memory,
             SlotReservation reservation) {
+        ColumnFormats.checkColumns(storage.membership(), query.columns());
         this.reservation = reservation;
         this.memory = memory;
         this.creation = creation;

@@ -154,6 +154,7 @@ final class LoadSupervisor implements AutoCloseable {
         if (record == null) {
             store.deleteEntry(entry);
         } else if (!areWorkersStarting(record)
+                && membership.listOutdatedNodes().isEmpty()
                 && store.takeOverLoad(entry, owner, !shutdowns.wasStopped(load.getOwner()))
                 && !running) {
             try {

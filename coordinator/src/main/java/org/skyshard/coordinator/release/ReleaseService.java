@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.ReplicatedFiles;
+import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
@@ -48,6 +49,7 @@ public final class ReleaseService implements AutoCloseable {
 
     /** Starts or resumes a load, which continues in the background; see {@link #getLoadStatus}. */
     public LoadStatus startLoad(LoadRequest request) {
+        FormatLevel.checkNodes(membership, "load a release");
         String manifest = request.manifest();
         if (manifest == null || manifest.indexOf(0) >= 0 || !Path.of(manifest).isAbsolute()) {
             throw new SkyshardException(
@@ -59,6 +61,7 @@ public final class ReleaseService implements AutoCloseable {
 
     /** Starts or resumes a generation, which continues in the background; see {@link #getLoadStatus}. */
     public LoadStatus startGeneration(GenerateRequest request) {
+        FormatLevel.checkNodes(membership, "generate a release");
         String name = Objects.requireNonNullElse(request.release(), "");
         String problem = LoadManifest.findReleaseNameProblem(name);
         if (problem != null) {
@@ -79,6 +82,7 @@ public final class ReleaseService implements AutoCloseable {
     }
 
     public void publishRelease(String name) {
+        FormatLevel.checkNodes(membership, "publish release " + name);
         catalog.publishRelease(name);
     }
 

@@ -53,6 +53,16 @@ public final class FakeNodes implements Membership, AutoCloseable {
         return node;
     }
 
+    /** Registers a coordinator of format level 0, without a server. */
+    public void registerOutdatedNode(String nodeId) {
+        nodes.put(
+                nodeId,
+                NodeInfo.fromMessage(localNode.toMessage().toBuilder()
+                        .setId(nodeId)
+                        .clearFormatLevel()
+                        .build()));
+    }
+
     /** The node stays registered. */
     public void killNode(NodeInfo node) {
         servers.remove(node).close();

@@ -88,6 +88,7 @@ final class LoadCluster implements AutoCloseable {
                 runtime.getConfiguration(),
                 runtime.getLocalNode(),
                 runtime.getCounters(),
+                runtime.getMembership(),
                 runtime.getChannels(),
                 runtime.getFileStore(),
                 runtime.getRemoteFiles(),
@@ -115,6 +116,12 @@ final class LoadCluster implements AutoCloseable {
     void restartWorker(String id) {
         shutDownWorker(id);
         startWorker(id);
+    }
+
+    void awaitOutdatedNodeCount(int expectedCount) {
+        await().until(() -> Stream.concat(
+                        Stream.of(coordinator), workers.values().stream().map(Worker::runtime))
+                .allMatch(node -> node.getMembership().listOutdatedNodes().size() == expectedCount));
     }
 
     long sumCounter(String name) {

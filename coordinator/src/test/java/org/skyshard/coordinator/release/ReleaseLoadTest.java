@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,6 +40,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.skyshard.cluster.ClusterRuntime;
+import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
@@ -46,7 +50,9 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.sky.Sphere;
 import org.skyshard.ingest.generator.HollisSchema;
+import org.skyshard.ingest.proto.IngestGrpc;
 import org.skyshard.ingest.proto.Phase;
+import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.shuffle.UnitStore;
 import org.skyshard.storage.release.RowLocation;
 
@@ -74,6 +80,40 @@ class ReleaseLoadTest {
     @AfterEach
     void removeListener() {
         cluster.setUnitListener((_, _) -> {});
+    }
+
+    @Test
+    void refusesToWriteReleasesWhileAnOutdatedNodeIsRegistered() throws IOException {
+        ReleaseService releases = cluster.getReleases();
+        ClusterRuntime coordinator = cluster.getCoordinator();
+        LoadRequest request = catalog.createRequest("mixed");
+        byte[] registration = coordinator.getLocalNode().toMessage().toBuilder()
+                .setId("outdated-node")
+                .clearFormatLevel()
+                .build()
+                .toByteArray();
+        PhaseContext.Builder context = PhaseContext.newBuilder();
+        context.getKeyBuilder().setRelease("mixed");
+        IngestGrpc.IngestBlockingStub worker = IngestGrpc.newBlockingStub(coordinator
+                .getChannels()
+                .getChannel(coordinator.getMembership().getWorkers().getFirst(), PriorityClass.BULK));
+        try (Subscription _ = coordinator.getMetadataStore().createEphemeral("/nodes/outdated-node", registration)) {
+            cluster.awaitOutdatedNodeCount(1);
+            for (ThrowingCallable operation : List.<ThrowingCallable>of(
+                    () -> releases.startLoad(request),
+                    () -> releases.startGeneration(
+                            new GenerateRequest("mixed", 100, null, null, null, null, null, null, null)),
+                    () -> releases.publishRelease("reference"),
+                    () -> worker.openPhase(context.build()))) {
+                assertThatThrownBy(operation).hasMessageContaining("rolling upgrade: upgrade or stop outdated-node,");
+            }
+            assertThat(releases.listReleases())
+                    .noneMatch(release -> release.name().equals("mixed"));
+        }
+        await().until(() -> coordinator.getMembership().listOutdatedNodes().isEmpty());
+
+        releases.startLoad(request);
+        assertEqualsReference("mixed");
     }
 
     @Test

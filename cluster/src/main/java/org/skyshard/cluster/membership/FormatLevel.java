@@ -1,0 +1,34 @@
+package org.skyshard.cluster.membership;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+
+/** One number for all the stored formats that a node reads. During a rolling upgrade, it guards the writers of new formats. */
+public final class FormatLevel {
+    /** Raised once by each version that stores something which its predecessor cannot read. Version 0.3.0 has level 0. */
+    public static final int CURRENT = 1;
+
+    private static final int MAX_LISTED_NODE_COUNT = 10;
+
+    private FormatLevel() {}
+
+    /** Throws CONFLICT if a registered node has a lower level. {@code operation} completes the phrase "cannot ...". */
+    public static void checkNodes(Membership membership, String operation) {
+        List<NodeInfo> nodes = membership.listOutdatedNodes();
+        if (!nodes.isEmpty()) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    "cannot " + operation + " during a rolling upgrade: upgrade or stop "
+                            + nodes.stream()
+                                    .limit(MAX_LISTED_NODE_COUNT)
+                                    .map(NodeInfo::id)
+                                    .collect(Collectors.joining(", "))
+                            + (nodes.size() > MAX_LISTED_NODE_COUNT
+                                    ? " and " + (nodes.size() - MAX_LISTED_NODE_COUNT) + " more"
+                                    : "")
+                            + ", whose version does not read format level " + CURRENT + ", and repeat the request");
+        }
+    }
+}
