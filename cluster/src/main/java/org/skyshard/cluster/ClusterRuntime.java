@@ -48,6 +48,7 @@ import org.skyshard.cluster.transfer.DamageForwarder;
 import org.skyshard.cluster.transfer.FileFetcher;
 import org.skyshard.cluster.transfer.FileService;
 import org.skyshard.cluster.transfer.GrpcRemoteFiles;
+import org.skyshard.cluster.transfer.JobFileCollector;
 import org.skyshard.cluster.transfer.WorkerReplicatedFiles;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -141,6 +142,12 @@ public class ClusterRuntime implements AutoCloseable {
                         new BackgroundTask("pending-deletions", DELETION_INTERVAL, fileService::repeatDeletions);
                 resources.push(deletions);
                 deletions.startWithRun();
+                resources.push(JobFileCollector.startCollector(
+                        configuration.id(),
+                        files,
+                        settings.getValue(NodeSettings.REPAIR_DELETION_DELAY),
+                        membership,
+                        channels));
             }
 
             startReleaseComponents();

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -31,8 +33,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.skyshard.common.ErrorCode;
@@ -43,6 +47,8 @@ import org.skyshard.common.io.LoadCalls;
 
 /** {@link FileStore} in one or more data directories. A file stays on the disk on which it was written. */
 public final class LocalFileStore implements FileStore {
+    private static final int MAXIMUM_MOVE_ATTEMPT_COUNT = 4;
+
     private final List<DataDirectory> directories;
     private final long reservedBytes;
 
@@ -61,6 +67,8 @@ public final class LocalFileStore implements FileStore {
     /** Linux reports a failed write-back once, and then serves the lost pages from its cache, so a second sync proves nothing. */
     private final Set<String> failedSyncNames = ConcurrentHashMap.newKeySet();
 
+    private volatile Consumer<String> writeListener = _ -> {};
+
     /** Opens a store of one directory, and discards the uncommitted files of an earlier process. */
     public LocalFileStore(Path dataDirectory, long reservedBytes) {
         this(List.of(new DataDirectory(dataDirectory).prepareDirectories()), reservedBytes);
@@ -70,6 +78,11 @@ public final class LocalFileStore implements FileStore {
     public LocalFileStore(List<DataDirectory> directories, long reservedBytes) {
         this.directories = List.copyOf(directories);
         this.reservedBytes = reservedBytes;
+    }
+
+    /** {@code listener} must not block. It receives the name of each file that is moved into the store or synced in place. */
+    public void setWriteListener(Consumer<String> listener) {
+        writeListener = listener;
     }
 
     /** Forces a file's contents or a directory's entries to the disk. */
@@ -197,6 +210,22 @@ public final class LocalFileStore implements FileStore {
                 movingNames.remove(name);
             }
             lock.unlock();
+            writeListener.accept(name);
+        }
+    }
+
+    /** Repeats the move if {@link #deleteEmptyDirectories} removes a parent directory first. */
+    private static void moveWithParents(Path source, Path destination) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                Files.createDirectories(destination.getParent());
+                Files.move(source, destination, StandardCopyOption.ATOMIC_MOVE);
+                return;
+            } catch (NoSuchFileException | FileAlreadyExistsException failure) {
+                if (attempt == MAXIMUM_MOVE_ATTEMPT_COUNT) {
+                    throw failure;
+                }
+            }
         }
     }
 
@@ -206,8 +235,7 @@ public final class LocalFileStore implements FileStore {
         }
         DataDirectory disk = findDirectory(temporaryPath);
         Path destination = resolvePath(disk, name);
-        Files.createDirectories(destination.getParent());
-        Files.move(temporaryPath, destination, StandardCopyOption.ATOMIC_MOVE);
+        moveWithParents(temporaryPath, destination);
         if (!deletesCopies) {
             currentDirectories.put(name, disk);
             return;
@@ -298,6 +326,7 @@ public final class LocalFileStore implements FileStore {
     public void syncFiles(Collection<FileInfo> files) {
         Set<Path> paths = new LinkedHashSet<>();
         for (FileInfo file : files) {
+            writeListener.accept(file.name());
             syncContents(file);
             paths.addAll(listAncestors(resolvePath(file.name())));
         }
@@ -350,6 +379,36 @@ public final class LocalFileStore implements FileStore {
             return List.copyOf(names);
         } catch (IOException failure) {
             throw convertFailure(directory, failure);
+        }
+    }
+
+    /** Returns the full names of the files in {@code directory} and its subdirectories. */
+    public List<String> listFiles(String directory) {
+        return listDirectory(directory).stream()
+                .map(child -> directory + "/" + child)
+                .flatMap(name -> containsFile(name) ? Stream.of(name) : listFiles(name).stream())
+                .toList();
+    }
+
+    /** Deletes those of {@code directory} and its subdirectories that hold no file. It is safe during writes. */
+    public void deleteEmptyDirectories(String directory) {
+        try {
+            visitCopies(directory, LocalFileStore::deleteEmptyTree);
+        } catch (IOException failure) {
+            throw convertFailure(directory, failure);
+        }
+    }
+
+    private static void deleteEmptyTree(Path path) throws IOException {
+        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+            for (Path child : listEntries(path)) {
+                deleteEmptyTree(child);
+            }
+            try {
+                Files.deleteIfExists(path);
+            } catch (DirectoryNotEmptyException _) {
+                // The directory is in use.
+            }
         }
     }
 

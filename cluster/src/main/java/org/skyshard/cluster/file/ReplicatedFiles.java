@@ -3,7 +3,6 @@ package org.skyshard.cluster.file;
 import java.io.InputStream;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.skyshard.cluster.concurrent.Subscription;
@@ -70,7 +69,4 @@ public interface ReplicatedFiles extends WholeFileAccess {
 
     /** Deletes a prefix on all live workers; returns whether all of them confirmed it. */
     boolean deleteByPrefix(String prefix);
-
-    /** {@code listener} must not block. It receives the name of a file, and a slow worker that may have it although its reference does not say so. */
-    Subscription addSurplusListener(BiConsumer<String, String> listener);
 }

@@ -39,6 +39,11 @@ public interface MetadataStore {
         return false;
     }
 
+    /** Returns the store's identity, which a restore changes. */
+    default long fetchStoreId() {
+        return StoreIdentity.UNUSED;
+    }
+
     /** Returns the sorted names of the children, or an empty list if {@code path} does not exist. */
     List<String> listChildren(String path);
 

@@ -170,6 +170,14 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     }
 
     @Override
+    public long fetchStoreId() {
+        return session.sendIdempotent(client -> {
+            Stat barrier = client.exists(BARRIER_PATH, false);
+            return barrier == null ? StoreIdentity.UNUSED : barrier.getCtime();
+        });
+    }
+
+    @Override
     public void awaitWriteBarrier() {
         session.sendIdempotent(client -> {
             try {

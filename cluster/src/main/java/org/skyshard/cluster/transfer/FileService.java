@@ -14,7 +14,6 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.FileBlocks;
@@ -186,15 +185,9 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
                 observer,
                 () -> FileListing.newBuilder()
                         .setHasFailedDisk(hasFailedDisk.getAsBoolean())
-                        .addAllNames(streamFileNames(request.getDirectory()).toList())
+                        .addAllNames(store.listFiles(request.getDirectory()))
                         .setDeletionDelayMillis(deletionDelay.toMillis())
                         .build());
-    }
-
-    private Stream<String> streamFileNames(String directory) {
-        return store.listDirectory(directory).stream()
-                .map(child -> directory + "/" + child)
-                .flatMap(name -> store.containsFile(name) ? Stream.of(name) : streamFileNames(name));
     }
 
     /** Sends blocks only while the transport is ready, so a slow reader occupies no thread and little memory. */

@@ -21,7 +21,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
@@ -38,17 +37,11 @@ final class HedgedWrites {
     private static final int TOLERATED_SLOWDOWN = 4;
     private static final Duration AVOIDANCE_DURATION = Duration.ofSeconds(10);
 
-    private final BiConsumer<String, String> surplusListener;
     private final Set<String> slowWorkerIds = Collections.newSetFromMap(Caffeine.newBuilder()
             .executor(Runnable::run)
             .expireAfterWrite(AVOIDANCE_DURATION)
             .<String, Boolean>build()
             .asMap());
-
-    /** {@code surplusListener} receives the file name and the worker ID of each write that was overtaken. */
-    HedgedWrites(BiConsumer<String, String> surplusListener) {
-        this.surplusListener = surplusListener;
-    }
 
     /**
      * Returns at most {@code replicaCount} of the candidates, in distinct failure domains, for which {@code write} has returned true.
@@ -62,7 +55,6 @@ final class HedgedWrites {
                     replicaCount, MINIMUM_DELAY_NANOS + file.sizeBytes() * DELAY_NANOS_PER_BYTE);
             for (NodeInfo worker : Iterables.concat(fileWrite.pendingWrites.values(), fileWrite.surplusHolders)) {
                 slowWorkerIds.add(worker.id());
-                surplusListener.accept(file.name(), worker.id());
             }
             return holders;
         } catch (InterruptedException interruption) {

@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -68,9 +67,7 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
     private final Predicate<String> isDraining;
     private final List<Consumer<String>> damageListeners = new CopyOnWriteArrayList<>();
 
-    private final List<BiConsumer<String, String>> surplusListeners = new CopyOnWriteArrayList<>();
-    private final HedgedWrites writes =
-            new HedgedWrites((name, workerId) -> surplusListeners.forEach(listener -> listener.accept(name, workerId)));
+    private final HedgedWrites writes = new HedgedWrites();
 
     public WorkerReplicatedFiles(
             GrpcRemoteFiles remoteFiles,
@@ -332,12 +329,6 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
     @Override
     public FileListing listFiles(NodeInfo worker, String directory) {
         return remoteFiles.listFiles(worker, directory);
-    }
-
-    @Override
-    public Subscription addSurplusListener(BiConsumer<String, String> listener) {
-        surplusListeners.add(listener);
-        return () -> surplusListeners.remove(listener);
     }
 
     @Override

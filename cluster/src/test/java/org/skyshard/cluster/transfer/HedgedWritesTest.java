@@ -3,7 +3,6 @@ package org.skyshard.cluster.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -18,8 +17,7 @@ class HedgedWritesTest {
     private static final FileInfo FILE = new FileInfo("part", 1, 0);
     private static final NodeInfo SLOW_WORKER = createWorker("slow", "c");
 
-    private final List<String> surplusIds = new ArrayList<>();
-    private final HedgedWrites writes = new HedgedWrites((_, workerId) -> surplusIds.add(workerId));
+    private final HedgedWrites writes = new HedgedWrites();
 
     @ParameterizedTest
     @ValueSource(strings = {"c", "d"})
@@ -38,7 +36,6 @@ class HedgedWritesTest {
             assertThat(holders).map(NodeInfo::id).containsExactlyInAnyOrder("a", "b", "spare");
         }
         assertThat(slowWriteCount).hasValueBetween(1, 3);
-        assertThat(surplusIds).contains("slow");
     }
 
     @Test

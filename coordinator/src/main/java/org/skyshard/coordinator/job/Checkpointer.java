@@ -3,20 +3,15 @@ package org.skyshard.coordinator.job;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobLease;
-import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.protocol.Checkpoint;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
@@ -33,7 +28,6 @@ import org.slf4j.LoggerFactory;
 final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
     private static final int FORMAT_VERSION = 2;
-    private static final String DIRECTORY = "checkpoints";
     private static final long MINIMUM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long MAXIMUM_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
     private static final long MINIMUM_ELAPSED_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -74,6 +68,10 @@ final class Checkpointer {
     private final Semaphore checkpointPermits;
     private final JobLease lease;
     private final AtomicReference<@Nullable PendingWrite> pending = new AtomicReference<>();
+
+    /** The sequence numbers in the file names. Their upper half is the epoch, so they increase across takeovers. */
+    private final AtomicLong fileSequence;
+
     private volatile CheckpointChain chain = CheckpointChain.EMPTY;
     private volatile boolean writing;
     private volatile long savedVersion;
@@ -87,6 +85,7 @@ final class Checkpointer {
         this.runner = runner;
         this.checkpointPermits = checkpointPermits;
         this.lease = lease;
+        this.fileSequence = new AtomicLong(lease.key().getEpoch() << Integer.SIZE);
     }
 
     /**
@@ -97,6 +96,8 @@ final class Checkpointer {
     @Nullable
     SavedState restoreState(JobRecord record, boolean waitsForHolders) {
         savedVersion = 0;
+        fileSequence.accumulateAndGet(
+                JobFiles.parseSequence(record.getCheckpoint().getName()), Math::max);
         if (suspendedState != null || !record.hasCheckpoint()) {
             return suspendedState;
         }
@@ -209,41 +210,21 @@ final class Checkpointer {
                 .setPlan(state.plan().toByteString())
                 .setSourcesHash(state.sourcesHash())
                 .build();
-        FileReferenceMessage file = storage.files().writeMessage(lease.key().getId(), DIRECTORY, checkpoint);
-        try {
-            lease.updateRecord(record -> {
-                Set<String> holderIds = new TreeSet<>(record.getFormerHolderIdsList());
-                retained.listFiles().forEach(segment -> holderIds.addAll(segment.getHolderIdsList()));
-                record.setCheckpoint(file).clearFormerHolderIds().addAllFormerHolderIds(holderIds);
-                if (progressed) {
-                    record.clearCrashCount().clearResumptionCount().clearHandoverCount();
-                }
-            });
-        } catch (JobLease.LostException e) {
-            // The commit may have been applied before a takeover, and the next owner then continues from the file.
-            if (storage.store()
-                    .findRecord(lease.key().getId())
-                    .filter(JobStore::isActive)
-                    .isEmpty()) {
-                storage.files().deleteFile(file);
+        FileReferenceMessage file = storage.files()
+                .writeMessage(
+                        JobFiles.createName(
+                                lease.key().getId(), JobFiles.CHECKPOINT_DIRECTORY, fileSequence.incrementAndGet()),
+                        checkpoint);
+        // A commit that throws may have been applied, and the workers then delete the other links.
+        chain = retained;
+        lease.updateRecord(record -> {
+            record.setCheckpoint(file).clearSegmentSequences();
+            retained.listFiles()
+                    .forEach(segment -> record.addSegmentSequences(JobFiles.parseSequence(segment.getName())));
+            if (progressed) {
+                record.clearCrashCount().clearResumptionCount().clearHandoverCount();
             }
-            throw e;
-        }
-        List<FileReferenceMessage> obsoleteFiles = new ArrayList<>(chain.listFiles());
-        obsoleteFiles.removeAll(retained.listFiles());
+        });
         chain = retained.appendFile(file, checkpoint);
-        // A paused holder must not delay the next checkpoint.
-        Thread.startVirtualThread(() -> obsoleteFiles.forEach(storage.files()::deleteFile));
-    }
-
-    /** Deletes the checkpoints of a job that has ended. */
-    void deleteFiles(JobRecord record) {
-        if (record.hasCheckpoint()) {
-            Set<String> holderIds = new HashSet<>(record.getFormerHolderIdsList());
-            holderIds.addAll(record.getCheckpoint().getHolderIdsList());
-            storage.files()
-                    .getReplicatedFiles()
-                    .deleteByPrefix(JobFiles.getDirectory(record.getId()) + "/" + DIRECTORY, holderIds);
-        }
     }
 }

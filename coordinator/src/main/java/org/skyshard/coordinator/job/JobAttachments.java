@@ -1,11 +1,8 @@
 package org.skyshard.coordinator.job;
 
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.proto.FileReferenceMessage;
-import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobStore;
@@ -29,18 +26,8 @@ record JobAttachments(JobStore store, JobFiles files) {
         FileReferenceMessage file = files.getReplicatedFiles()
                 .writeOutsideReserve(JobFiles.createName(jobId, "attachment"), data, files.getReplicaCount())
                 .toMessage();
-        try {
-            store.updateCurrentRecord(jobId, record -> {
-                Set<String> holderIds = new TreeSet<>(record.getFormerHolderIdsList());
-                holderIds.addAll(file.getHolderIdsList());
-                record.putAttachments(name, file).clearFormerHolderIds().addAllFormerHolderIds(holderIds);
-            });
-        } catch (SkyshardException e) {
-            // After any other failure the record may refer to the file.
-            if (e.getCode() == ErrorCode.NOT_FOUND) {
-                files.deleteFile(file);
-            }
-            throw e;
-        }
+        store.updateCurrentRecord(
+                jobId,
+                record -> JobRemover.addFormerHolders(record.putAttachments(name, file), file.getHolderIdsList()));
     }
 }

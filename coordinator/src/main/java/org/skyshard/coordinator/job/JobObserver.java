@@ -13,6 +13,7 @@ import org.skyshard.coordinator.job.store.ColumnFormats;
 import org.skyshard.coordinator.job.store.JobLease;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.StoredTables;
+import org.skyshard.coordinator.job.store.WriteSequences;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobResult;
@@ -54,7 +55,6 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     private final SlotReservation reservation;
     private JobRecord started = JobRecord.getDefaultInstance();
     private boolean resumptionRecorded;
-    private boolean isFirstExecution;
 
     JobObserver(
             JobStorage storage,
@@ -115,7 +115,11 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         awaitCreation();
         started = lease.updateRecord(record -> {
             recordRelease(record);
-            isFirstExecution = record.getStartTime() == 0;
+            if (started.getId().isEmpty()) {
+                // This closes the sequences of earlier attempts, whose parts the workers then delete.
+                WriteSequences.openSequence(record.clearOpenWriteSequences());
+                resultWriter.setWriteSequence(record.getLastWriteSequence());
+            }
             record.setPhase(JobRecord.Phase.EXECUTING)
                     .setStartTime(record.getStartTime() == 0 ? storage.clock().getMillis() : record.getStartTime());
         });
@@ -186,15 +190,14 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         long byteCount = stored.getPartsList().stream()
                 .mapToLong(FileReferenceMessage::getSizeBytes)
                 .sum();
-        boolean hasOnlyListedParts = isFirstExecution && resultWriter.hasOnlyListedParts();
         boolean prefersFile = tableChange != null || !storage.store().hasQuota(query.user());
         Payload result = storage.files().writeResult(lease.key().getId(), stored, prefersFile);
         Consumer<JobRecord.Builder> completion = record -> record.setPhase(JobRecord.Phase.COMPLETED)
                 .setEndTime(storage.clock().getMillis())
                 .setResult(result)
-                .setHasOnlyListedParts(hasOnlyListedParts)
+                .clearOpenWriteSequences()
                 .setByteCount(byteCount)
-                .addAllFormerHolderIds(resultWriter.getFormerHolderIds())
+                .clearSegmentSequences()
                 .setRowCount(output.rowCount())
                 .setRelease(query.releaseName())
                 .setUnitCount(progress.plannedUnitCount())
@@ -202,7 +205,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         if (tableChange == null) {
             lease.updateRecord(completion);
         } else {
-            tableChange.commitChange(stored, completion);
+            tableChange.commitChange(completion);
         }
     }
 

@@ -1,25 +1,29 @@
 package org.skyshard.coordinator.job;
 
 import com.google.common.base.Preconditions;
-import com.google.common.collect.Sets;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
-import org.skyshard.cluster.registry.KnownWorkers;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.ResultPins;
+import org.skyshard.coordinator.job.store.StoreGeneration;
 import org.skyshard.coordinator.protocol.JobRecord;
 
-/** The only code that deletes a job's directory. Thread-safe. */
+/**
+ * Removes a tombstone once the recorded holders have confirmed the deletion of the job's directory. Every other file of a job is
+ * deleted by its worker's collector, which asks the {@link JobFileClassifier}. Thread-safe.
+ */
 final class JobRemover {
     /** How long a tombstone waits for a worker that holds its files and is down. */
     private static final Duration TOMBSTONE_RETENTION = Duration.ofDays(7);
+
+    /** The time after the end of a job within which live workers collect its unlisted files. */
+    private static final Duration COLLECTION_TIME = Duration.ofHours(1);
 
     private final JobStorage storage;
 
@@ -27,22 +31,14 @@ final class JobRemover {
         this.storage = storage;
     }
 
-    /** Returns whether a request or an attempt that did not complete may have left files on any worker. */
-    static boolean mayHaveUnlistedFiles(JobRecord record) {
-        return record.getMayHaveUnlistedFiles()
-                || (record.getStartTime() != 0
-                        && (record.getPhase() != JobRecord.Phase.COMPLETED
-                                || record.getEpoch() != 1
-                                || record.containsCounters("abandoned_tasks")
-                                || record.containsCounters("revoked_chunks")));
-    }
-
-    /** Returns the workers that are down and not drained. */
-    static List<String> listAbsentWorkers(JobStorage storage) {
-        return List.copyOf(Sets.difference(
-                KnownWorkers.listAbsentIds(
-                        storage.metadataStore(), storage.membership().getWorkers()),
-                storage.catalog().getDrainingWorkerIds()));
+    /** Without its record, no collector deletes the unlisted files of a job from an earlier {@link StoreGeneration}. */
+    private boolean mayLeaveUnlistedFiles(JobRecord tombstone) {
+        return (tombstone.getEndTime() == 0
+                        || tombstone.getDestructionTime() - tombstone.getEndTime() < COLLECTION_TIME.toMillis())
+                && !tombstone.getAwaitsOnlyHolders()
+                && tombstone.getOriginalJobId().isEmpty()
+                && !JobIds.hasGeneration(
+                        tombstone.getId(), storage.store().getGeneration().getRecentToken());
     }
 
     /** Returns whether a query still reads the result of a job whose tombstone is committed. */
@@ -59,8 +55,7 @@ final class JobRemover {
         String directory = JobFiles.getDirectory(tombstone.getId());
         Set<String> holderIds = new HashSet<>(tombstone.getCheckpoint().getHolderIdsList());
         holderIds.addAll(tombstone.getFormerHolderIdsList());
-        boolean holdersKnown = !mayHaveUnlistedFiles(tombstone);
-        List<String> absentIds = holdersKnown ? List.of() : listAbsentWorkers(storage);
+        boolean holdersKnown = !mayLeaveUnlistedFiles(tombstone);
         boolean hasListedFiles = true;
         try {
             storage.files().listFiles(tombstone).forEach(file -> holderIds.addAll(file.getHolderIdsList()));
@@ -75,43 +70,39 @@ final class JobRemover {
         boolean deleted = holdersKnown
                 ? storage.files().getReplicatedFiles().deleteByPrefix(directory, holderIds)
                 : storage.files().getReplicatedFiles().deleteByPrefix(directory);
-        if (deleted && !absentIds.isEmpty()) {
-            // Without these fields, the next removal asks only the recorded holders, and not all workers again.
-            addFormerHolders(
-                    storage,
-                    tombstone.getId(),
-                    absentIds,
-                    record -> record.clearStartTime().clearMayHaveUnlistedFiles());
-        }
-        deleted &= absentIds.isEmpty()
-                && holderIds.stream()
-                        .allMatch(id -> storage.membership().findNode(id).isPresent());
+        deleted &= holderIds.stream()
+                .allMatch(id -> storage.membership().findNode(id).isPresent());
         if (deleted || storage.clock().hasPassed(tombstone.getDestructionTime() + TOMBSTONE_RETENTION.toMillis())) {
             storage.store().deletePath(JobIds.getRecordPath(tombstone.getId()));
-        } else if (hasListedFiles && tombstone.hasRequest()) {
-            // A waiting tombstone counts towards its user's share of the metadata store.
-            addFormerHolders(
-                    storage,
-                    tombstone.getId(),
-                    List.copyOf(holderIds),
-                    record -> record.clearRequest().clearResult().clearError());
+        } else if (hasListedFiles && !tombstone.getAwaitsOnlyHolders()) {
+            shrinkTombstone(tombstone.getId(), holderIds);
         }
         return true;
     }
 
-    /** Adds {@code workerIds} to the former holders and applies {@code change}, unless the record is gone. */
-    static void addFormerHolders(
-            JobStorage storage, String jobId, List<String> workerIds, Consumer<JobRecord.Builder> change) {
+    /** A waiting tombstone counts towards its user's share of the metadata store. Its next removal asks only {@code holderIds}. */
+    private void shrinkTombstone(String jobId, Set<String> holderIds) {
         try {
-            storage.store().updateRecord(jobId, change.andThen(record -> {
-                Set<String> holderIds = new TreeSet<>(record.getFormerHolderIdsList());
-                holderIds.addAll(workerIds);
-                record.clearFormerHolderIds().addAllFormerHolderIds(holderIds);
-            }));
+            storage.store()
+                    .updateRecord(
+                            jobId,
+                            record -> addFormerHolders(
+                                    record.clearRequest()
+                                            .clearResult()
+                                            .clearError()
+                                            .setAwaitsOnlyHolders(true),
+                                    holderIds));
         } catch (SkyshardException e) {
             if (e.getCode() != ErrorCode.NOT_FOUND) {
                 throw e;
             }
         }
+    }
+
+    /** Makes the job's tombstone wait for {@code workerIds}. */
+    static void addFormerHolders(JobRecord.Builder record, Collection<String> workerIds) {
+        Set<String> holderIds = new TreeSet<>(record.getFormerHolderIdsList());
+        holderIds.addAll(workerIds);
+        record.clearFormerHolderIds().addAllFormerHolderIds(holderIds);
     }
 }

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -90,10 +89,7 @@ final class JobRepairer extends JobRepairServiceGrpc.JobRepairServiceImplBase {
                 if (suspectNames.addAll(names)) {
                     damagedJobListener.accept(id);
                 }
-                storage.store()
-                        .findRecord(id)
-                        .filter(record -> !record.getDeleted() || remover.isPinned(record))
-                        .ifPresent(this::repairJob);
+                storage.store().findRecord(id).filter(this::needsFiles).ifPresent(this::repairJob);
             } catch (SkyshardException e) {
                 LOG.warn("cannot repair job {}: {}", id, e.getMessage());
             } finally {
@@ -125,48 +121,36 @@ final class JobRepairer extends JobRepairServiceGrpc.JobRepairServiceImplBase {
     private boolean isCurrent(JobRecord record) {
         storage.store().awaitWriteBarrier();
         JobRecord current = storage.store().findRecord(record.getId()).orElse(null);
-        return !removeIfDeleted(record, current) && current != null && hasSamePayloads(current, record);
+        return current != null && needsFiles(current) && hasSamePayloads(current, record);
     }
 
     /** Returns whether the stored record refers to the repaired files, and still needs them. */
     private boolean commitRepair(JobRecord record, RecordRepair repair) {
         JobRecord repaired = repair.getRecord();
-        JobRecord updated = null;
         try {
-            updated = storage.store().updateRecord(record.getId(), current -> {
-                Set<String> formerHolderIds = new TreeSet<>(current.getFormerHolderIdsList());
+            JobRecord updated = storage.store().updateRecord(record.getId(), current -> {
                 if (hasSamePayloads(current.build(), record)) {
                     current.setRequest(repaired.getRequest());
                     if (repaired.hasResult()) {
                         current.setResult(repaired.getResult());
                     }
-                    formerHolderIds.addAll(repair.getReplacedHolderIds());
+                    JobRemover.addFormerHolders(current, repair.getReplacedHolderIds());
                 } else {
                     // Another change has won, so the record does not name the new copies.
-                    formerHolderIds.addAll(repair.listRetainedHolders());
+                    JobRemover.addFormerHolders(current, repair.listRetainedHolders());
                 }
-                current.clearFormerHolderIds().addAllFormerHolderIds(formerHolderIds);
             });
+            return needsFiles(updated) && hasSamePayloads(updated, repaired);
         } catch (SkyshardException e) {
             if (e.getCode() != ErrorCode.NOT_FOUND) {
                 throw e;
             }
-            storage.store().awaitWriteBarrier();
-            if (storage.store().findRecord(record.getId()).isPresent()) {
-                return false;
-            }
+            return false;
         }
-        return !removeIfDeleted(repaired, updated) && updated != null && hasSamePayloads(updated, repaired);
     }
 
-    /**
-     * Removes a job that was deleted during its repair, since the deletion of its files may have preceded the new copies.
-     * A record disappears only after its tombstone, so a null {@code current}, read after a write barrier, implies one.
-     */
-    private boolean removeIfDeleted(JobRecord repaired, @Nullable JobRecord current) {
-        JobRecord latest =
-                current == null ? repaired.toBuilder().setDeleted(true).build() : current;
-        return latest.getDeleted() && remover.removeJob(latest);
+    private boolean needsFiles(JobRecord record) {
+        return !record.getDeleted() || remover.isPinned(record);
     }
 
     static boolean hasSamePayloads(JobRecord first, JobRecord second) {

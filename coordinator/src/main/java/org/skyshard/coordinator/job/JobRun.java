@@ -49,7 +49,6 @@ final class JobRun implements Runnable {
     private final OutputServices outputServices;
     private final JobLease lease;
     private final JobRecord initialRecord;
-    private final List<NodeInfo> initialWorkers;
 
     /** Completes when the record exists, and otherwise fails with CANCELLED. */
     private final CompletableFuture<JobRecord> creation;
@@ -75,7 +74,6 @@ final class JobRun implements Runnable {
         this.storage = storage;
         this.execution = execution;
         this.outputServices = outputServices;
-        this.initialWorkers = storage.membership().getWorkers();
         this.lease = new JobLease(
                 storage.store(),
                 QueryKey.newBuilder()
@@ -102,9 +100,6 @@ final class JobRun implements Runnable {
 
     @Override
     public void run() {
-        if (lease.key().getEpoch() > 1) {
-            Thread.startVirtualThread(() -> ResultWriter.deleteEarlierEpochs(storage.files(), lease.key()));
-        }
         try (reservation) {
             runAttempts();
         } catch (InterruptedException | JobLease.LostException e) {
@@ -320,14 +315,12 @@ final class JobRun implements Runnable {
                 failure, storage.clock().getMillis(), tracker.getProgress().counters());
     }
 
-    /** Frees the partial files and the checkpoint of a final job; those of an active one pass to its next owner. */
+    /** Frees the partial files of a final job; those of an active one pass to its next owner. */
     private void endLeases() {
         try {
             JobRecord record = storage.store().findRecord(lease.key().getId()).orElse(JobRecord.getDefaultInstance());
             if (!JobStore.isActive(record)) {
                 execution.leases().release(lease.key());
-                recordDepartedWorkers(record);
-                checkpointer.deleteFiles(record);
             } else {
                 lease.withdrawCrash();
             }
@@ -338,20 +331,6 @@ final class JobRun implements Runnable {
                     e.getMessage());
         }
         execution.leases().abandon(lease.key());
-    }
-
-    /** A worker that left during the job may hold unlisted parts of a large result, so the job's tombstone must wait for it. */
-    private void recordDepartedWorkers(JobRecord record) {
-        if (record.getByteCount() < ResultWriter.MINIMUM_UNPACKED_BYTES) {
-            return;
-        }
-        List<String> departedIds = initialWorkers.stream()
-                .map(NodeInfo::id)
-                .filter(id -> storage.membership().findNode(id).isEmpty())
-                .toList();
-        if (!departedIds.isEmpty()) {
-            storage.store().updateRecord(record.getId(), current -> current.addAllFormerHolderIds(departedIds));
-        }
     }
 
     ProgressReport createProgressReport() {

@@ -20,6 +20,7 @@ import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.JobRequests;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.TableDirectory;
+import org.skyshard.coordinator.job.store.WriteSequences;
 import org.skyshard.coordinator.job.table.PersonalTables;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.protocol.JobRecord;
@@ -92,7 +93,8 @@ record JobSubmitter(
         boolean start = submission.mode() != JobSubmission.Mode.PENDING;
         long destructionMillis = retention.limitDestructionTime(submission.destructionTime());
         long millis = clock.getMillis();
-        String id = JobIds.createId(submission.user(), millis);
+        String id =
+                JobIds.createId(submission.user(), millis, store.getGeneration().getRecentToken());
         builder.setFormatVersion(JobStore.FORMAT_VERSION)
                 .setId(id)
                 .setUser(submission.user())
@@ -110,9 +112,10 @@ record JobSubmitter(
         }
         try (Subscription _ = fileGuard.registerWrite()) {
             List<NodeInfo> workers = membership.getWorkers();
-            JobRequest request = JobRequests.createRequest(files, id, parameters, uploads);
-            JobRecord record =
-                    builder.setRequest(files.writePayload(id, request)).build();
+            JobRequest request = JobRequests.createRequest(files, id, WriteSequences.SUBMISSION, parameters, uploads);
+            JobRecord record = builder.setRequest(files.writePayload(id, request))
+                    .setLastWriteSequence(WriteSequences.SUBMISSION)
+                    .build();
             fileGuard.checkHolders(request, record.getRequest(), workers);
             Consumer<JobRecord> commit = needsFiles ? placeholder::replaceRecord : store::createRecord;
             commit = commit.andThen(_ -> fileGuard.checkHolders(request, record.getRequest(), workers));

@@ -69,7 +69,6 @@ final class JobSweeper {
     private final JobRemover remover;
     private final JobRepairer repairer;
     private final MissingReplicaWriter missingReplicas;
-    private final SurplusFileDeleter surplusFiles;
     private final MaintenanceIndex index;
     private final Deque<String> unloadedDirectories = new ArrayDeque<>();
     private final Set<String> changedIds = ConcurrentHashMap.newKeySet();
@@ -89,7 +88,6 @@ final class JobSweeper {
         this.remover = new JobRemover(storage);
         this.repairer = new JobRepairer(storage, server, remover, index::clearVerification);
         this.missingReplicas = new MissingReplicaWriter(storage, runner, repairer);
-        this.surplusFiles = new SurplusFileDeleter(storage, index::clearVerification);
     }
 
     JobStorage getStorage() {
@@ -109,7 +107,6 @@ final class JobSweeper {
     Subscription watchJobs() {
         Subscription reads = repairer.watchReads();
         Subscription workers = missingReplicas.watchWorkers();
-        Subscription deletions = surplusFiles.startTask();
         storage.store()
                 .addEndListener(record -> Thread.startVirtualThread(
                         () -> findFiles(record).ifPresent(files -> missingReplicas.trackJob(record.getId(), files))));
@@ -124,7 +121,6 @@ final class JobSweeper {
         });
         return () -> {
             records.close();
-            deletions.close();
             workers.close();
             reads.close();
         };
@@ -143,6 +139,8 @@ final class JobSweeper {
 
     /** Sweeps again without a pause while that shortens a backlog, so that only the disks limit the rate of a repair. */
     void sweepJobs() {
+        // After a forced start, new jobs must get the new token.
+        var _ = storage.store().getGeneration().fetchCurrentToken();
         int previousDeferredCount = Integer.MAX_VALUE;
         while (true) {
             CompletableFuture<SweepSummary> sweep = requireNonNull(nextSweep.getAndSet(new CompletableFuture<>()));
@@ -280,9 +278,6 @@ final class JobSweeper {
                         files -> {
                             index.putJob(record.getId(), destructionMillis, files);
                             missingReplicas.trackJob(record.getId(), files);
-                            if (files.isEmpty()) {
-                                surplusFiles.trackJobWithoutFiles(record);
-                            }
                         },
                         () -> index.putJob(record.getId(), destructionMillis, JobFiles.listPayloadFiles(record), true));
     }
@@ -344,9 +339,6 @@ final class JobSweeper {
                     repair.getRecord().getUser());
             index.recordLoss(id, repair.listRetainedHolders());
         } else {
-            if (!index.isVerified(id)) {
-                surplusFiles.trackJob(repair);
-            }
             index.recordVerification(id);
         }
     }

@@ -164,6 +164,7 @@ public final class JobSystem implements AutoCloseable {
 
     public void start() {
         server.addService(supervisor);
+        server.addService(new JobFileClassifier(sweeper.getStorage()));
         server.addService(new JobStateReporter(metadataStore, store));
         counters.registerGauge("active_jobs", supervisor::getRunningCount);
         supervisor.start();

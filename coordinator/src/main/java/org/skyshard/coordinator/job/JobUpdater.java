@@ -2,16 +2,13 @@ package org.skyshard.coordinator.job;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
@@ -20,6 +17,7 @@ import org.skyshard.coordinator.job.store.JobErrors;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobRequests;
 import org.skyshard.coordinator.job.store.JobStore;
+import org.skyshard.coordinator.job.store.WriteSequences;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
@@ -46,51 +44,57 @@ record JobUpdater(
     private static final String UPDATE_ACTION = "change the parameters of";
 
     void updateJob(String jobId, Map<String, String> parameters, List<AttachedTable> uploads) {
+        AtomicLong sequence = new AtomicLong(WriteSequences.NONE);
         store.updateCurrentRecord(jobId, record -> {
             checkPending(record, UPDATE_ACTION);
-            if (JobFiles.needsRequestFiles(record.getRequest(), parameters, uploads)) {
-                record.setMayHaveUnlistedFiles(true);
+            if (!uploads.isEmpty()) {
+                WriteSequences.openSequence(record);
+                sequence.set(record.getLastWriteSequence());
             }
         });
         try (Subscription _ = fileGuard.registerWrite()) {
             List<NodeInfo> workers = membership.getWorkers();
-            mergeRequest(jobId, JobRequests.createRequest(files, jobId, parameters, uploads), workers);
+            mergeRequest(
+                    jobId,
+                    sequence.get(),
+                    JobRequests.createRequest(files, jobId, sequence.get(), parameters, uploads),
+                    workers);
+        } catch (RuntimeException failure) {
+            Thread.startVirtualThread(() -> abandonUploads(jobId, sequence.get()));
+            throw failure;
         }
     }
 
-    private void mergeRequest(String jobId, JobRequest update, List<NodeInfo> workers) {
-        List<FileReferenceMessage> replacedFiles = new ArrayList<>();
+    private void abandonUploads(String jobId, long sequence) {
         try {
-            JobRecord updated = store.updateCurrentRecord(jobId, record -> {
-                checkPending(record, UPDATE_ACTION);
-                JobRequest earlier = files.readRequest(record.build());
-                // An attempt with an unknown outcome may have been applied.
-                if (!Collections.disjoint(
-                        earlier.getUploadFileNamesMap().values(),
-                        update.getUploadFileNamesMap().values())) {
-                    return;
-                }
-                JobRequest merged = JobRequests.mergeRequests(earlier, update);
-                checkUploadBytes(jobId, merged, update);
-                replacedFiles.clear();
-                replacedFiles.addAll(earlier.getUploadsList());
-                replacedFiles.removeAll(merged.getUploadsList());
-                Set<String> holderIds = new TreeSet<>(record.getFormerHolderIdsList());
-                holderIds.addAll(record.getRequest().getFile().getHolderIdsList());
-                replacedFiles.forEach(file -> holderIds.addAll(file.getHolderIdsList()));
-                record.setRequest(files.writePayload(jobId, merged))
-                        .clearFormerHolderIds()
-                        .addAllFormerHolderIds(holderIds);
-                fileGuard.checkHolders(update, record.getRequest(), workers);
-            });
-            fileGuard.checkHolders(update, updated.getRequest(), workers);
-        } catch (SkyshardException e) {
-            if (e.getCode() == ErrorCode.LIMIT_EXCEEDED || e.getCode() == ErrorCode.NOT_FOUND) {
-                update.getUploadsList().forEach(files::deleteFile);
-            }
-            throw e;
+            store.updateRecord(jobId, record -> WriteSequences.closeSequence(record, sequence));
+        } catch (SkyshardException failure) {
+            LOG.debug("the refused uploads of job {} stay until it starts: {}", jobId, failure.getMessage());
         }
-        Thread.startVirtualThread(() -> replacedFiles.forEach(files::deleteFile));
+    }
+
+    private void mergeRequest(String jobId, long sequence, JobRequest update, List<NodeInfo> workers) {
+        JobRecord updated = store.updateCurrentRecord(jobId, record -> {
+            checkPending(record, UPDATE_ACTION);
+            JobRequest earlier = files.readRequest(record.build());
+            // An attempt with an unknown outcome may have been applied.
+            if (!Collections.disjoint(
+                    earlier.getUploadFileNamesMap().values(),
+                    update.getUploadFileNamesMap().values())) {
+                return;
+            }
+            if (sequence != WriteSequences.NONE && !WriteSequences.closeSequence(record, sequence)) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        "the uploads for job " + jobId + " were discarded during the request; send it again");
+            }
+            JobRequest merged = JobRequests.mergeRequests(earlier, update);
+            checkUploadBytes(jobId, merged, update);
+            JobRemover.addFormerHolders(record, record.getRequest().getFile().getHolderIdsList());
+            record.setRequest(files.writePayload(jobId, merged));
+            fileGuard.checkHolders(update, record.getRequest(), workers);
+        });
+        fileGuard.checkHolders(update, updated.getRequest(), workers);
     }
 
     /** The uploads of several requests together get the limit that the HTTP layer applies to those of one. */

@@ -158,12 +158,6 @@ final class MaintenanceIndex {
         entries.keySet().removeIf(isRemoved);
     }
 
-    /** Returns whether the job's present files have been verified, however long ago. */
-    synchronized boolean isVerified(String id) {
-        Entry entry = entries.get(id);
-        return entry != null && entry.verifiedSweep != NEVER;
-    }
-
     /** Records that all files of the job are safe. */
     synchronized void recordVerification(String id) {
         Entry entry = entries.get(id);

@@ -1,6 +1,5 @@
 package org.skyshard.coordinator.job;
 
-import com.google.common.base.Stopwatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -35,6 +33,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.job.store.WriteSequences;
 import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.exchange.partial.FrameIndexer;
 import org.skyshard.exchange.partial.PartialFetcher;
@@ -52,8 +51,7 @@ import org.skyshard.exchange.protocol.QueryKey;
  * the scan continues; small ones pass through the coordinator and are packed together. For one thread.
  */
 final class ResultWriter implements AutoCloseable {
-    static final String DIRECTORY_PREFIX = "result-";
-    static final int MINIMUM_UNPACKED_BYTES = 1 << 20;
+    private static final int MINIMUM_UNPACKED_BYTES = 1 << 20;
     private static final int CONCURRENT_PART_COUNT = 16;
 
     private record StoredPart(FileReference reference, FrameIndex index) {}
@@ -73,14 +71,9 @@ final class ResultWriter implements AutoCloseable {
 
     private final Map<String, LargePart> partsByPartialName = new HashMap<>();
 
-    /** The parts that {@link #writeParts} has not returned, and that no record can therefore refer to. */
-    private final Map<String, CompletableFuture<StoredPart>> unlistedPartsByName = new HashMap<>();
-
-    private final Set<String> formerHolderIds = new ConcurrentSkipListSet<>();
     private Subscription pendingWrite = () -> {};
 
-    private Subscription surplusListener = () -> {};
-    private final Stopwatch writeTime = Stopwatch.createUnstarted();
+    private volatile long writeSequence = WriteSequences.NONE;
     private volatile boolean closed;
 
     ResultWriter(JobStorage storage, OutputServices outputServices, QueryKey key, String user) {
@@ -98,12 +91,9 @@ final class ResultWriter implements AutoCloseable {
                 Thread.ofVirtual().factory());
     }
 
-    /** Deletes the parts of former owners, which can no longer complete the job. */
-    static void deleteEarlierEpochs(JobFiles files, QueryKey key) {
-        for (long epoch = 1; epoch < key.getEpoch(); epoch++) {
-            files.getReplicatedFiles()
-                    .deleteByPrefix(JobFiles.getDirectory(key.getId()) + "/" + DIRECTORY_PREFIX + epoch);
-        }
+    /** Sets the attempt's number of {@link WriteSequences}, before the first write. */
+    void setWriteSequence(long sequence) {
+        writeSequence = sequence;
     }
 
     /** Starts storing a partial that is expected to belong to the result, if it is large. Does not block. */
@@ -158,7 +148,6 @@ final class ResultWriter implements AutoCloseable {
         } catch (ExecutionException e) {
             throw SkyshardException.classify(e);
         }
-        result.getPartsList().forEach(reference -> unlistedPartsByName.remove(reference.getName()));
         return result;
     }
 
@@ -183,10 +172,8 @@ final class ResultWriter implements AutoCloseable {
     private LargePart startRepair(LargePart part) {
         StoredPart stored = part.file().resultNow();
         List<NodeInfo> workers = catalog.getPlacementWorkers();
-        formerHolderIds.addAll(stored.reference().holderIds());
         CompletableFuture<StoredPart> repair = CompletableFuture.supplyAsync(() -> repairPart(stored), threads);
 
-        unlistedPartsByName.put(stored.reference().file().name(), repair.exceptionally(_ -> stored));
         return new LargePart(repair, workers, true);
     }
 
@@ -198,18 +185,6 @@ final class ResultWriter implements AutoCloseable {
                     ErrorCode.UNAVAILABLE, "file " + part.reference().file().name() + " has too few intact replicas");
         }
         return new StoredPart(outcome.reference(), part.index());
-    }
-
-    /** Returns true if {@link #writeParts} has returned every part, and no write has lasted long enough to have been abandoned. */
-    boolean hasOnlyListedParts() {
-        return unlistedPartsByName.isEmpty()
-                && writeTime.elapsed().compareTo(SurplusFileDeleter.MINIMUM_RETRIED_DURATION) < 0;
-    }
-
-    /** Returns workers that may have files of the job, although no part names them any more. */
-    Set<String> getFormerHolderIds() {
-
-        return formerHolderIds;
     }
 
     /** Returns null for a partial that must be packed. */
@@ -252,12 +227,9 @@ final class ResultWriter implements AutoCloseable {
     }
 
     private CompletableFuture<StoredPart> startPart(Executor executor, Function<String, StoredPart> writing) {
-        if (!writeTime.isRunning()) {
-            writeTime.start();
-            surplusListener = files.getReplicatedFiles().addSurplusListener(this::recordOvertakenWrite);
-        }
-        String name = JobFiles.createName(key.getId(), DIRECTORY_PREFIX + key.getEpoch());
-        CompletableFuture<StoredPart> part = CompletableFuture.supplyAsync(
+        String name =
+                JobFiles.createName(key.getId(), JobFiles.RESULT_DIRECTORY_PREFIX + key.getEpoch(), writeSequence);
+        return CompletableFuture.supplyAsync(
                 () -> {
                     if (closed) {
                         throw new CancellationException();
@@ -265,31 +237,14 @@ final class ResultWriter implements AutoCloseable {
                     return writing.apply(name);
                 },
                 executor);
-        unlistedPartsByName.put(name, part);
-        return part;
-    }
-
-    /** The commit that completes the job then names the worker, even if this coordinator stops right afterwards. */
-    private void recordOvertakenWrite(String fileName, String workerId) {
-        if (fileName.startsWith(JobFiles.getDirectory(key.getId()) + "/")) {
-            formerHolderIds.add(workerId);
-        }
     }
 
     private StoredPart replicatePartial(Partial partial, NodeInfo holder, String name) {
-        try {
-            PersistPartialResponse response = persistPartial(partial, holder, name);
-            FileInfo file = new FileInfo(name, response.getSizeBytes(), response.getChecksum());
-            FileReference reference =
-                    files.getReplicatedFiles().replicateFile(file, holder.id(), files.getReplicaCount());
-            if (!reference.holderIds().contains(holder.id())) {
-                formerHolderIds.add(holder.id());
-            }
-            return new StoredPart(reference, response.getIndex());
-        } catch (SkyshardException e) {
-            Thread.startVirtualThread(() -> files.getReplicatedFiles().deleteByPrefix(name, List.of(holder.id())));
-            throw e;
-        }
+        PersistPartialResponse response = persistPartial(partial, holder, name);
+        FileInfo file = new FileInfo(name, response.getSizeBytes(), response.getChecksum());
+        return new StoredPart(
+                files.getReplicatedFiles().replicateFile(file, holder.id(), files.getReplicaCount()),
+                response.getIndex());
     }
 
     private PersistPartialResponse persistPartial(Partial partial, NodeInfo holder, String name) {
@@ -308,16 +263,10 @@ final class ResultWriter implements AutoCloseable {
         }
     }
 
-    /** Deletes the unlisted parts in the background, each as soon as its write has ended. */
     @Override
     public void close() {
         closed = true;
-        surplusListener.close();
         pendingWrite.close();
         threads.shutdown();
-        for (CompletableFuture<StoredPart> part : unlistedPartsByName.values()) {
-            var _ = part.thenAcceptAsync(
-                    file -> files.deleteFile(file.reference().toMessage()), Thread::startVirtualThread);
-        }
     }
 }

@@ -27,7 +27,6 @@ record SubmissionPlaceholder(JobStore store, ClusterClock clock, JobSweeper swee
                 .clearOwner()
                 .clearKeyHash()
                 .setUnlisted(true)
-                .setMayHaveUnlistedFiles(true)
                 .setDestructionTime(clock.getLatestMillis() + LIFETIME.toMillis())
                 .build());
     }

@@ -1,12 +1,8 @@
 package org.skyshard.coordinator.job;
 
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.skyshard.cluster.metadata.MetadataOperation;
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobLease;
 import org.skyshard.coordinator.job.store.JobStore;
@@ -14,7 +10,6 @@ import org.skyshard.coordinator.job.store.TableDirectory;
 import org.skyshard.coordinator.job.table.PersonalTables;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
-import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.coordinator.protocol.Payload;
 import org.skyshard.coordinator.protocol.PersonalTableList;
 import org.skyshard.planner.api.TableChange;
@@ -53,35 +48,26 @@ final class TableChangeRun {
     }
 
     /** Makes the change, and applies {@code completion} to the job's record. */
-    void commitChange(JobResult result, Consumer<JobRecord.Builder> completion) {
+    void commitChange(Consumer<JobRecord.Builder> completion) {
         if (change.kind() == TableChange.Kind.CREATE) {
-            createTable(result, completion);
+            createTable(completion);
         } else {
             dropTable(completion);
         }
     }
 
-    /** The job's uploads are deleted, since they would otherwise last as long as the table. */
-    private void createTable(JobResult result, Consumer<JobRecord.Builder> completion) {
+    /** The record releases the job's uploads, since they would otherwise last as long as the table. */
+    private void createTable(Consumer<JobRecord.Builder> completion) {
         JobFiles files = storage.files();
         JobRequest request = files.readRequest(lease.updateRecord(_ -> {}));
         Payload remainingRequest = files.writePayload(
                 lease.key().getId(), request.toBuilder().clearUploads().build());
-        Set<String> holderIds = new TreeSet<>(remainingRequest.getFile().getHolderIdsList());
-        request.getUploadsList().forEach(upload -> holderIds.addAll(upload.getHolderIdsList()));
-        try {
-            lease.updateRecord(completion.andThen(record -> record.setFormatVersion(JobStore.TABLE_FORMAT_VERSION)
+        lease.updateRecord(completion.andThen(record -> {
+            JobRemover.addFormerHolders(record, record.getRequest().getFile().getHolderIdsList());
+            record.setFormatVersion(JobStore.TABLE_FORMAT_VERSION)
                     .setTableName(change.tableName())
-                    .addAllFormerHolderIds(holderIds)
-                    .addAllFormerHolderIds(record.getRequest().getFile().getHolderIdsList())
-                    .setRequest(remainingRequest)));
-        } catch (SkyshardException e) {
-            if (e.getCode() == ErrorCode.INVALID_QUERY || e.getCode() == ErrorCode.LIMIT_EXCEEDED) {
-                result.getPartsList().forEach(files::deleteFile);
-            }
-            throw e;
-        }
-        request.getUploadsList().forEach(upload -> Thread.startVirtualThread(() -> files.deleteFile(upload)));
+                    .setRequest(remainingRequest);
+        }));
     }
 
     /** One commit removes the table and completes the job, so neither an aborted job nor a former owner removes it. */

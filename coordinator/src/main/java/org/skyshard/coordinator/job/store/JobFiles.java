@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -29,12 +31,13 @@ import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
 import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.coordinator.protocol.Payload;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The replicated files of jobs. Every file has a fresh name, so a former owner can overwrite nothing. */
+/** The replicated files of jobs. Every file has a fresh name, so a former owner can overwrite nothing. No writer
+ * deletes a file: the workers collect those that {@link FileRetention} declares obsolete. */
 public final class JobFiles {
-    private static final Logger LOG = LoggerFactory.getLogger(JobFiles.class);
+    public static final String CHECKPOINT_DIRECTORY = "checkpoints";
+    public static final String RESULT_DIRECTORY_PREFIX = "result-";
+    static final String UPLOAD_DIRECTORY = "upload";
     private static final String PAYLOAD_DIRECTORY = "payload";
     private static final int MAXIMUM_INLINE_BYTES = 16 << 10;
     private static final int MAXIMUM_INLINE_TABLE_BYTES = 512;
@@ -90,6 +93,21 @@ public final class JobFiles {
         return getDirectory(jobId) + "/" + kind + "/" + UUID.randomUUID();
     }
 
+    /** Returns a name from which {@link #parseSequence} reads {@code sequence}. */
+    public static String createName(String jobId, String kind, long sequence) {
+        return createName(jobId, kind) + "_" + sequence;
+    }
+
+    /** Returns {@link WriteSequences#NONE} if {@code fileName} has no sequence number. */
+    public static long parseSequence(String fileName) {
+        return Objects.requireNonNullElse(
+                Longs.tryParse(fileName.substring(fileName.lastIndexOf('_') + 1)), WriteSequences.NONE);
+    }
+
+    static String parseKind(String fileName) {
+        return Splitter.on('/').splitToList(fileName).get(2);
+    }
+
     public ReplicatedFiles getReplicatedFiles() {
         return files;
     }
@@ -118,9 +136,8 @@ public final class JobFiles {
         return frames == null ? files.openRange(range, offset, currentHolderIds) : new ByteArrayInputStream(frames);
     }
 
-    public FileReferenceMessage writeMessage(String jobId, String kind, MessageLite message) {
-        return files.writeFile(createName(jobId, kind), message.toByteArray(), replicaCount)
-                .toMessage();
+    public FileReferenceMessage writeMessage(String name, MessageLite message) {
+        return files.writeFile(name, message.toByteArray(), replicaCount).toMessage();
     }
 
     public <T> T readMessage(FileReferenceMessage file, Parser<T> parser) {
@@ -141,33 +158,13 @@ public final class JobFiles {
         return request.getSerializedSize() <= MAXIMUM_INLINE_BYTES
                 ? Payload.newBuilder().setInline(request.toByteString()).build()
                 : Payload.newBuilder()
-                        .setFile(writeRequestFile(jobId, PAYLOAD_DIRECTORY, List.of(request.toByteArray())))
+                        .setFile(writeRequestFile(createName(jobId, PAYLOAD_DIRECTORY), List.of(request.toByteArray())))
                         .setSummary(JobRequests.createSummary(request))
                         .build();
     }
 
-    FileReferenceMessage writeRequestFile(String jobId, String kind, Iterable<byte[]> pieces) {
-        String name = createName(jobId, kind);
-        try {
-            return requestFiles.writeFile(name, pieces, replicaCount).toMessage();
-        } catch (SkyshardException failure) {
-            deleteUncommittedFiles(name);
-            throw failure;
-        }
-    }
-
-    /**
-     * Deletes {@code prefix} on all live workers in the background. No commit of a record that refers to a file under
-     * {@code prefix} may have been attempted.
-     */
-    void deleteUncommittedFiles(String prefix) {
-        Thread.startVirtualThread(() -> {
-            try {
-                files.deleteByPrefix(prefix);
-            } catch (SkyshardException failure) {
-                LOG.warn("cannot delete {} of a refused request: {}", prefix, failure.getMessage());
-            }
-        });
+    FileReferenceMessage writeRequestFile(String name, Iterable<byte[]> pieces) {
+        return requestFiles.writeFile(name, pieces, replicaCount).toMessage();
     }
 
     /** The records of tables never expire, so less of them is kept in the metadata store. */
@@ -175,7 +172,7 @@ public final class JobFiles {
         return result.getSerializedSize() <= (isTable ? MAXIMUM_INLINE_TABLE_BYTES : MAXIMUM_INLINE_BYTES)
                 ? Payload.newBuilder().setInline(result.toByteString()).build()
                 : Payload.newBuilder()
-                        .setFile(writeMessage(jobId, PAYLOAD_DIRECTORY, result))
+                        .setFile(writeMessage(createName(jobId, PAYLOAD_DIRECTORY), result))
                         .build();
     }
 
@@ -201,11 +198,7 @@ public final class JobFiles {
         }
     }
 
-    public void deleteFile(FileReferenceMessage file) {
-        files.deleteByPrefix(file.getName(), file.getHolderIdsList());
-    }
-
-    /** Returns the files that a record refers to, other than its checkpoint. */
+    /** Returns the files that a record refers to, other than its checkpoint and attachments. Workers delete every other upload and result part. */
     public List<FileReferenceMessage> listFiles(JobRecord record) {
         List<FileReferenceMessage> references =
                 new ArrayList<>(readRequest(record).getUploadsList());

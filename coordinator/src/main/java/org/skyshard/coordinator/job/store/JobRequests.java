@@ -57,16 +57,17 @@ public final class JobRequests {
 
     /** Stores uploads, and returns the request that has them and {@code parameters}. */
     public static JobRequest createRequest(
-            JobFiles files, String jobId, Map<String, String> parameters, List<AttachedTable> uploads) {
+            JobFiles files,
+            String jobId,
+            long writeSequence,
+            Map<String, String> parameters,
+            List<AttachedTable> uploads) {
         JobRequest.Builder request = JobRequest.newBuilder().putAllParameters(parameters);
-        try {
-            for (AttachedTable table : uploads) {
-                FileReferenceMessage file = writeUpload(files, jobId, table);
-                request.addUploads(file).putUploadFileNames(getKey(table), file.getName());
-            }
-        } catch (SkyshardException failure) {
-            request.getUploadsList().forEach(file -> files.deleteUncommittedFiles(file.getName()));
-            throw failure;
+        for (AttachedTable table : uploads) {
+            FileReferenceMessage file = files.writeRequestFile(
+                    JobFiles.createName(jobId, JobFiles.UPLOAD_DIRECTORY, writeSequence),
+                    StoredTables.encodeLazily(table));
+            request.addUploads(file).putUploadFileNames(getKey(table), file.getName());
         }
         return request.build();
     }
@@ -103,10 +104,6 @@ public final class JobRequests {
 
     private static String getKey(AttachedTable table) {
         return table.schema().name().toLowerCase(Locale.ROOT);
-    }
-
-    private static FileReferenceMessage writeUpload(JobFiles files, String jobId, AttachedTable table) {
-        return files.writeRequestFile(jobId, "upload", StoredTables.encodeLazily(table));
     }
 
     private static AttachedTable readUpload(JobFiles files, FileReferenceMessage file) {

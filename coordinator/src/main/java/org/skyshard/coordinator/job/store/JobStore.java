@@ -42,6 +42,7 @@ public final class JobStore {
     private final SharedBarrier barrier;
     private final RecordQuotas quotas;
     private final IdempotencyKeys keys;
+    private final StoreGeneration generation;
     private final WrittenRecords writtenRecords = new WrittenRecords();
     private final List<Consumer<JobRecord>> endListeners = new CopyOnWriteArrayList<>();
 
@@ -52,6 +53,11 @@ public final class JobStore {
         this.barrier = new SharedBarrier(metadata::awaitWriteBarrier);
         this.quotas = new RecordQuotas(metadata);
         this.keys = new IdempotencyKeys(metadata, this::findRecord);
+        this.generation = new StoreGeneration(metadata);
+    }
+
+    public StoreGeneration getGeneration() {
+        return generation;
     }
 
     /** Returns whether the records of {@code user} may grow in the metadata store. */

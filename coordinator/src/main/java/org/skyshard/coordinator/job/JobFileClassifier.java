@@ -1,0 +1,139 @@
+package org.skyshard.coordinator.job;
+
+import com.google.common.collect.Maps;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.placement.ReplicaPolicy;
+import org.skyshard.cluster.proto.FileReferenceMessage;
+import org.skyshard.cluster.proto.JobFileReport;
+import org.skyshard.cluster.proto.JobFileServiceGrpc;
+import org.skyshard.cluster.proto.JobFileVerdict;
+import org.skyshard.cluster.release.CatalogStore;
+import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.job.store.FileRetention;
+import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.job.store.JobIds;
+import org.skyshard.coordinator.job.store.ResultPins;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells a worker's collector which of its files to delete. It keeps no state, so any coordinator can answer. A record is committed
+ * before its job's first file is written, and is read here after the worker has listed the file. Thread-safe.
+ */
+final class JobFileClassifier extends JobFileServiceGrpc.JobFileServiceImplBase {
+    private static final Logger LOG = LoggerFactory.getLogger(JobFileClassifier.class);
+
+    /** After this time, the remaining surplus replicas of a report are left to the next. */
+    private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(10);
+
+    private final JobStorage storage;
+
+    JobFileClassifier(JobStorage storage) {
+        this.storage = storage;
+    }
+
+    @Override
+    public void classifyFiles(JobFileReport report, StreamObserver<JobFileVerdict> observer) {
+        RpcErrors.sendResponse(observer, () -> new Classification(report).createVerdict());
+    }
+
+    private final class Classification {
+        private final JobFileReport report;
+        private final Set<String> expiredNames;
+        private final JobFileVerdict.Builder verdict = JobFileVerdict.newBuilder();
+        private final long deadlineNanos = System.nanoTime() + VERIFICATION_TIMEOUT.toNanos();
+
+        Classification(JobFileReport report) {
+            this.report = report;
+            this.expiredNames = Set.copyOf(report.getExpiredNamesList());
+        }
+
+        JobFileVerdict createVerdict() {
+            Map<String, List<String>> namesById = report.getNamesList().stream()
+                    .collect(Collectors.groupingBy(
+                            name -> JobFiles.findJobId(name).orElse("")));
+            Map<String, List<String>> namesByAbsentId = new HashMap<>();
+            storage.store().awaitWriteBarrier();
+            namesById.forEach((id, names) -> {
+                try {
+                    storage.store()
+                            .findRecord(id)
+                            .ifPresentOrElse(
+                                    record -> classifyJob(record, names), () -> namesByAbsentId.put(id, names));
+                } catch (SkyshardException failure) {
+                    if (failure.getCode() == ErrorCode.CANCELLED
+                            || !storage.membership().isConnected()) {
+                        throw failure;
+                    }
+                    LOG.debug("cannot classify the files of job {}: {}", id, failure.getMessage());
+                    verdict.addAllPendingNames(names);
+                }
+            });
+            if (!namesByAbsentId.isEmpty()) {
+                // Read after the records, so that it reflects any recovery that has lost one of them.
+                String token = storage.store().getGeneration().fetchCurrentToken();
+                Maps.filterKeys(namesByAbsentId, id -> JobIds.hasGeneration(id, token))
+                        .values()
+                        .forEach(verdict::addAllObsoleteNames);
+            }
+            return verdict.build();
+        }
+
+        private void classifyJob(JobRecord record, List<String> names) {
+            if (!new ResultPins(storage.metadataStore()).needsFiles(record)) {
+                verdict.addAllObsoleteNames(names);
+                return;
+            }
+            FileRetention retention = new FileRetention(record, storage.files().listFiles(record));
+            Map<FileRetention.State, List<String>> namesByState = names.stream().collect(Collectors.groupingBy(name -> {
+                FileRetention.State state = retention.classifyFile(name, report.getWorkerId());
+                return state == FileRetention.State.SURPLUS && canDeleteReplica(retention, name)
+                        ? FileRetention.State.OBSOLETE
+                        : state;
+            }));
+            verdict.addAllObsoleteNames(namesByState.getOrDefault(FileRetention.State.OBSOLETE, List.of()))
+                    .addAllSurplusNames(namesByState.getOrDefault(FileRetention.State.SURPLUS, List.of()))
+                    .addAllPendingNames(namesByState.getOrDefault(FileRetention.State.PENDING, List.of()));
+        }
+
+        /** Returns true only after the delay for readers, and if the record's own replicas have just matched their checksums. */
+        private boolean canDeleteReplica(FileRetention retention, String name) {
+            FileReferenceMessage reference = retention.getReference(name);
+            if (!expiredNames.contains(name) || System.nanoTime() - deadlineNanos > 0) {
+                return false;
+            }
+            ReplicaPolicy policy = storage.catalog().createReplicaPolicy();
+            int replicaCount = storage.files().getReplicaCount();
+            if (!policy.isSafe(reference.getHolderIdsList(), replicaCount)) {
+                return false;
+            }
+            Set<String> intactIds = reference.getHolderIdsList().stream()
+                    .filter(id ->
+                            storage.files().getReplicatedFiles().scrubReplica(FileInfo.fromMessage(reference), id))
+                    .collect(Collectors.toCollection(HashSet::new));
+            storage.store().awaitWriteBarrier();
+            // The replica may be the uncommitted copy for a drain that this coordinator's catalog does not show yet.
+            new CatalogStore(storage.metadataStore())
+                    .readCatalog()
+                    .catalog()
+                    .getDrainingWorkerIdsList()
+                    .forEach(intactIds::remove);
+            return storage.catalog().createReplicaPolicy().isSafe(intactIds, replicaCount)
+                    && storage.store()
+                            .findRecord(retention.getRecord().getId())
+                            .equals(Optional.of(retention.getRecord()));
+        }
+    }
+}

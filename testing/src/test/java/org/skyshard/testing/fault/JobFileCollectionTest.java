@@ -1,0 +1,114 @@
+package org.skyshard.testing.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cluster.metadata.ZooKeeperStore;
+import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapQuery;
+import org.skyshard.coordinator.job.store.JobIds;
+import org.skyshard.testing.ProcessCluster;
+
+/** Places files on a worker that no coordinator knows of, as a hedged write does whose coordinator stops. */
+class JobFileCollectionTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    @TempDir
+    Path directory;
+
+    @TempDir
+    Path backupDirectory;
+
+    private ProcessCluster cluster;
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    private void runCommand(String... arguments) throws IOException {
+        var _ = ProcessCluster.runCommand(Stream.concat(Stream.of(arguments), Stream.of("--dir=" + directory))
+                        .toArray(String[]::new))
+                .getSuccessfulOutput();
+    }
+
+    private String completeJob() {
+        try (TapClient client = new TapClient(cluster.getUrl(0))) {
+            String jobId = client.submitJob(new TapQuery("SELECT 1 AS n", "csv"));
+            client.waitForJob(jobId).checkCompleted();
+            return jobId;
+        }
+    }
+
+    private Path getJobDirectory(String jobId) {
+        return cluster.getNode("worker-0").getDataDirectory().resolve("files/jobs/" + jobId);
+    }
+
+    /** Returns once the worker has deleted an unlisted file of a deleted job, which takes a pass over its directories. */
+    private void awaitCollectionOfDeletedJob() throws IOException {
+        String jobId = completeJob();
+        try (TapClient client = new TapClient(cluster.getUrl(0));
+                ZooKeeperStore store =
+                        new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null)) {
+            client.deleteJob(jobId);
+            await().atMost(TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> store.getValue(JobIds.getRecordPath(jobId)).isEmpty()
+                            && Files.notExists(getJobDirectory(jobId)));
+        }
+        for (int passIndex = 0; passIndex < 2; passIndex++) {
+            Path source = backupDirectory.resolve(jobId);
+            Files.createFile(Files.createDirectories(source.resolve("upload")).resolve("hedged"));
+            Files.move(source, getJobDirectory(jobId));
+            await().atMost(TIMEOUT).until(() -> Files.notExists(getJobDirectory(jobId)));
+        }
+    }
+
+    private void checkLostJobKeepsFiles(String jobId) throws IOException {
+        awaitCollectionOfDeletedJob();
+        try (TapClient client = new TapClient(cluster.getUrl(0))) {
+            assertThat(client.listJobs(10)).noneMatch(job -> job.id().equals(jobId));
+        }
+        assertThat(NodeDisks.listFiles(getJobDirectory(jobId))).isNotEmpty();
+    }
+
+    @Test
+    void collectsFilesOfDeletedJobsButNotOfJobsThatARecoveryHasLost() throws IOException {
+        cluster = ProcessCluster.startCluster(directory, 3, 1, 1, Map.of("repair.deletion_delay", "0s"));
+        awaitCollectionOfDeletedJob();
+        Path memberDirectory = cluster.getNode("metadata-2").getDataDirectory();
+        cluster.stopNodes("metadata-2");
+        String omittedId = await().atMost(TIMEOUT).ignoreExceptions().until(this::completeJob, _ -> true);
+
+        cluster.killAllNodes();
+        cluster.wipeNode("metadata-0");
+        cluster.wipeNode("metadata-1");
+        assertThat(ProcessCluster.runCommand("cluster", "start", "--dir=" + directory)
+                        .errorOutput())
+                .contains("force-start");
+        runCommand("metadata", "force-start");
+        runCommand("cluster", "start");
+        checkLostJobKeepsFiles(omittedId);
+
+        Path backup = backupDirectory.resolve("metadata.zip");
+        runCommand("metadata", "backup", backup.toString());
+        String laterId = completeJob();
+        cluster.killAllNodes();
+        for (int index = 0; index < 3; index++) {
+            cluster.wipeNode("metadata-" + index);
+        }
+        var _ = ProcessCluster.runCommand("metadata", "restore", "--member-dir=" + memberDirectory, backup.toString())
+                .getSuccessfulOutput();
+        runCommand("cluster", "start");
+        checkLostJobKeepsFiles(laterId);
+    }
+}
