@@ -56,11 +56,7 @@ Two seeds guided the corrections. A third was run once:
 The property test's 100,000 seeds from 77,000,000, also run once, gave no misread and no refusal of an ordinary file; 5,024 other files were refused.
 
 ## Known limits
-These files have the bytes of another table, and load as that one:
-- R's unquoted `write.table` of row names and one column whose name has a space (all 4 misreads above).
-- A one-word title directly above one column of words.
-- A title above one underlined name in brackets, which is read as a unit.
-- Aligned text of very few rows in which names and values have the same number of words, such as ` name` above `η Car`.
+Four kinds of file were still misread; see [text of one column](bugs/single-column-text.md).
 
 ## What failed
 The reader was meant to shrink by half, and grew from 2,264 to about 3,100 lines. The ranking itself was a small part. Most code decides which readings are

@@ -71,7 +71,7 @@ public final class QueryCommand implements Callable<Integer> {
             names = "--upload-option",
             paramLabel = "[NAME,]KEY=VALUE",
             description =
-                    "Set a read option of the upload NAME, or of all uploads: format, delimiter, header, skip_lines or column_names.")
+                    "Set a read option of the upload NAME, or of all uploads: format, delimiter, header, skip_lines, column_names or empty_lines.")
     private List<String> uploadOptions = new ArrayList<>();
 
     @Parameters(paramLabel = "SQL", description = "The query, or - to read it from standard input.")

@@ -41,6 +41,7 @@ public final class ManifestParser {
             "delimiter",
             "header",
             "skip_lines",
+            "empty_lines",
             "column_names",
             "id_column",
             "generated_id_column",

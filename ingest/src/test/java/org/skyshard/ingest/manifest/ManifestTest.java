@@ -74,10 +74,17 @@ class ManifestTest {
                 "delimiter: '\\t', column_names: [id, ra, dec]"
             })
     void passesReadOptionsToTheSplitsOfOneTable(String keys) throws IOException {
-        LoadManifest manifest = parseWithTableKeys("format: csv, header: no, skip_lines: 2, " + keys);
+        LoadManifest manifest =
+                parseWithTableKeys("format: csv, header: no, skip_lines: 2, empty_lines: keep, " + keys);
         TableFile file = manifest.tables().getFirst().files().getFirst();
         assertThat(InputSplits.getFile(InputSplits.describeFile(0, file)).options())
-                .isEqualTo(new ReadOptions(ReadOptions.Format.CSV, '\t', false, 2, List.of("id", "ra", "dec")));
+                .isEqualTo(new ReadOptions(
+                        ReadOptions.Format.CSV,
+                        '\t',
+                        false,
+                        2,
+                        List.of("id", "ra", "dec"),
+                        ReadOptions.EmptyLines.KEEP));
         assertThat(manifest.tables().getLast().files())
                 .extracting(TableFile::options)
                 .containsOnly(ReadOptions.NONE);

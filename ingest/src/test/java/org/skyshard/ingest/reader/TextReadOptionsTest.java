@@ -189,7 +189,7 @@ class TextReadOptionsTest {
         return options;
     }
 
-    private static String readTable(String name, String text, ReadOptions options) {
+    static String readTable(String name, String text, ReadOptions options) {
         TableFile file = TableFile.wrapBytes(text.replace('~', '\n').getBytes(StandardCharsets.UTF_8), name);
         TableFiles.Table table = TableFiles.readTable(file.withOptions(options), Long.MAX_VALUE);
         return ColumnNames.getNames(table.columns()) + " " + CsvFormatTest.getRows(table);

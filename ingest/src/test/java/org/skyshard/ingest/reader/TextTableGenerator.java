@@ -95,7 +95,10 @@ final class TextTableGenerator {
                 || kinds.size() > 1 && layout == Layout.EXCEL_TEXT;
         String emptyRow = layout.name().startsWith("EXCEL") ? layout.separator.repeat(kinds.size() - 1) : "";
         if (random.nextInt(4) == 0) {
-            lines.add(lines.size() - random.nextInt(cells.size()), emptyRow);
+            int followingLineCount = random.nextInt(cells.size());
+            lines.add(lines.size() - followingLineCount, emptyRow);
+            // Above a value of a single column, an empty line may be a NULL.
+            isOrdinary &= kinds.size() > 1 || followingLineCount == 0;
         }
         if (random.nextInt(4) == 0
                 && !isWordList

@@ -45,6 +45,43 @@ record AlignedColumns(long firstLineNumber, List<Span> spans, boolean hasRule) {
             return new AlignedColumns(lineNumber, findSpans(texts), true);
         }
         List<String> rows = texts.stream().filter(line -> !isRule(line)).toList();
+        List<Span> spans = findRightAlignedSpans(rows);
+        int wordCount = WORD_SPLITTER.splitToList(rows.getFirst()).size();
+        // Without a wide gap or equal word counts, the words of one column may end at the same offset by chance.
+        boolean hasPhrases = spans.size() > 1
+                && spans.size() < wordCount
+                && (rows.stream().anyMatch(row -> row.strip().contains("  "))
+                        || rows.stream()
+                                .allMatch(row -> WORD_SPLITTER.splitToList(row).size() == wordCount));
+        AlignedColumns padded = findPaddedColumns(lineNumber, rows);
+        return hasPhrases && (padded == null || padded.spans.size() >= spans.size())
+                ? new AlignedColumns(lineNumber, spans, false)
+                : padded;
+    }
+
+    /**
+     * Cuts padded rows of equal lengths at the offsets where a word ends in every row. Returns no span for other rows, or if
+     * a cell would have a wide gap, a quote, or a fractional number beside another word.
+     */
+    static List<Span> findRightAlignedSpans(List<String> rows) {
+        String names = rows.getFirst();
+        if (rows.stream().noneMatch(row -> row.startsWith(" ") || row.contains("  "))
+                || rows.stream().anyMatch(row -> row.length() != names.length() || row.endsWith(" "))) {
+            return List.of();
+        }
+        List<Span> spans = new ArrayList<>();
+        IntStream.rangeClosed(1, names.length())
+                .filter(end -> end == names.length()
+                        || rows.stream().allMatch(row -> row.charAt(end - 1) != ' ' && row.charAt(end) == ' '))
+                .forEach(end ->
+                        spans.add(new Span(spans.isEmpty() ? 0 : spans.getLast().end() + 1, end)));
+        boolean joinsColumns = spans.stream()
+                .flatMap(span -> rows.stream().map(row -> span.getCell(row).strip()))
+                .anyMatch(cell -> cell.contains(" ") && cell.matches(".*(  |\"|\\d\\.\\d).*"));
+        return joinsColumns ? List.of() : spans;
+    }
+
+    private static @Nullable AlignedColumns findPaddedColumns(long lineNumber, List<String> rows) {
         if (!rows.getFirst().contains("  ")
                 && rows.stream()
                         .skip(1)

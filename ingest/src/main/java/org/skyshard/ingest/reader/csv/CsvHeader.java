@@ -44,6 +44,11 @@ public record CsvHeader(
                 false);
     }
 
+    /** Returns whether an empty line is also how a writer of this dialect spells a row with NULL. */
+    boolean mayHaveEmptyLineRows() {
+        return columnNames.size() == 1 && skippedRows != SkippedRows.NONE && delimiter.columns() == null;
+    }
+
     /** Spreadsheets separate fields by semicolons where the comma is the decimal mark. */
     public boolean suggestsDecimalComma() {
         return delimiter == Delimiter.SEMICOLON;

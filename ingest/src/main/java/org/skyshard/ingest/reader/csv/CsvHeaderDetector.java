@@ -121,14 +121,24 @@ public final class CsvHeaderDetector {
                 && text.lines().size() > CsvSample.MAXIMUM_ROW_COUNT
                 && reading.getRows().stream()
                         .noneMatch(row -> text.getLine(row.lineNumber()).matches(" .*|.*(  |\t).*|.* "));
+        boolean hasRule =
+                reading.isUnderlined() && text.getLine(reading.lastLineNumber()).matches("[-=+|,;\\s]+");
+        boolean hasPaddedNulls = reading.isSingleColumn()
+                && (hasRule || reading.getDelimiter().kind() == Delimiter.Kind.FIXED_WIDTH)
+                && text.isPaddedAfter(names.lineNumber());
+        // Without a header, the empty lines above the first value may be rows.
+        boolean startsWithData = reading.form() == Form.NONE
+                && names.lineNumber() == text.lines().getFirst().number();
         return new CsvHeader(
-                isSingleSpaced ? reading.getDelimiter().withFieldCount(columnNames.size()) : reading.getDelimiter(),
+                isSingleSpaced || hasPaddedNulls
+                        ? reading.getDelimiter().withFieldCount(columnNames.size())
+                        : reading.getDelimiter(),
                 names,
                 columnNames,
                 reading.units(),
-                reading.lastLineNumber(),
+                reading.lastLineNumber() - (startsWithData ? text.leadingBlankLineCount() : 0),
                 skippedRows,
-                reading.isUnderlined() && text.getLine(reading.lastLineNumber()).matches("[-=+|,;\\s]+"),
+                hasRule,
                 hasEscapes);
     }
 }

@@ -48,6 +48,7 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
                 .fieldSeparator(delimiter.columns() == null ? delimiter.character() : '\0')
                 .quoteCharacter(delimiter.columns() == null ? '"' : DittoMarkReader.DITTO_MARK)
                 .commentStrategy(delimiter.kind() == Kind.WHITESPACE ? CommentStrategy.SKIP : CommentStrategy.NONE)
+                .skipEmptyLines(false)
                 .allowExtraFields(true)
                 .allowMissingFields(true)
                 .allowExtraCharsAfterClosingQuote(isLenient)
@@ -166,7 +167,10 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
         @Override
         protected void handleField(int index, char[] buffer, int offset, int length, boolean quoted) {
             String field = length == 0 ? "" : new String(buffer, offset, length);
-            if (delimiter.columns() != null) {
+            if (delimiter.hasPaddedNulls() && index == 0 && length > 0 && field.isBlank()) {
+                quotedFields.set(0);
+                fields.add("");
+            } else if (delimiter.columns() != null) {
                 splitLine(field, delimiter.columns());
             } else if (quoted) {
                 quotedFields.set(fields.size());

@@ -1,18 +1,21 @@
 package org.skyshard.ingest.reader.csv;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import de.siegmar.fastcsv.reader.CsvReader;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.apache.commons.io.input.SequenceReader;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.ingest.reader.column.TextValues;
 import org.skyshard.ingest.reader.csv.CsvHeader.SkippedRows;
 import org.skyshard.ingest.reader.input.FileSplit;
+import org.skyshard.ingest.reader.input.ReadOptions.EmptyLines;
 import org.skyshard.ingest.reader.input.TableFile;
 
 /** The data rows of a delimited text file, without comments, empty rows and repetitions of the header. */
@@ -26,11 +29,14 @@ public final class CsvRows implements AutoCloseable {
     private final CsvHeader header;
     private final BufferedReader text;
     private final CsvReader<CsvRow> reader;
-    private final Iterator<CsvRow> rows;
+    private final PeekingIterator<CsvRow> rows;
     private final List<String> names;
 
     /** The line of a VizieR or SkyServer comment that starts another table, or 0. */
     private long nextTableLineNumber;
+
+    /** The first empty line that may be a row, if {@code empty_lines} is not set, or 0. */
+    private long ambiguousLineNumber;
 
     public CsvRows(TableFile file, CsvHeader header, FileSplit split) throws IOException {
         this(file, header, file.openRange(split.startByte(), split.endByte()), split.startByte() == 0);
@@ -46,8 +52,11 @@ public final class CsvRows implements AutoCloseable {
         for (long line = 1; isFileStart && line <= header.lastLineNumber(); line++) {
             text.readLine();
         }
-        reader = CsvRow.createReader(new SequenceReader(text, new StringReader("\n" + END_MARKER)), header.delimiter());
-        rows = reader.iterator();
+        // CRLF cannot merge with a final line terminator, so one empty line precedes the marker exactly if the text has
+        // one.
+        reader = CsvRow.createReader(
+                new SequenceReader(text, new StringReader("\r\n" + END_MARKER)), header.delimiter());
+        rows = Iterators.peekingIterator(reader.iterator());
     }
 
     public List<String> getNames() {
@@ -62,7 +71,7 @@ public final class CsvRows implements AutoCloseable {
     /** Returns the next row, which has a field for each name, or null at the end. */
     public @Nullable CsvRow readRow() {
         while (rows.hasNext()) {
-            CsvRow row = rows.next();
+            CsvRow row = Objects.requireNonNull(rows.next());
             List<String> fields = row.fields();
             long lineNumber = getLineNumber(row);
             if (fields.getFirst().equals(END_MARKER) && !rows.hasNext()) {
@@ -71,12 +80,17 @@ public final class CsvRows implements AutoCloseable {
             if (fields.getLast().endsWith(END_MARKER) && !rows.hasNext()) {
                 throw file.createError("line " + lineNumber + " has a quote that is never closed");
             }
-            if (isSkipped(row)) {
+            if (mayBeNullRow(row) ? skipEmptyLine(lineNumber) : isSkipped(row)) {
                 continue;
             }
             if (nextTableLineNumber > 0) {
                 throw file.createError(
                         "a second table starts at line " + nextTableLineNumber + "; save each table in its own file");
+            }
+            if (ambiguousLineNumber > 0) {
+                throw file.createError("the file is ambiguous: it has one column, and line " + ambiguousLineNumber
+                        + " is empty; set the read option empty_lines=keep if that is a row with NULL,"
+                        + " or empty_lines=skip if it is no row");
             }
             if (header.delimiter().columns() != null && fields.size() < names.size()) {
                 throw file.createError("line " + lineNumber + " is not aligned with the fixed-width columns of line "
@@ -96,6 +110,28 @@ public final class CsvRows implements AutoCloseable {
         return null;
     }
 
+    private boolean mayBeNullRow(CsvRow row) {
+        return header.mayHaveEmptyLineRows()
+                && isEmpty(row)
+                && nextTableLineNumber == 0
+                && !Objects.requireNonNull(rows.peek()).getField(0).equals(END_MARKER);
+    }
+
+    /** Returns false if the line is a row. Without {@code empty_lines}, a later row is an error. */
+    private boolean skipEmptyLine(long lineNumber) {
+        EmptyLines emptyLines = file.options().emptyLines();
+        if (emptyLines == null && ambiguousLineNumber == 0) {
+            ambiguousLineNumber = lineNumber;
+        }
+        return emptyLines != EmptyLines.KEEP;
+    }
+
+    private static boolean isEmpty(CsvRow row) {
+        return row.getField(0).isEmpty()
+                && row.getPopulatedCount() == 0
+                && row.quoted().isEmpty();
+    }
+
     private boolean isSkipped(CsvRow row) {
         List<String> fields = row.fields();
         boolean isComplete = fields.size() == header.names().fields().size();
@@ -112,9 +148,7 @@ public final class CsvRows implements AutoCloseable {
             return false;
         }
         return header.hasRule() && HeaderRows.isLongRule(row, names.size())
-                || fields.getFirst().isEmpty()
-                        && row.getPopulatedCount() == 0
-                        && row.quoted().isEmpty()
+                || isEmpty(row)
                 || fields.size() > 1 && fields.equals(header.names().fields()) && row.getPopulatedCount() > 0;
     }
 

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param options the read options that select it
  * @param columns the character offsets of a fixed-width table's columns, or null
- * @param fieldCount with {@link Kind#WHITESPACE}, a row keeps its empty fields if single spaces give this many, as pandas writes a NULL
+ * @param fieldCount with {@link Kind#WHITESPACE}, a row keeps its empty fields if single spaces give this many, as pandas writes a NULL;
+ *     for other kinds, see {@link #hasPaddedNulls}
  */
 record Delimiter(
         Kind kind,
@@ -54,6 +55,11 @@ record Delimiter(
 
     static Delimiter createFixedWidth(AlignedColumns columns) {
         return new Delimiter(Kind.FIXED_WIDTH, ' ', "format=fixed_width", columns, false, 0);
+    }
+
+    /** Returns whether a line of spaces is a row, as astropy and VizieR write a NULL in one underlined column. */
+    boolean hasPaddedNulls() {
+        return fieldCount == 1 && kind != Kind.WHITESPACE;
     }
 
     boolean isSpace() {

@@ -74,7 +74,7 @@ final class Dialects {
                 .listReadings().stream().filter(this::isConsistent).toList();
     }
 
-    /** The table starts at the first line from which all lines are aligned. */
+    /** The table starts at the first line from which all lines are aligned, or later if that line may be a title. */
     private List<Reading> listFixedWidthReadings() {
         Character declared = options.getDeclaredDelimiter();
         List<Line> lines = text.lines()
@@ -82,6 +82,7 @@ final class Dialects {
         int endIndex = declared == null || declared == ' ' && options.format() != Format.CSV
                 ? Math.min(MAXIMUM_FIXED_WIDTH_TITLE_COUNT + 1, lines.size() - 1)
                 : 0;
+        List<Reading> result = new ArrayList<>();
         for (int index = 0; index < endIndex; index++) {
             AlignedColumns columns = AlignedColumns.findColumns(lines.subList(index, lines.size()));
             // Without reStructuredText's top border, one run of equals signs may underline a title.
@@ -90,18 +91,21 @@ final class Dialects {
                             || index > 0 && lines.get(index - 1).text().startsWith("="))) {
                 List<Reading> readings = new ArrayList<>(listReadings(Delimiter.createFixedWidth(columns)));
                 List<Line> titles = lines.subList(0, index);
+                boolean mayStartLater =
+                        readings.stream().anyMatch(reading -> reading.names().lineNumber() > columns.firstLineNumber());
                 readings.removeIf(reading -> titles.stream()
                                 .anyMatch(title -> title.number()
                                                 > reading.names().lineNumber()
                                         || title.text().contains("  ") && !reading.isConfirmed() && !columns.hasRule())
                         || reading.names().lineNumber() > columns.firstLineNumber()
                         || reading.form() == Form.NONE && options.format() != Format.FIXED_WIDTH);
-                if (!readings.isEmpty()) {
-                    return readings;
+                result.addAll(readings);
+                if (!result.isEmpty() && !mayStartLater) {
+                    break;
                 }
             }
         }
-        return List.of();
+        return result;
     }
 
     /** Applies the constraints of the reading's own dialect. */
@@ -156,8 +160,10 @@ final class Dialects {
                                     : "(?!\\|\\w+\\|$).*[,;|].*");
         }
         // Units under a title are the second line of a table whose names have another delimiter.
-        return (reading.isConfirmed() || !names.hasUnquotedField(".* ( |\"\").*"))
-                && !(HeaderRows.hasOnlyUnits(names) && hasTitle);
+        return (reading.isConfirmed()
+                        || !names.hasUnquotedField(".* ( |\"\").*")
+                                && reading.getRows().stream().noneMatch(row -> row.hasUnquotedField(".*  \"[^\"]*")))
+                && !(HeaderRows.hasKnownUnit(names) && hasTitle);
     }
 
     private boolean isConsistentColumn(Reading reading, CsvRow names) {
@@ -173,7 +179,8 @@ final class Dialects {
                                 || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField(pattern))));
         boolean hasSeveralNames = names.hasUnquotedField("(?i).*  .*|(id|name) .*")
                 || names.hasUnquotedField(".* .*")
-                        && reading.getRows().stream().anyMatch(row -> row.hasUnquotedField(".*  .*"));
+                        && reading.getRows().stream().anyMatch(row -> row.hasUnquotedField(".*  .*"))
+                || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField("[-\\d.]+  .*"));
         return reading.getDelimiter().character() == expected.character()
                 && !sharesDelimiter
                 && !text.getLine(names.lineNumber()).contains("\t")

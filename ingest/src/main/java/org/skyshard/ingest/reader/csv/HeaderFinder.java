@@ -130,7 +130,8 @@ final class HeaderFinder {
                 .filter(later -> isDetached
                         || (isCaption
                                 ? later.isConfirmed() || isProse(row) || isAfterEmptyRow(next) || sample.fieldCount > 1
-                                : sample.countLabels(later.names()) > 1 || HeaderRows.hasKnownName(later.names())))
+                                : sample.countLabels(later.names()) > (mayBeCaption(row) ? 0 : 1)
+                                        || HeaderRows.hasKnownName(later.names())))
                 .toList();
     }
 
@@ -153,6 +154,15 @@ final class HeaderFinder {
                         && (isSentence(row) || row.fields().size() == 1)
                         && !HeaderRows.isEntityName(line)
                         && !HeaderRows.isEntityName(row.getField(0));
+    }
+
+    /** Also accepts titles such as "SDSS quasars". That can add a reading, but is too weak to exclude one. */
+    private boolean mayBeCaption(CsvRow row) {
+        String line = getText(row);
+        return line.matches("(?!\\p{Ll}\\S*$)[^_\"]{3,}")
+                && (isSentence(row) || row.fields().size() == 1)
+                && !HeaderRows.hasKnownName(row)
+                && !HeaderRows.isEntityName(line);
     }
 
     private boolean isProse(CsvRow row) {
@@ -290,7 +300,14 @@ final class HeaderFinder {
                 && mayBeRule(next.get(1), names)
                 && (isHeaderPart || isCertainRule(next.get(1)))) {
             decorated = createRowReading(names, HeaderRows.parseUnits(row), next.get(1));
-            if (!isHeaderDeclared && isCaption(names) && !HeaderRows.hasOnlyUnits(row)) {
+            // A program makes the rule as long as the line of names.
+            boolean isUnaligned = getLineLength(names) != getLineLength(next.get(1));
+            boolean mayBeTitle = sample.fieldCount == 1
+                    ? (isCaption(names) || mayBeCaption(names) || isUnaligned && !HeaderRows.hasKnownName(names))
+                            && !HeaderRows.hasKnownUnit(row)
+                    : (isCaption(names) || mayBeCaption(names) && isUnaligned && HeaderRows.countUnits(row) < 2)
+                            && !HeaderRows.hasOnlyUnits(row);
+            if (!isHeaderDeclared && mayBeTitle) {
                 Reading titled = createRowReading(row, List.of(), next.get(1));
                 return HeaderRows.hasKnownName(row) || isProse(names) || isAfterEmptyRow(row)
                         ? List.of(titled)
@@ -314,6 +331,15 @@ final class HeaderFinder {
             boolean mayBeNames = 2 * HeaderRows.countUnits(row) <= row.fields().size()
                     && row.fields().contains("mag")
                     && !HeaderRows.hasKnownName(names);
+            if (hasUnits
+                    && !isHeaderDeclared
+                    && sample.fieldCount == 1
+                    && mayBeCaption(names)
+                    && !HeaderRows.hasOnlyUnits(row)) {
+                return List.of(
+                        createRowReading(names, HeaderRows.parseUnits(row), row),
+                        createRowReading(row, List.of(), row));
+            }
             return List.of(hasUnits && !mayBeNames ? createRowReading(names, HeaderRows.parseUnits(row), row) : plain);
         }
         return isCertain ? List.of(decorated) : List.of(decorated, plain);
@@ -358,7 +384,10 @@ final class HeaderFinder {
     private boolean hasEqualLineLengths(CsvRow rule) {
         return (sample.delimiter.isSpace() || sample.fieldCount == 1)
                 && sample.getRowsAfter(rule.lineNumber() - 2).stream()
-                        .allMatch(row -> text.getLine(row.lineNumber()).length()
-                                == text.getLine(rule.lineNumber()).length());
+                        .allMatch(row -> getLineLength(row) == getLineLength(rule));
+    }
+
+    private int getLineLength(CsvRow row) {
+        return text.getLine(row.lineNumber()).length();
     }
 }

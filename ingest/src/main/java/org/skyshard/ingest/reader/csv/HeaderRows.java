@@ -14,10 +14,13 @@ final class HeaderRows {
 
     static final String SEXAGESIMAL = "[-+]?\\d\\d [0-5]\\d [0-5]\\d(\\.\\d*)?";
 
+    /** A name such as [Fe/H], which has the form of a unit in brackets. */
+    private static final String ABUNDANCE_RATIO = "\\[\\p{L}+/(H|Fe|M)]";
+
     private static final Predicate<String> RULE = compilePredicate("[-=]*|:?-+:?");
     private static final Predicate<String> UNIT =
-            compilePredicate("[\\[(]?(deg(rees?)?|arcsec|mas(/yr)?|mag|[num]?Jy|km/s)[\\])]?"
-                    + "|[\\[(](-+|\\p{L}.*/.*|[kM]?pc|[dshK]|days?|yr|rad|[MRL]_?(sun|earth|jup))[\\])]");
+            compilePredicate("[\\[(]?(deg(rees?)?|arcsec|mas(/yr)?|mag|[num]?Jy|km/s)[\\])]?" + "|(?!" + ABUNDANCE_RATIO
+                    + ")[\\[(](-+|\\p{L}.*/.*|[kM]?pc|[dshK]|days?|yr|rad|[MRL]_?(sun|earth|jup))[\\])]");
 
     /** These are also names or values, so one of them does not make a row of units. */
     private static final Predicate<String> POSSIBLE_UNIT =
@@ -149,6 +152,16 @@ final class HeaderRows {
     static boolean hasOnlyUnits(CsvRow row) {
         return countUnits(row) == row.fields().size()
                 && !String.join("", row.fields()).equals("mag");
+    }
+
+    /** Returns whether the row has only units, and one other than a bare "mag" is a unit even without brackets. */
+    static boolean hasKnownUnit(CsvRow row) {
+        List<String> units = parseUnits(row);
+        return hasOnlyUnits(row)
+                && IntStream.range(0, units.size())
+                        .filter(column -> !row.getField(column).equals("mag"))
+                        .mapToObj(units::get)
+                        .anyMatch(UNIT.or(POSSIBLE_UNIT));
     }
 
     static List<String> parseUnits(CsvRow row) {

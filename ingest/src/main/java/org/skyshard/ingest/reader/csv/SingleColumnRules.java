@@ -1,6 +1,7 @@
 package org.skyshard.ingest.reader.csv;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.skyshard.common.DataType;
 import org.skyshard.ingest.reader.column.TextValues;
 import org.skyshard.ingest.reader.csv.Reading.Form;
@@ -77,9 +78,11 @@ record SingleColumnRules(TextSample text, boolean isDeclared, Reading single, Re
     /** The single column's name would be split at its spaces. */
     private Result compareSplitName() {
         List<String> words = table.names().fields();
-        boolean isPadded = text.lines().stream().anyMatch(line -> line.text().startsWith(" "));
-        if (hasQuotes() || !single.isUnderlined() && isPadded && !HeaderRows.isNounPhrase(words)) {
+        if (hasQuotes()) {
             return Result.TABLE;
+        }
+        if (!single.isUnderlined() && isPadded() && !HeaderRows.isNounPhrase(words)) {
+            return mayBeRightAligned() ? Result.BOTH : Result.TABLE;
         }
         boolean isHeaderless = table.form() == Form.NONE;
         boolean mayBeOneName = isHeaderless || HeaderRows.mayBeOneName(words);
@@ -101,13 +104,28 @@ record SingleColumnRules(TextSample text, boolean isDeclared, Reading single, Re
             return Result.SINGLE_COLUMN;
         }
         boolean isText = table.sample().typedColumns.isEmpty();
-        boolean mayBeSingle = hasSingleValues()
+        boolean mayBeSingle = mayBeRightAligned()
                 || HeaderRows.isNounPhrase(words)
                 || mayBeOneName
                         && (words.size() == 2 && isText && !words.getFirst().matches(HeaderRows.FIRST_NAME)
                                 || hasDesignations()
                                 || !table.isRectangular());
         return mayBeSingle ? Result.BOTH : Result.TABLE;
+    }
+
+    /** Returns whether the lines may be one column as pandas' to_string pads it. Numbers under an empty name are pandas' index instead. */
+    private boolean mayBeRightAligned() {
+        List<String> lines = Stream.concat(Stream.of(single.names()), single.getRows().stream())
+                .map(row -> text.getLine(row.lineNumber()))
+                .toList();
+        boolean hasIndex = table.names().getField(0).isEmpty()
+                && table.sample().typedColumns.get(0);
+        return hasSingleValues()
+                || !hasIndex && AlignedColumns.findRightAlignedSpans(lines).size() == 1;
+    }
+
+    private boolean isPadded() {
+        return text.lines().stream().anyMatch(line -> line.text().startsWith(" "));
     }
 
     private boolean isSpace() {

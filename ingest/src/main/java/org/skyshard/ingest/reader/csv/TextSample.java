@@ -15,8 +15,9 @@ import org.skyshard.ingest.reader.input.TableFile;
  * @param text the file from the first of {@code lines}, with its comments and blank lines
  * @param lines those that are neither comments nor blank
  * @param comments without their {@code #}
+ * @param leadingBlankLineCount the number of blank lines directly above {@code text}
  */
-record TextSample(String text, List<Line> lines, List<Line> comments) {
+record TextSample(String text, List<Line> lines, List<Line> comments, long leadingBlankLineCount) {
     record Line(long number, String text) {}
 
     private static final Pattern ESCAPED_QUOTE = Pattern.compile("\\\\\"[\\p{L}\\d]|\\d\\\\\"\"\\s");
@@ -27,6 +28,7 @@ record TextSample(String text, List<Line> lines, List<Line> comments) {
         StringBuilder text = new StringBuilder();
         List<Line> lines = new ArrayList<>();
         Queue<Line> comments = EvictingQueue.create(MAXIMUM_COMMENT_COUNT);
+        long leadingBlankLineCount = 0;
         try (BufferedReader reader = new BufferedReader(file.openText())) {
             String line;
             for (long number = 1; text.length() < MAXIMUM_CHARACTERS && (line = reader.readLine()) != null; number++) {
@@ -41,10 +43,12 @@ record TextSample(String text, List<Line> lines, List<Line> comments) {
                 }
                 if (!lines.isEmpty()) {
                     text.append(line).append('\n');
+                } else {
+                    leadingBlankLineCount = isComment ? 0 : leadingBlankLineCount + 1;
                 }
             }
         }
-        return new TextSample(text.toString(), lines, List.copyOf(comments));
+        return new TextSample(text.toString(), lines, List.copyOf(comments), leadingBlankLineCount);
     }
 
     /** Returns an empty string for a comment or blank line. */
@@ -61,6 +65,17 @@ record TextSample(String text, List<Line> lines, List<Line> comments) {
     boolean hasBackslashQuotes() {
         return lines.stream().limit(10).anyMatch(line -> line.text().matches("\"[^\\\\]*\""))
                 && ESCAPED_QUOTE.matcher(text).find();
+    }
+
+    /** Returns whether the lines after {@code lineNumber} have equal lengths, apart from comments and empty lines. */
+    boolean isPaddedAfter(long lineNumber) {
+        return text.lines()
+                        .skip(Math.max(0, lineNumber + 1 - lines.getFirst().number()))
+                        .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+                        .mapToInt(String::length)
+                        .distinct()
+                        .count()
+                == 1;
     }
 
     boolean isVizier() {

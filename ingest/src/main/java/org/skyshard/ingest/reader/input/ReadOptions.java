@@ -22,13 +22,15 @@ import org.skyshard.common.SkyshardException;
  * @param header whether the file has a line of column names
  * @param skipLines the number of lines to ignore at the start of the file
  * @param columnNames names that replace those of the file, or an empty list
+ * @param emptyLines what an empty line is in a table of one column
  */
 public record ReadOptions(
         @Nullable Format format,
         @Nullable Character delimiter,
         @Nullable Boolean header,
         int skipLines,
-        List<String> columnNames) {
+        List<String> columnNames,
+        @Nullable EmptyLines emptyLines) {
     /** The values of the option {@code format}. ASCII has columns that whitespace separates. */
     public enum Format {
         CSV,
@@ -47,12 +49,19 @@ public record ReadOptions(
         }
     }
 
-    public static final List<String> KEYS = List.of("format", "delimiter", "header", "skip_lines", "column_names");
+    /** The values of the option {@code empty_lines}. A kept line is a row whose value is NULL. */
+    public enum EmptyLines {
+        KEEP,
+        SKIP
+    }
+
+    public static final List<String> KEYS =
+            List.of("format", "delimiter", "header", "skip_lines", "column_names", "empty_lines");
 
     private static final ImmutableBiMap<String, Character> DELIMITERS =
             ImmutableBiMap.of("comma", ',', "tab", '\t', "semicolon", ';', "pipe", '|', "space", ' ');
 
-    public static final ReadOptions NONE = new ReadOptions(null, null, null, 0, List.of());
+    public static final ReadOptions NONE = new ReadOptions(null, null, null, 0, List.of(), null);
 
     public ReadOptions {
         columnNames = List.copyOf(columnNames);
@@ -73,10 +82,14 @@ public record ReadOptions(
     /** Sets the option {@code key} from its text. Commas separate the names of {@code column_names}. */
     public ReadOptions withOption(String key, String value) {
         return switch (key) {
-            case "format" -> new ReadOptions(parseFormat(value), delimiter, header, skipLines, columnNames);
-            case "delimiter" -> new ReadOptions(format, parseDelimiter(value), header, skipLines, columnNames);
-            case "header" -> new ReadOptions(format, delimiter, parseHeader(value), skipLines, columnNames);
-            case "skip_lines" -> new ReadOptions(format, delimiter, header, parseSkipLines(value), columnNames);
+            case "format" -> new ReadOptions(parseFormat(value), delimiter, header, skipLines, columnNames, emptyLines);
+            case "delimiter" ->
+                new ReadOptions(format, parseDelimiter(value), header, skipLines, columnNames, emptyLines);
+            case "header" -> new ReadOptions(format, delimiter, parseHeader(value), skipLines, columnNames, emptyLines);
+            case "skip_lines" ->
+                new ReadOptions(format, delimiter, header, parseSkipLines(value), columnNames, emptyLines);
+            case "empty_lines" ->
+                new ReadOptions(format, delimiter, header, skipLines, columnNames, parseEmptyLines(value));
             case "column_names" ->
                 withColumnNames(Splitter.on(',').trimResults().splitToList(value));
             default -> throw createError("the name of a read option", "one of " + String.join(", ", KEYS), key);
@@ -92,7 +105,7 @@ public record ReadOptions(
     }
 
     public ReadOptions withColumnNames(List<String> names) {
-        return new ReadOptions(format, delimiter, header, skipLines, names);
+        return new ReadOptions(format, delimiter, header, skipLines, names, emptyLines);
     }
 
     /** Returns the text that {@link #withOption} accepts for each declared option other than {@code column_names}. */
@@ -109,6 +122,9 @@ public record ReadOptions(
         }
         if (skipLines > 0) {
             values.put("skip_lines", Integer.toString(skipLines));
+        }
+        if (emptyLines != null) {
+            values.put("empty_lines", emptyLines.name().toLowerCase(Locale.ROOT));
         }
         return values;
     }
@@ -147,6 +163,14 @@ public record ReadOptions(
             case "true", "yes" -> true;
             case "false", "no" -> false;
             default -> throw createError("header", "true or false", value);
+        };
+    }
+
+    private static EmptyLines parseEmptyLines(String value) {
+        return switch (value.strip().toLowerCase(Locale.ROOT)) {
+            case "keep" -> EmptyLines.KEEP;
+            case "skip" -> EmptyLines.SKIP;
+            default -> throw createError("empty_lines", "keep or skip", value);
         };
     }
 
