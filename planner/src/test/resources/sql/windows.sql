@@ -56,3 +56,6 @@ SELECT id, COUNT(*) OVER (ORDER BY jd RANGE INTERVAL '10' MINUTE PRECEDING) = CO
 -- A duration in seconds is an ordinary number.
 SELECT id, COUNT(*) OVER (ORDER BY (t - DATE '2000-01-01') * 86400 RANGE 5400 PRECEDING), COUNT(*) OVER (ORDER BY TIMESTAMP_TO_MJD(t) RANGE 1e30 PRECEDING) FROM (SELECT visit_id AS id, TIMESTAMP '2024-01-01 01:10:00' + visit_id * INTERVAL '1' HOUR AS t FROM visit)
 = SELECT visit_id, COUNT(*) OVER (ORDER BY visit_id RANGE 1 PRECEDING), COUNT(*) OVER (ORDER BY visit_id) FROM visit
+SELECT object_id, MAD(ra) OVER (PARTITION BY class), MAD(ra) OVER (ORDER BY object_id ROWS 50 PRECEDING), MAD(ra) OVER (ORDER BY object_id), SKEWNESS(flux) OVER (ORDER BY object_id ROWS BETWEEN 40 PRECEDING AND 40 FOLLOWING) FROM object
+SELECT object_id, WEIGHTED_AVG(flux, 2) OVER (ORDER BY object_id), REDUCED_CHI2(flux, 1) OVER (ORDER BY object_id) FROM object
+= SELECT object_id, AVG(flux) OVER (ORDER BY object_id), VAR_SAMP(flux) OVER (ORDER BY object_id) FROM object

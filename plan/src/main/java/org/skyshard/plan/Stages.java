@@ -96,6 +96,19 @@ public final class Stages {
                 });
     }
 
+    /** Returns true if the stage is known to take far more time for each row than an ordinary scan. */
+    public static boolean isExpensive(Stage stage) {
+        return streamNodes(stage.getRoot())
+                .flatMap(node -> Stream.concat(
+                        node.getAggregate().getCallsList().stream(),
+                        node.getWindow().getCallsList().stream().map(WindowCall::getAggregate)))
+                .anyMatch(call -> isPeriodogram(call.getFunction()));
+    }
+
+    public static boolean isPeriodogram(AggregateFunction function) {
+        return function == AggregateFunction.LOMB_SCARGLE_PERIOD || function == AggregateFunction.LOMB_SCARGLE_POWER;
+    }
+
     /** Returns the stage's scan of a stored result; it has at most one. */
     public static Optional<Scan> findResultScan(Stage stage) {
         return stage.getKind() == Stage.Kind.PARTITIONS

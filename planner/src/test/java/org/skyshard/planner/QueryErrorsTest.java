@@ -23,6 +23,10 @@ class QueryErrorsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             `` | line 1, column 1: the query is empty
+            SELECT STETSON_K(flux) FROM detection | expected STETSON_K(value, error)
+            SELECT LOMB_SCARGLE_POWER(mjd, flux, 1, 0, 10) FROM detection | 0 < min_period <= max_period, but min_period=0.0
+            SELECT LOMB_SCARGLE_PERIOD(mjd, flux, 1, 10, 1) FROM detection | 0 < min_period <= max_period
+            SELECT LOMB_SCARGLE_PERIOD(mjd, flux, 1, mjd, NULL) FROM detection | must be constant numbers
             DELETE FROM object | line 1, column 1: syntax error: a query starts with SELECT
             SELECT FROM object | line 1, column 8: syntax error: unexpected "FROM"
             SELECT ra, FROM object | line 1, column 12: syntax error: unexpected "FROM"

@@ -13,6 +13,7 @@ import org.skyshard.exchange.task.TaskExecutor;
 import org.skyshard.exchange.task.TaskService;
 import org.skyshard.executor.api.Fragment;
 import org.skyshard.ingest.IngestService;
+import org.skyshard.plan.Stages;
 import org.skyshard.worker.convoy.ConvoyCounters;
 import org.skyshard.worker.convoy.ConvoyScheduler;
 import org.skyshard.worker.convoy.ConvoySettings;
@@ -98,7 +99,7 @@ public final class WorkerNode implements AutoCloseable {
             return;
         }
         String queryId = task.getRequest().getQuery().getId();
-        boolean expensive = expensiveQueryIds.getIfPresent(queryId) != null;
+        boolean expensive = Stages.isExpensive(task.getStage()) || expensiveQueryIds.getIfPresent(queryId) != null;
         if (!expensive) {
             task.stopOnSliceOverrun(() -> expensiveQueryIds.put(queryId, true));
         }

@@ -23,7 +23,7 @@ public final class AggregateOperators {
                         ? new ClusteredOperator(
                                 node,
                                 aggregate.getClusteredColumn(),
-                                new ClusterAggregator(node),
+                                new ClusterAggregator(node, context::checkCancelled),
                                 output -> new HashAggregateOperator(node, context, output),
                                 context,
                                 downstream)

@@ -166,7 +166,7 @@ final class GroupStates {
                     return index < layout.getKeyCount()
                             ? table.getKeyColumn(index, selected, count)
                             : accumulators[layout.getStateIndex(index)].computeResults(
-                                    layout.getCall(index), selected, count);
+                                    layout.getCall(index), selected, count, context::checkCancelled);
                 }
             });
         }

@@ -13,7 +13,9 @@ import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.aggregate.accumulator.Accumulator;
 import org.skyshard.executor.aggregate.accumulator.AggregateLayout;
 import org.skyshard.executor.aggregate.accumulator.Grouping;
@@ -24,6 +26,9 @@ import org.skyshard.executor.aggregate.accumulator.ValueRetainingAccumulator;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.Segments;
+import org.skyshard.executor.aggregate.sample.Sample;
+import org.skyshard.executor.aggregate.sample.SampleCursor;
+import org.skyshard.executor.aggregate.sample.SampleFunction;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.hash.GroupTable;
@@ -34,11 +39,12 @@ import org.skyshard.executor.sort.ExternalSorter;
 import org.skyshard.executor.sort.RowComparator;
 import org.skyshard.executor.spill.SpillFile;
 import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.SortKey;
 
 /**
- * Finalizes a single group from a spill file of its serialized states, in bounded memory. The values of DISTINCT and
- * percentile calls go through an external sort, which brings duplicates together and gives the ranks.
+ * Finalizes a single group from a spill file of its serialized states, in bounded memory. The values that a call
+ * retains go through an external sort, which brings duplicates together and gives the ranks.
  */
 final class LargeGroup extends ResultBatch {
     private final AggregateLayout layout;
@@ -107,9 +113,55 @@ final class LargeGroup extends ResultBatch {
                 storeResults(definition, accumulator);
                 return;
             }
+            finalizeSortedValues(definition, sortedValues);
+        }
+    }
+
+    private void finalizeSortedValues(StateDefinition definition, SpillFile sortedValues) {
+        SampleFunction function = definition.getSampleFunction();
+        if (function == null) {
             for (AggregateCall call : definition.getCalls()) {
-                results.put(call, selectPercentile(definition, call, sortedValues));
+                results.put(
+                        call,
+                        call.getFunction() == AggregateFunction.MODE
+                                ? findMode(sortedValues)
+                                : selectPercentile(definition, call, sortedValues));
             }
+            return;
+        }
+        double[] values = function.evaluateSample(
+                new Sample(sortedValues.getRowCount(), () -> new SampleCursor(sortedValues.openReader())),
+                context::checkCancelled);
+        for (AggregateCall call : definition.getCalls()) {
+            ColumnBuilder result = ColumnBuilder.create(DataType.DOUBLE);
+            result.appendDouble(values[SampleFunction.getResultIndex(call.getFunction())]);
+            results.put(call, result.build());
+        }
+    }
+
+    /** Returns the value of the first of the longest runs. */
+    private static ColumnVector findMode(SpillFile sortedValues) {
+        RowComparator comparator = new RowComparator(List.of(SortKey.getDefaultInstance()));
+        try (BatchSource source = sortedValues.openReader()) {
+            Batch previous = Objects.requireNonNull(source.readBatch());
+            Batch modeBatch = previous;
+            int previousRow = 0;
+            int modeRow = 0;
+            long runLength = 0;
+            long modeCount = 0;
+            for (Batch batch = previous; batch != null; batch = source.readBatch()) {
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    runLength = comparator.compare(previous, previousRow, batch, row) == 0 ? runLength + 1 : 1;
+                    previous = batch;
+                    previousRow = row;
+                    if (runLength > modeCount) {
+                        modeCount = runLength;
+                        modeBatch = batch;
+                        modeRow = row;
+                    }
+                }
+            }
+            return Vectors.copyRange(modeBatch.getColumn(0), modeRow, 1);
         }
     }
 

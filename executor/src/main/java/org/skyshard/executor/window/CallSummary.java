@@ -87,7 +87,7 @@ final class CallSummary {
             return null;
         }
         if (coversPartition) {
-            total = total == null ? aggregates.computeTotal() : total;
+            total = total == null ? aggregates.computeTotal(context::checkCancelled) : total;
             return Vectors.gather(total, new int[excerpt.getCount()], excerpt.getCount());
         }
         Batch outsideStates = aggregates.serializeOutside(

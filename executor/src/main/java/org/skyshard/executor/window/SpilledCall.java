@@ -25,11 +25,12 @@ interface SpilledCall {
             WindowCall call, PartitionBlocks blocks, SpilledFrames frames, ExecutionContext context) {
         return switch (call.getKind()) {
             case AGGREGATE -> {
-                if (new RangeAggregator(call.getAggregate()).isCombinable()) {
+                RangeAggregator aggregator = new RangeAggregator(call.getAggregate());
+                if (aggregator.isCombinable()) {
                     yield new SpilledAggregate(call, blocks, frames, context);
                 }
-                yield WindowCalls.coversPartition(call, frames.isOrdered())
-                        ? new StreamedAggregate(call, blocks, context)
+                yield WindowCalls.coversPartition(call, frames.isOrdered()) || !aggregator.isIncremental()
+                        ? new StreamedAggregate(call, blocks, frames, context)
                         : new RankedAggregate(call, blocks, frames, context);
             }
             case LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> new SpilledValues(call, blocks, frames);

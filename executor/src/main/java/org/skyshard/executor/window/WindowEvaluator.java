@@ -63,7 +63,7 @@ final class WindowEvaluator {
         if (WindowCalls.coversPartition(call, !window.getOrderKeysList().isEmpty())) {
             Segments partitions = ordered.getPartitions();
             return ordered.expandPartitionValues(aggregator.aggregateSegments(
-                    ordered.getBatch(), ordered.getInputRows(), partitions, ordered.getLease()));
+                    ordered.getBatch(), ordered.getInputRows(), partitions, context, ordered.getLease()));
         }
         List<Ranges> frames = Frames.computeFrames(call, ordered);
         return ordered.scatterValues(aggregator.aggregateRanges(

@@ -80,6 +80,33 @@ class AggregateOperatorsTest {
         }
     }
 
+    @ParameterizedTest
+    @MethodSource("provideSeeds")
+    void computesStatisticsWithIdenticalBitsInEveryMode(int seed) {
+        Random random = new Random(seed * 7919L);
+        boolean spills = seed % 15 == 0;
+        List<List<Object>> rows = RandomRows.createRows(random, spills ? 10_000 : random.nextInt(500));
+        rows.forEach(row -> row.set(RandomRows.COARSE_DOUBLE, random.nextInt(1, 40) / 7.0));
+        Aggregate.Builder aggregate = Aggregate.newBuilder()
+                .addKeyColumns(spills ? RandomRows.FLAG : RandomRows.CLUSTER)
+                .addAllCalls(RandomRows.createStatisticCalls(random));
+        OperatorHarness unlimited = new OperatorHarness(spillDirectory, LARGE_MEMORY_BYTES, random);
+        OperatorHarness limited = new OperatorHarness(spillDirectory, 200_000, random);
+
+        List<List<Object>> expected = runComplete(unlimited, RandomRows.TYPES, aggregate.build(), rows, -1);
+
+        assertSameRows(
+                runPartialAndFinal(spills ? limited : unlimited, RandomRows.TYPES, aggregate.build(), rows, random),
+                expected);
+        if (spills) {
+            assertThat(limited.getSpillFileCount()).isPositive();
+        } else {
+            aggregate.setClusteredColumn(RandomRows.CLUSTER);
+            assertSameRows(
+                    runComplete(unlimited, RandomRows.TYPES, aggregate.build(), rows, RandomRows.CLUSTER), expected);
+        }
+    }
+
     @Test
     void spillsClustersThatExceedMemory() {
         List<DataType> types = List.of(DataType.INTEGER, DataType.DOUBLE);

@@ -3,6 +3,7 @@ package org.skyshard.executor.aggregate;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import org.skyshard.common.DataType;
@@ -98,11 +99,30 @@ public final class RandomRows {
         return random.nextInt(4) == 0 ? call.setFilterColumn(FLAG).build() : call.build();
     }
 
+    /** Returns a call of each function that describes a distribution or a light curve, except the periodogram. */
+    public static List<AggregateCall> createStatisticCalls(Random random) {
+        return EnumSet.range(AggregateFunction.MODE, AggregateFunction.VON_NEUMANN_ETA).stream()
+                .map(function -> {
+                    List<Integer> arguments = switch (function) {
+                        case MODE -> List.of(random.nextInt(TYPES.size()));
+                        case SKEWNESS, KURTOSIS -> List.of(FIRST_DOUBLE + random.nextInt(3));
+                        case WEIGHTED_AVG, REDUCED_CHI2 -> List.of(FIRST_DOUBLE + random.nextInt(3), COARSE_DOUBLE);
+                        case MAD -> List.of(FIRST_DOUBLE);
+                        case STETSON_K -> List.of(FIRST_DOUBLE, COARSE_DOUBLE);
+                        default -> List.of(COARSE_DOUBLE, FIRST_DOUBLE);
+                    };
+                    AggregateCall.Builder call =
+                            createCall(function, TYPES, arguments).toBuilder().setDistinct(random.nextInt(5) == 0);
+                    return random.nextInt(4) == 0 ? call.setFilterColumn(FLAG).build() : call.build();
+                })
+                .toList();
+    }
+
     public static AggregateCall createCall(AggregateFunction function, List<DataType> types, List<Integer> arguments) {
         DataType type = arguments.isEmpty() ? DataType.BIGINT : types.get(arguments.getFirst());
         DataType resultType = switch (function) {
             case COUNT, REGR_COUNT -> DataType.BIGINT;
-            case MIN, MAX, PERCENTILE_DISC, BOOL_AND, BOOL_OR -> type;
+            case MIN, MAX, MODE, PERCENTILE_DISC, BOOL_AND, BOOL_OR -> type;
             case SUM ->
                 switch (type) {
                     case INTEGER -> DataType.BIGINT;

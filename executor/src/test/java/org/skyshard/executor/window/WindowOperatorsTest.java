@@ -150,6 +150,30 @@ class WindowOperatorsTest {
                 .isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void givesIdenticalStatisticsOfSpilledFrames(int seed) {
+        Random random = new Random(seed);
+        List<List<Object>> rows = createRows(random, 18_000).stream()
+                .map(row -> replaceValue(row, RandomRows.COARSE_DOUBLE, random.nextInt(1, 40) / 7.0))
+                .toList();
+        Window.Builder window =
+                Window.newBuilder().addOrderKeys(SortKey.newBuilder().setColumn(RandomRows.SMALL_INTEGER));
+        for (AggregateCall call : RandomRows.createStatisticCalls(random)) {
+            window.addCallsBuilder()
+                    .setAggregate(call)
+                    .setFrameUnit(WindowCall.FrameUnit.RANGE)
+                    .setEnd(createBound(random, WindowCall.Bound.Kind.CURRENT_ROW_VALUE));
+        }
+        OperatorHarness limited = new OperatorHarness(spillDirectory, 2 << 20, random);
+
+        List<List<Object>> expected =
+                runWindow(new OperatorHarness(spillDirectory, 1L << 30, random), window.build(), rows, -1);
+
+        assertThat(runWindow(limited, window.build(), rows, -1)).isEqualTo(expected);
+        assertThat(limited.getSpillFileCount()).isPositive();
+    }
+
     @Test
     void shiftsValuesAcrossBlocksThatAreNotInMemory() {
         Random random = new Random(2);

@@ -96,12 +96,19 @@ final class AggregateBinder {
         }
         SqlLiteral quantifier = function.getFunctionQuantifier();
         boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
+        if (kind == AggregateFunction.MODE && distinct) {
+            // Distinct values are equally frequent.
+            kind = AggregateFunction.MIN;
+        }
         List<SqlNode> operands = function.getOperandList();
         if (kind == AggregateFunction.PERCENTILE_CONT || kind == AggregateFunction.PERCENTILE_DISC) {
             return bindPercentile(name, kind, operands, order, distinct).withFilter(filter);
         }
         if (order != null) {
             throw new InvalidCallException(name + " does not take WITHIN GROUP");
+        }
+        if (StatisticBinder.PARAMETERS.containsKey(kind)) {
+            return StatisticBinder.bindCall(kind, expressions.bindAll(operands), distinct, filter);
         }
         if (kind == AggregateFunction.COUNT && operands.size() == 1 && isBareStar(operands.getFirst())) {
             return Aggregation.COUNT_ROWS.withFilter(filter);
@@ -121,7 +128,9 @@ final class AggregateBinder {
                 : 1;
         Coercions.checkArgumentCount(name, operands.size(), argumentCount, argumentCount);
         List<Scalar> arguments = expressions.bindAll(operands);
-        arguments.replaceAll(argument -> convertArgument(name, kind, argument));
+        for (int index = 0; index < arguments.size(); index++) {
+            arguments.set(index, convertArgument(name, kind, arguments.get(index)));
+        }
         boolean ignoresDuplicates = switch (kind) {
             case MIN, MAX, BOOL_AND, BOOL_OR, BITWISE_AND, BITWISE_OR, ARG_MIN, ARG_MAX -> true;
             default -> false;
@@ -183,7 +192,7 @@ final class AggregateBinder {
 
     private static Scalar convertArgument(String name, AggregateFunction kind, Scalar argument) {
         return switch (kind) {
-            case COUNT, MIN, MAX, ARG_MIN, ARG_MAX, PERCENTILE_DISC ->
+            case COUNT, MIN, MAX, MODE, ARG_MIN, ARG_MAX, PERCENTILE_DISC ->
                 Scalars.cast(argument, Types.toPlanType(argument.type()));
             case BOOL_AND, BOOL_OR -> Coercions.toCondition(name, argument);
             case BITWISE_AND, BITWISE_OR, BITWISE_XOR -> Coercions.toBigint(name, argument);
@@ -197,7 +206,7 @@ final class AggregateBinder {
     private static ValueType getResultType(AggregateFunction kind, ValueType argumentType) {
         return switch (kind) {
             case COUNT, REGR_COUNT, BITWISE_AND, BITWISE_OR, BITWISE_XOR -> ValueType.BIGINT;
-            case MIN, MAX, PERCENTILE_DISC, BOOL_AND, BOOL_OR, ARG_MIN, ARG_MAX -> argumentType;
+            case MIN, MAX, MODE, PERCENTILE_DISC, BOOL_AND, BOOL_OR, ARG_MIN, ARG_MAX -> argumentType;
             case SUM -> argumentType == ValueType.BIGINT ? ValueType.DECIMAL : Types.getArithmeticType(argumentType);
             default -> ValueType.DOUBLE;
         };
@@ -208,6 +217,9 @@ final class AggregateBinder {
         for (AggregateFunction function : EnumSet.range(AggregateFunction.COUNT, AggregateFunction.BOOL_OR)) {
             functions.put(function.name(), function);
         }
+        StatisticBinder.PARAMETERS.keySet().forEach(function -> functions.put(function.name(), function));
+        functions.put("MODE", AggregateFunction.MODE);
+        functions.put("ANY_VALUE", AggregateFunction.MIN);
         functions.put("MEDIAN", AggregateFunction.PERCENTILE_CONT);
         functions.put("QUANTILE_CONT", AggregateFunction.PERCENTILE_CONT);
         functions.put("QUANTILE_DISC", AggregateFunction.PERCENTILE_DISC);

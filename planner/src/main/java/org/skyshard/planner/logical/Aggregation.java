@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.skyshard.plan.AggregateFunction;
+import org.skyshard.plan.Stages;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
@@ -56,6 +57,18 @@ public record Aggregation(
 
     public boolean isExtremum() {
         return function == AggregateFunction.MIN || function == AggregateFunction.MAX;
+    }
+
+    /** Returns true if the state is a list of the input values, even without DISTINCT. */
+    public boolean retainsValues() {
+        return switch (function) {
+            case MODE, MAD, STETSON_K, VON_NEUMANN_ETA -> true;
+            default -> isPercentile() || isPeriodogram();
+        };
+    }
+
+    public boolean isPeriodogram() {
+        return Stages.isPeriodogram(function);
     }
 
     public boolean isPercentile() {

@@ -278,7 +278,7 @@ final class GroupingPlanner {
 
     private int chooseMergePartitionCount(Relation.Aggregate aggregate, double bytes) {
         int count = stages.choosePartitionCount(bytes);
-        return aggregate.calls().values().stream().anyMatch(call -> call.distinct() || call.isPercentile())
+        return aggregate.calls().values().stream().anyMatch(call -> call.distinct() || call.retainsValues())
                 ? count
                 : (int) Math.clamp(estimator.estimateRows(aggregate) / MINIMUM_GROUPS_PER_PARTITION, 2, count);
     }
@@ -289,9 +289,10 @@ final class GroupingPlanner {
                 Math.min(inputRows, estimator.estimateRows(aggregate) * stages.getWorkerCount() * PARTIALS_PER_WORKER);
         double bytes = partialRows * Estimator.estimateRowBytes(stateColumns);
         for (Aggregation call : aggregate.calls().values()) {
-            if (call.distinct() || (call.isPercentile() && call.arguments().size() == 1)) {
+            if (call.distinct() || hasValueList(call)) {
                 List<Scalar> values = Relations.concatenate(aggregate.keys(), call.arguments());
-                bytes += Long.BYTES
+                bytes += (double) Long.BYTES
+                        * (hasValueList(call) ? call.arguments().size() : 1)
                         * (call.distinct() ? estimator.estimateGroups(aggregate.input(), values) : inputRows);
             }
         }
@@ -299,10 +300,12 @@ final class GroupingPlanner {
     }
 
     private static boolean retainsAllRows(Aggregation call) {
-        return call.isPercentile()
-                && !call.distinct()
-                && call.arguments().size() == 1
-                && call.filter().equals(Constant.TRUE);
+        return hasValueList(call) && !call.distinct() && call.filter().equals(Constant.TRUE);
+    }
+
+    /** A percentile with bounds as further arguments retains only the few values between them. */
+    private static boolean hasValueList(Aggregation call) {
+        return call.isPercentile() ? call.arguments().size() == 1 : call.retainsValues();
     }
 
     private static void addOperands(Aggregation call, List<Scalar> operands) {

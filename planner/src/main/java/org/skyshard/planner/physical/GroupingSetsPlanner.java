@@ -24,7 +24,7 @@ record GroupingSetsPlanner(Estimator estimator, StageGraph stages) {
      */
     Relation.@Nullable Aggregate findFinestGrouping(Relation.Aggregate aggregate) {
         if (!(aggregate.input() instanceof Relation.Expand(var input, var projections))
-                || aggregate.calls().values().stream().anyMatch(call -> call.distinct() || call.isPercentile())) {
+                || aggregate.calls().values().stream().anyMatch(call -> call.distinct() || call.retainsValues())) {
             return null;
         }
         Set<Column> keys = new LinkedHashSet<>();

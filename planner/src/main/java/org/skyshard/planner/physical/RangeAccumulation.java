@@ -29,7 +29,7 @@ record RangeAccumulation(Estimator estimator, StageGraph stages, GroupingPlanner
         return window.calls().values().stream()
                 .allMatch(call -> call.aggregation() != null
                         && !call.aggregation().distinct()
-                        && !call.aggregation().isPercentile()
+                        && !call.aggregation().retainsValues()
                         && call.hasRunningFrame());
     }
 

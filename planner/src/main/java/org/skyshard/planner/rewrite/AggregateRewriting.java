@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.AggregateFunction;
+import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.api.PlannerOptions;
@@ -47,7 +48,7 @@ final class AggregateRewriting {
             return counts;
         }
         Relation input = aggregate.input();
-        if (aggregate.calls().values().stream().noneMatch(call -> call.distinct() || call.isPercentile())
+        if (aggregate.calls().values().stream().noneMatch(call -> call.distinct() || call.retainsValues())
                 || aggregate.keys().stream().anyMatch(key -> ChunkLocality.isLocalParentId(input, key))) {
             return aggregate;
         }
@@ -57,7 +58,9 @@ final class AggregateRewriting {
                 .calls()
                 .forEach((column, call) -> callsByArguments
                         .computeIfAbsent(
-                                hasLargeDistinctState(aggregate, call) ? call.arguments() : List.of(),
+                                hasLargeDistinctState(aggregate, call) || isLargeMode(input, call)
+                                        ? call.arguments()
+                                        : List.of(),
                                 _ -> new LinkedHashMap<>())
                         .put(column, call));
         // The extrema of a replicated table's columns cost nothing for each row in an inner GROUP BY on its key.
@@ -74,10 +77,10 @@ final class AggregateRewriting {
         callsByArguments.values().removeIf(Map::isEmpty);
         Relation source = callsByArguments.size() > 1 ? Determinism.makeRepeatable(input) : input;
         List<Relation> parts = new ArrayList<>();
-        callsByArguments.forEach((arguments, calls) -> parts.add(refinePercentiles(
+        callsByArguments.forEach((arguments, calls) -> parts.add(refinePercentiles(expandDeviations(
                 arguments.isEmpty()
                         ? new Relation.Aggregate(source, aggregate.keys(), calls)
-                        : aggregateDistinct(source, aggregate.keys(), arguments, calls))));
+                        : aggregateDistinct(source, aggregate.keys(), arguments, calls)))));
         // Every part has every group, so inner joins lose nothing.
         Relation result = parts.getFirst();
         for (Relation part : parts.subList(1, parts.size())) {
@@ -111,6 +114,12 @@ final class AggregateRewriting {
         return call.distinct() && (readsDimension || valueCount > options.getSingleThreadRows());
     }
 
+    /** Counting each value in an inner GROUP BY replaces a list of all rows. */
+    private boolean isLargeMode(Relation input, Aggregation call) {
+        return call.function() == AggregateFunction.MODE
+                && estimator.estimateRows(input) > options.getSingleThreadRows();
+    }
+
     private static boolean isReplicated(Relation relation, Scalar value) {
         if (relation instanceof Relation.Project(var input, var assignments)) {
             return isReplicated(input, Scalars.substitute(value, assignments));
@@ -133,6 +142,16 @@ final class AggregateRewriting {
                 return Aggregation.of(call.function(), call.type(), extremum);
             }
             Scalar filter = call.filter();
+            if (call.function() == AggregateFunction.MODE) {
+                Column count = new Column(ValueType.BIGINT);
+                innerCalls.put(count, Aggregation.COUNT_ROWS.withFilter(filter));
+                return Aggregation.of(
+                                AggregateFunction.ARG_MIN,
+                                call.type(),
+                                assignments.keySet().iterator().next(),
+                                Scalars.apply(Function.NEGATE, count))
+                        .withFilter(Scalars.createPredicate(Function.GREATER, count, Constant.of(0L)));
+            }
             if (!filter.equals(Constant.TRUE)) {
                 Column anyPassed = new Column(ValueType.BOOLEAN);
                 innerCalls.put(anyPassed, Aggregation.of(AggregateFunction.BOOL_OR, ValueType.BOOLEAN, filter));
@@ -152,12 +171,46 @@ final class AggregateRewriting {
         return new Relation.Aggregate(values, keys, outerCalls);
     }
 
+    /** Computes MAD of large groups as two medians, which {@link #refinePercentiles} can distribute. */
+    private Relation.Aggregate expandDeviations(Relation.Aggregate aggregate) {
+        Map<Column, Aggregation> medians = new LinkedHashMap<>();
+        Map<Column, Aggregation> calls = Relations.mapValues(aggregate.calls(), call -> {
+            if (call.function() != AggregateFunction.MAD
+                    || call.distinct()
+                    || estimateLargestGroup(aggregate) <= options.percentileRows()) {
+                return call;
+            }
+            Column median = new Column(ValueType.DOUBLE);
+            Scalar value = call.arguments().getFirst();
+            medians.put(median, createMedian(value, call.filter()));
+            Scalar isFinite = Scalars.createPredicate(
+                    Function.LESS, Scalars.apply(Function.ABS, median), Constant.of(Double.POSITIVE_INFINITY));
+            return createMedian(
+                    Scalars.apply(Function.ABS, Scalars.apply(Function.SUBTRACT, value, median)),
+                    Scalars.conjoin(call.filter(), isFinite));
+        });
+        if (medians.isEmpty()) {
+            return aggregate;
+        }
+        Relation source = Determinism.makeRepeatable(aggregate.input());
+        Relation centers = refinePercentiles(new Relation.Aggregate(source, aggregate.keys(), medians));
+        return new Relation.Aggregate(joinOnKeys(source, centers, aggregate.keys()), aggregate.keys(), calls);
+    }
+
+    private static Aggregation createMedian(Scalar value, Scalar filter) {
+        return new Aggregation(
+                AggregateFunction.PERCENTILE_CONT, ValueType.DOUBLE, List.of(value), false, filter, 0.5, false);
+    }
+
+    private double estimateLargestGroup(Relation.Aggregate aggregate) {
+        return estimator.estimateRows(aggregate.input()) * Math.min(1, GROUP_SKEW / estimator.estimateRows(aggregate));
+    }
+
     /** Precedes the aggregate by histogram passes, each of which narrows the bounds that enclose each percentile. */
     private Relation refinePercentiles(Relation.Aggregate aggregate) {
         Map<Column, Aggregation> percentiles = new LinkedHashMap<>(aggregate.calls());
         percentiles.values().removeIf(call -> !isRefinable(call));
-        double retainedRows =
-                estimator.estimateRows(aggregate.input()) * Math.min(1, GROUP_SKEW / estimator.estimateRows(aggregate));
+        double retainedRows = estimateLargestGroup(aggregate);
         if (percentiles.isEmpty() || retainedRows <= options.percentileRows()) {
             return aggregate;
         }

@@ -41,6 +41,11 @@ public interface Accumulator {
     /** Returns a new column whose row i is the result for {@code groups[i]}. The groups are ascending and distinct. */
     ColumnVector computeResults(AggregateCall call, int[] groups, int count);
 
+    /** As the other overload. A function that takes long calls {@code cancellationCheck}, which throws to end it. */
+    default ColumnVector computeResults(AggregateCall call, int[] groups, int count, Runnable cancellationCheck) {
+        return computeResults(call, groups, count);
+    }
+
     long getRetainedBytes();
 
     /**

@@ -19,7 +19,7 @@ import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.PlanTypes;
 
-/** Exact percentiles over {@link OrderedBytes}. The state is the number of occurrences of each distinct value. */
+/** Exact percentiles and MODE over {@link OrderedBytes}. The state is the number of occurrences of each distinct value. */
 final class BytesPercentileAccumulator implements ValueRetainingAccumulator {
     private static final int ENTRY_OVERHEAD_BYTES = 88;
     private static final int GROUP_OVERHEAD_BYTES = 56;
@@ -88,6 +88,10 @@ final class BytesPercentileAccumulator implements ValueRetainingAccumulator {
                 results.appendNull();
                 continue;
             }
+            if (call.getFunction() == AggregateFunction.MODE) {
+                OrderedBytes.appendValue(findMode(values), type, results);
+                continue;
+            }
             long valueCount =
                     values.values().stream().mapToLong(cell -> cell[0]).sum();
             PercentileRanks ranks = PercentileRanks.computeRanks(call, valueCount);
@@ -112,6 +116,13 @@ final class BytesPercentileAccumulator implements ValueRetainingAccumulator {
         long[] cell = occurrences.get(group).computeIfAbsent(value, _ -> new long[1]);
         entryBytes += cell[0] == 0 ? ENTRY_OVERHEAD_BYTES + value.length : 0;
         cell[0] += count;
+    }
+
+    private static byte[] findMode(Map<byte[], long[]> values) {
+        return values.entrySet().stream()
+                .reduce((mode, entry) -> entry.getValue()[0] > mode.getValue()[0] ? entry : mode)
+                .orElseThrow()
+                .getKey();
     }
 
     private static byte[] findValue(Map<byte[], long[]> values, long rank) {

@@ -124,6 +124,12 @@ final class DistinctAccumulator implements ValueRetainingAccumulator {
     }
 
     @Override
+    public ColumnVector computeResults(AggregateCall call, int[] groups, int count, Runnable cancellationCheck) {
+        insertPendingRows();
+        return delegate.computeResults(call, groups, count, cancellationCheck);
+    }
+
+    @Override
     public long getRetainedBytes() {
         return entries.getRetainedBytes() + pendingRows.getRetainedBytes() + delegate.getRetainedBytes();
     }

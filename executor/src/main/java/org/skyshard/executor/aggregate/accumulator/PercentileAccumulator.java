@@ -2,6 +2,7 @@ package org.skyshard.executor.aggregate.accumulator;
 
 import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
@@ -29,7 +30,7 @@ import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.SortKey;
 
-/** Exact percentiles over {@link OrderedKeys}. The state is the list of all values, which any fraction can use. */
+/** Exact percentiles and MODE over {@link OrderedKeys}. The state is the list of all values, which any fraction can use. */
 final class PercentileAccumulator implements ValueRetainingAccumulator {
     /** One selector serves as many groups as fit the cache. */
     private static final int SELECTOR_KEY_COUNT = 4096;
@@ -130,6 +131,12 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
         int[] offsets = values.getGroupOffsets(capacity);
         ColumnBuilder results = ColumnBuilder.create(PlanTypes.toDataType(call.getResultType()));
         results.reserve(count);
+        if (call.getFunction() == AggregateFunction.MODE) {
+            for (int i = 0; i < count; i++) {
+                appendMode(Arrays.copyOfRange(values.getKeys(), offsets[groups[i]], offsets[groups[i] + 1]), results);
+            }
+            return results.build();
+        }
         if (2L * count > capacity
                 && offsets[capacity] <= Math.min(MAXIMUM_SORTED_KEY_COUNT, (long) MAXIMUM_SORTED_GROUP_SIZE * count)) {
             appendBySorting(call, groups, count, new Segments(offsets, capacity), results);
@@ -169,6 +176,22 @@ final class PercentileAccumulator implements ValueRetainingAccumulator {
             results.appendDouble(ranks.interpolateValues(
                     OrderedKeys.convertToDouble(lowerKey, type), OrderedKeys.convertToDouble(upperKey, type)));
         }
+    }
+
+    private void appendMode(long[] keys, ColumnBuilder results) {
+        if (keys.length == 0) {
+            results.appendNull();
+            return;
+        }
+        Arrays.sort(keys);
+        long mode = keys[0];
+        for (int i = 1, modeCount = 1; i < keys.length; i++) {
+            if (keys[i] == keys[i - modeCount]) {
+                mode = keys[i];
+                modeCount++;
+            }
+        }
+        OrderedKeys.appendValue(mode, type, results);
     }
 
     private void appendBySorting(

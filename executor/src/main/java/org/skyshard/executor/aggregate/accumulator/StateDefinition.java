@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -14,6 +16,7 @@ import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.OrderedKeys;
 import org.skyshard.executor.aggregate.input.Segments;
+import org.skyshard.executor.aggregate.sample.SampleFunction;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
@@ -64,6 +67,10 @@ public final class StateDefinition {
                 .toList();
     }
 
+    public @Nullable SampleFunction getSampleFunction() {
+        return signature.sampleFunction();
+    }
+
     public boolean isDistinct() {
         return signature.distinct();
     }
@@ -72,9 +79,16 @@ public final class StateDefinition {
     public boolean isCombinable() {
         return !signature.distinct()
                 && switch (signature.kind()) {
-                    case COUNT, MOMENTS, EXTREMA, BYTES_MINIMUM, BYTES_MAXIMUM, BITWISE, ARG_MINIMUM, ARG_MAXIMUM ->
-                        true;
-                    case VALUES, BYTES_VALUES, BOUNDED_HISTOGRAM, EXACT_HISTOGRAM -> false;
+                    case COUNT,
+                            MOMENTS,
+                            POWER_SUMS,
+                            EXTREMA,
+                            BYTES_MINIMUM,
+                            BYTES_MAXIMUM,
+                            BITWISE,
+                            ARG_MINIMUM,
+                            ARG_MAXIMUM -> true;
+                    case VALUES, BYTES_VALUES, SAMPLE, BOUNDED_HISTOGRAM, EXACT_HISTOGRAM -> false;
                 };
     }
 
@@ -111,7 +125,7 @@ public final class StateDefinition {
 
     /** Returns true if the state retains every input value, so that holding it back reduces nothing. */
     public boolean isValueList() {
-        return signature.kind() == Kind.VALUES && !signature.distinct();
+        return (signature.kind() == Kind.VALUES || signature.kind() == Kind.SAMPLE) && !signature.distinct();
     }
 
     /** Estimates how many passes that update one word for each row the state needs if it is given no runs. */
@@ -123,7 +137,7 @@ public final class StateDefinition {
                 yield limbCount * (argumentCount + 2 * Integer.bitCount(findNeededProducts()));
             }
             case EXTREMA -> calls.size();
-            case VALUES -> 8;
+            case VALUES, SAMPLE, POWER_SUMS -> 8;
             case BOUNDED_HISTOGRAM -> argumentCount == 1 ? 8 : 0;
             case COUNT,
                     BYTES_MINIMUM,
@@ -153,6 +167,8 @@ public final class StateDefinition {
             case EXTREMA -> new ExtremumAccumulator(getValueType(call), calls);
             case BYTES_MINIMUM -> new BytesExtremumAccumulator(getValueType(call), false);
             case BYTES_MAXIMUM -> new BytesExtremumAccumulator(getValueType(call), true);
+            case POWER_SUMS -> new PowerSumAccumulator(calls);
+            case SAMPLE -> new SampleAccumulator(Objects.requireNonNull(signature.sampleFunction()));
             case BITWISE -> new BitwiseAccumulator();
             case ARG_MINIMUM -> new ArgExtremumAccumulator(getArgumentTypes(), false);
             case ARG_MAXIMUM -> new ArgExtremumAccumulator(getArgumentTypes(), true);
@@ -214,11 +230,16 @@ public final class StateDefinition {
 
     /** Returns the result of one of the calls for each segment of {@code rows}, valid until the lease is closed. */
     public ColumnVector aggregateSegments(
-            AggregateCall call, RowBatch batch, InputRows rows, Segments segments, ArrayLease lease) {
+            AggregateCall call,
+            RowBatch batch,
+            InputRows rows,
+            Segments segments,
+            Runnable cancellationCheck,
+            ArrayLease lease) {
         int[] groups = Indexes.getIdentity(segments.count());
         return accumulateRows(
                         batch, rows, Grouping.createFromSegments(segments, groups, lease), segments.count(), lease)
-                .computeResults(call, groups, segments.count());
+                .computeResults(call, groups, segments.count(), cancellationCheck);
     }
 
     /** Returns a bit for each of the products (0, 0), (0, 1) and (1, 1) of the arguments that some call needs. */
@@ -244,7 +265,8 @@ public final class StateDefinition {
                 kind,
                 List.copyOf(call.getArgumentColumnsList()),
                 call.hasFilterColumn() ? call.getFilterColumn() : NO_FILTER,
-                call.getDistinct() && !ignoresDuplicates);
+                call.getDistinct() && !ignoresDuplicates,
+                SampleFunction.findFunction(call.getFunction()));
     }
 
     private static Kind chooseKind(AggregateCall call) {
@@ -259,7 +281,9 @@ public final class StateDefinition {
             case ARG_MAX -> Kind.ARG_MAXIMUM;
             case MIN -> OrderedKeys.isSupported(getValueType(call)) ? Kind.EXTREMA : Kind.BYTES_MINIMUM;
             case MAX -> OrderedKeys.isSupported(getValueType(call)) ? Kind.EXTREMA : Kind.BYTES_MAXIMUM;
-            case PERCENTILE_CONT, PERCENTILE_DISC -> {
+            case SKEWNESS, KURTOSIS, WEIGHTED_AVG, REDUCED_CHI2 -> Kind.POWER_SUMS;
+            case MAD, STETSON_K, VON_NEUMANN_ETA, LOMB_SCARGLE_PERIOD, LOMB_SCARGLE_POWER -> Kind.SAMPLE;
+            case PERCENTILE_CONT, PERCENTILE_DISC, MODE -> {
                 if (call.getArgumentColumnsCount() > 1) {
                     yield Kind.EXACT_HISTOGRAM;
                 }
@@ -279,6 +303,8 @@ public final class StateDefinition {
     private enum Kind {
         COUNT,
         MOMENTS,
+        POWER_SUMS,
+        SAMPLE,
         EXTREMA,
         BYTES_MINIMUM,
         BYTES_MAXIMUM,
@@ -291,5 +317,10 @@ public final class StateDefinition {
         EXACT_HISTOGRAM
     }
 
-    private record Signature(Kind kind, List<Integer> argumentColumns, int filterColumn, boolean distinct) {}
+    private record Signature(
+            Kind kind,
+            List<Integer> argumentColumns,
+            int filterColumn,
+            boolean distinct,
+            @Nullable SampleFunction sampleFunction) {}
 }

@@ -29,10 +29,12 @@ public final class ClusterAggregator implements ClusteredOperator.ClusterTransfo
 
     private final ClusterDivider divider;
     private final RunDeduplicator[] deduplicators;
+    private final Runnable cancellationCheck;
     private int eagerBatchCount;
     private @Nullable PendingGroups pendingGroups;
 
-    public ClusterAggregator(PlanNode node) {
+    public ClusterAggregator(PlanNode node, Runnable cancellationCheck) {
+        this.cancellationCheck = cancellationCheck;
         this.layout = new AggregateLayout(node);
         outputTypes = PlanTypes.getOutputTypes(node);
         hasSmallStates = layout.getStates().stream().allMatch(StateDefinition::isSmall);
@@ -52,14 +54,20 @@ public final class ClusterAggregator implements ClusteredOperator.ClusterTransfo
     @Override
     public RowBatch transformClusters(RowBatch batch, Clusters clusters, ArrayLease lease) {
         return new ClusteredResultBatch(
-                layout, clusteredColumn, deduplicators, batch, findGroups(batch, clusters, lease), lease);
+                layout,
+                clusteredColumn,
+                deduplicators,
+                cancellationCheck,
+                batch,
+                findGroups(batch, clusters, lease),
+                lease);
     }
 
     @Override
     public void pushClusters(RowBatch batch, Clusters clusters, ArrayLease lease, Operator downstream) {
         ClusterGroups groups = findGroups(batch, clusters, lease);
-        ClusteredResultBatch results =
-                new ClusteredResultBatch(layout, clusteredColumn, deduplicators, batch, groups, lease);
+        ClusteredResultBatch results = new ClusteredResultBatch(
+                layout, clusteredColumn, deduplicators, cancellationCheck, batch, groups, lease);
         boolean mayDefer = hasSmallStates && groups.count() <= PendingGroups.CAPACITY / 3;
         if (pendingGroups != null && !(mayDefer && pendingGroups.acceptsGroups(groups.count()))) {
             flushClusters(downstream);

@@ -31,6 +31,7 @@ final class ClusteredResultBatch extends ResultBatch {
     private final AggregateLayout layout;
     private final int clusteredColumn;
     private final RunDeduplicator[] deduplicators;
+    private final Runnable cancellationCheck;
     private final RowBatch input;
     private final ClusterGroups groups;
     private final ArrayLease lease;
@@ -41,6 +42,7 @@ final class ClusteredResultBatch extends ResultBatch {
             AggregateLayout layout,
             int clusteredColumn,
             RunDeduplicator[] deduplicators,
+            Runnable cancellationCheck,
             RowBatch input,
             ClusterGroups groups,
             ArrayLease lease) {
@@ -48,6 +50,7 @@ final class ClusteredResultBatch extends ResultBatch {
         this.layout = layout;
         this.clusteredColumn = clusteredColumn;
         this.deduplicators = deduplicators;
+        this.cancellationCheck = cancellationCheck;
         this.input = input;
         this.groups = groups;
         this.lease = lease;
@@ -70,11 +73,12 @@ final class ClusteredResultBatch extends ResultBatch {
         int state = layout.getStateIndex(index);
         StateDefinition definition = layout.getStates().get(state);
         if (accumulators[state] == null) {
-            // A subset is aggregated again for each call, which costs more than summing all rows once.
-            boolean sharedSums =
-                    definition.isAdditive() && definition.getCalls().size() > 1;
+            // A subset is aggregated again for each call, which costs more than summing all rows once, or than sharing
+            // a periodogram.
+            boolean sharedState = (definition.isAdditive() || definition.getSampleFunction() != null)
+                    && definition.getCalls().size() > 1;
             int positionCount =
-                    sharedSums || rows.getCount() == groups.count() ? Integer.MAX_VALUE : groups.countPositions(rows);
+                    sharedState || rows.getCount() == groups.count() ? Integer.MAX_VALUE : groups.countPositions(rows);
             if (positionCount <= MAXIMUM_SUBSET_FRACTION * groups.rows().getCount()) {
                 return aggregateSubset(definition, layout.getCall(index), rows, positionCount);
             }
@@ -89,7 +93,8 @@ final class ClusteredResultBatch extends ResultBatch {
             accumulators[state] = definition.createAccumulatorIgnoringDistinct(groups.count());
             accumulators[state].addOnlyRows(arguments, groups.rows(), groups.grouping(), valid, lease);
         }
-        return accumulators[state].computeResults(layout.getCall(index), rows.getRows(), rows.getCount());
+        return accumulators[state].computeResults(
+                layout.getCall(index), rows.getRows(), rows.getCount(), cancellationCheck);
     }
 
     /** Returns true if reading this batch has aggregated all groups, for every call. */
@@ -118,7 +123,12 @@ final class ClusteredResultBatch extends ResultBatch {
         Segments segments = groups.listRows(subset, input.getSelection().getBitmap(), rows);
         RowBatch batch = new SubsetRowBatch(input, selectInputRows(rows, segments.getPositionCount()));
         return definition.aggregateSegments(
-                call, batch, InputRows.createFromList(rows, segments.getPositionCount()), segments, lease);
+                call,
+                batch,
+                InputRows.createFromList(rows, segments.getPositionCount()),
+                segments,
+                cancellationCheck,
+                lease);
     }
 
     private ColumnVector gatherKeys(int column, Selection rows) {

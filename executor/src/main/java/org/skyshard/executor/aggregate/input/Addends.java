@@ -78,6 +78,11 @@ public record Addends(
                         extractField(integers, count, valid, 32, true), extractField(integers, count, valid, 0, false));
     }
 
+    /** Takes over {@code values}, which are indexed by position and have at most {@code precision} significant bits. */
+    public static Addends createFromDoubles(double[] values, int count, long[] valid, int precision) {
+        return createFromMagnitudes(null, values, ValueKernels.maskValues(values, count, valid, values), precision);
+    }
+
     /** Writes zero at the positions that are not in {@code valid}. */
     public void excludeValues(int count, long[] valid) {
         if (floats == null) {

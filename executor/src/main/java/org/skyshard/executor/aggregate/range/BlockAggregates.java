@@ -54,8 +54,8 @@ public final class BlockAggregates {
     }
 
     /** Returns the result over all blocks, as one row. Requires a block count of 0. */
-    public ColumnVector computeTotal() {
-        return accumulator.computeResults(call, new int[1], 1);
+    public ColumnVector computeTotal(Runnable cancellationCheck) {
+        return accumulator.computeResults(call, new int[1], 1, cancellationCheck);
     }
 
     /** Returns the serialized states of the blocks outside [firstBlock, endBlock), once all blocks are added. */

@@ -43,9 +43,10 @@ public final class RangeAggregator {
     }
 
     /** Returns one result for each segment of {@code rows}. */
-    public ColumnVector aggregateSegments(RowBatch batch, InputRows rows, Segments segments, ArrayLease lease) {
+    public ColumnVector aggregateSegments(
+            RowBatch batch, InputRows rows, Segments segments, ExecutionContext context, ArrayLease lease) {
         if (!RealPercentiles.supportsCall(call, batch, segments.count())) {
-            return definition.aggregateSegments(call, batch, rows, segments, lease);
+            return definition.aggregateSegments(call, batch, rows, segments, context::checkCancelled, lease);
         }
         RealPercentiles percentiles =
                 new RealPercentiles(call, batch, rows, definition.applyFilter(batch, rows, lease), lease);
@@ -58,6 +59,11 @@ public final class RangeAggregator {
     /** Returns true if the call's states have a bounded size, so that frames can be composed of them. */
     public boolean isCombinable() {
         return definition.isCombinable();
+    }
+
+    /** Returns false if each frame has to be aggregated from its rows. */
+    public boolean isIncremental() {
+        return definition.getSampleFunction() == null && call.getFunction() != AggregateFunction.MODE;
     }
 
     /**
@@ -75,7 +81,11 @@ public final class RangeAggregator {
             ArrayLease lease) {
         int count = frames.getFirst().starts().length;
         if (!definition.isCombinable()) {
-            if (frames.stream().mapToLong(RangeAggregator::computeMeanWidth).sum() <= MAXIMUM_COPIED_WIDTH) {
+            if (!isIncremental()
+                    || frames.stream()
+                                    .mapToLong(RangeAggregator::computeMeanWidth)
+                                    .sum()
+                            <= MAXIMUM_COPIED_WIDTH) {
                 return aggregateEachFrame(batch, rows, frames, context);
             }
             RankedValues values = new BatchRanks(call, batch, rows, count);
@@ -273,6 +283,7 @@ public final class RangeAggregator {
                                 batch,
                                 InputRows.createFromList(frameRows.elements(), frameRows.size()),
                                 segments,
+                                context,
                                 ArrayLease.UNPOOLED),
                         0,
                         segments.count());
