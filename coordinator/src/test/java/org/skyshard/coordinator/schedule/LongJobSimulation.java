@@ -27,8 +27,8 @@ import org.skyshard.plan.StageInput;
 import org.skyshard.plan.StageOutput;
 
 /**
- * The production scheduler on 300 simulated workers, in steps of simulated time. Each job scans 200,000 chunks in eight
- * hours and shuffles 40 TB, so all of its progress is in files on the workers. Writing and copying that output takes no time.
+ * The production scheduler on simulated workers, in steps of simulated time. Each job scans 200,000 chunks in eight
+ * hours on 300 workers and shuffles 40 TB, so all of its progress is in files on the workers. Writing and copying that output takes no time.
  */
 final class LongJobSimulation {
     static final int WORKER_COUNT = 300;
@@ -72,8 +72,8 @@ final class LongJobSimulation {
     private final InlineBudget inlineBudget = new InlineBudget(1 << 30);
     private int maximumRequestBytes;
 
-    LongJobSimulation(long seed) {
-        this(seed, WORKER_COUNT, createDefaultPlan());
+    LongJobSimulation(long seed, int workerCount) {
+        this(seed, workerCount, createDefaultPlan());
     }
 
     /** {@code plan} has a scan stage and its consumer. */

@@ -111,7 +111,8 @@ public final class MetadataLoad implements Callable<Integer> {
                 0,
                 0,
                 4L << 30,
-                Map.of(),
+                // All scans have one user, who would otherwise get only three quarters of the slots.
+                Map.of("admission.scan_slots", Integer.toString(2 * Math.max(scanCount, dispatchCount))),
                 jvmOptions);
         LocalCluster cluster = new LocalCluster(directory, layout);
         List<LocalNode> nodes = cluster.listNodes().stream()

@@ -15,13 +15,16 @@ import org.skyshard.storage.proto.TableEntry;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.TableEntries;
 
-/** Publishes a release whose manifest and placement are real, and whose files do not exist. */
+/** Publishes a release whose manifest and placement are real, and whose files do not exist. 200,000 chunks are a ten-year survey of 9 PB. */
 final class SyntheticRelease {
     static final String NAME = "dr1";
     private static final String DIRECTORY = "releases/dr1";
-    private static final int OBJECTS_PER_CHUNK = 200_000;
-    private static final int DETECTIONS_PER_CHUNK = 50 * OBJECTS_PER_CHUNK;
-    private static final int CHUNKS_PER_INDEX_SHARD = 20;
+    private static final int OBJECTS_PER_CHUNK = 235_000;
+    private static final int DETECTIONS_PER_CHUNK = 300_000_000;
+    private static final int CHUNKS_PER_INDEX_SHARD = 2;
+    private static final int OBJECT_BYTES = 4000;
+    private static final int DETECTION_BYTES = 147;
+    private static final int INDEX_ENTRY_BYTES = 14;
     private static final int BYTES_PER_VALUE = 4;
 
     private SyntheticRelease() {}
@@ -61,10 +64,15 @@ final class SyntheticRelease {
         }
         long chunkCount = manifest.getChunksCount();
         TableEntry.Builder objects = createTable(HollisSchema.OBJECT, chunkCount * OBJECTS_PER_CHUNK);
+        TableEntry.Builder detections = createTable(HollisSchema.DETECTION, chunkCount * DETECTIONS_PER_CHUNK)
+                .setOwnIdColumn(0);
         for (int shard = 0; shard <= chunkCount / CHUNKS_PER_INDEX_SHARD; shard++) {
-            objects.addIndexShards(createFile("index/object/" + shard, CHUNKS_PER_INDEX_SHARD * OBJECTS_PER_CHUNK, 3));
+            objects.addIndexShards(
+                    createFile("index/object/" + shard, CHUNKS_PER_INDEX_SHARD * OBJECTS_PER_CHUNK, INDEX_ENTRY_BYTES));
+            detections.addIndexShards(createFile(
+                    "index/detection/" + shard, CHUNKS_PER_INDEX_SHARD * DETECTIONS_PER_CHUNK, INDEX_ENTRY_BYTES));
         }
-        manifest.addTables(objects).addTables(createTable(HollisSchema.DETECTION, chunkCount * DETECTIONS_PER_CHUNK));
+        manifest.addTables(objects).addTables(detections);
         return ReleaseManifest.parse(manifest.build().toByteArray());
     }
 
@@ -80,28 +88,24 @@ final class SyntheticRelease {
 
     private static void addChunk(ManifestEntry.Builder manifest, int order, long cell) {
         int id = manifest.getChunksCount();
-        int objectColumnCount = HollisSchema.OBJECT.columns().size();
         manifest.addChunks(ChunkEntry.newBuilder()
                 .setId(id)
                 .setOrder(order)
                 .setCell(cell)
                 .addTables(ChunkTableEntry.newBuilder()
-                        .setRows(createFile("object/" + id + ".rows", OBJECTS_PER_CHUNK, objectColumnCount))
-                        .setOverlap(createFile("object/" + id + ".overlap", OBJECTS_PER_CHUNK / 7, objectColumnCount)))
+                        .setRows(createFile("object/" + id + ".rows", OBJECTS_PER_CHUNK, OBJECT_BYTES))
+                        .setOverlap(createFile("object/" + id + ".overlap", OBJECTS_PER_CHUNK / 7, OBJECT_BYTES)))
                 .addTables(ChunkTableEntry.newBuilder()
                         .setTable(1)
                         .setDisplacement(0.001)
                         .setOrphanRadius(-1)
-                        .setRows(createFile(
-                                "detection/" + id + ".rows",
-                                DETECTIONS_PER_CHUNK,
-                                HollisSchema.DETECTION.columns().size())))
+                        .setRows(createFile("detection/" + id + ".rows", DETECTIONS_PER_CHUNK, DETECTION_BYTES)))
                 .build()
                 .toByteString());
     }
 
-    private static FileEntry createFile(String stem, int rowCount, int columnCount) {
-        long size = (long) rowCount * columnCount * BYTES_PER_VALUE;
+    private static FileEntry createFile(String stem, int rowCount, int rowBytes) {
+        long size = (long) rowCount * rowBytes;
         return FileEntry.newBuilder()
                 .setName(stem + ".parquet")
                 .setSize(size)
