@@ -30,7 +30,7 @@ public final class OutputOptions {
     @Option(
             names = {"-f", "--format"},
             paramLabel = "FORMAT",
-            description = "table, csv, tsv, votable, votable/td, fits or parquet. Default: by the output file's"
+            description = "table, csv, tsv, votable, votable/td, fits, parquet or arrow. Default: by the output file's"
                     + " extension, table on a terminal, otherwise csv.")
     private @Nullable String format;
 
@@ -153,6 +153,7 @@ public final class OutputOptions {
             case "vot", "xml" -> "votable";
             case "fit", "fts" -> "fits";
             case "parq", "pq" -> "parquet";
+            case "arrows" -> "arrow";
             case "tab" -> "tsv";
             case "ecsv",
                     "ipac",
@@ -176,7 +177,7 @@ public final class OutputOptions {
                 throw new SkyshardException(
                         ErrorCode.INVALID_INPUT,
                         "--output " + outputFile + ": no result format writes ." + extension
-                                + " files; use .csv, .tsv, .vot, .fits or .parquet, or set --format");
+                                + " files; use .csv, .tsv, .vot, .fits, .parquet or .arrows, or set --format");
             default -> "csv";
         };
     }

@@ -22,7 +22,7 @@ public record TapQuery(
         ImmutableMap<String, String> parameters,
         ImmutableMap<String, Path> uploads,
         ImmutableList<String> uploadOptions) {
-    /** Creates a query whose format is csv, tsv, votable, votable/td, fits, parquet or a media type. */
+    /** Creates a query whose format is csv, tsv, votable, votable/td, fits, parquet, arrow or a media type. */
     public TapQuery(String sql, String format) {
         this(
                 ImmutableMap.of("LANG", "ADQL", "RESPONSEFORMAT", format, "QUERY", sql),

@@ -222,8 +222,10 @@ final class InputPlan {
     long estimateRowBytes(int table) {
         List<DataType> types = ColumnTypes.getTypes(schemas.get(table).columns());
         InspectedTable input = inputs.get(table);
-        long textBytes = types.contains(DataType.VARCHAR)
-                ? input.getFileBytes() / Math.max(256, input.getRowCount()) / TEXT_EXPANSION
+        long textBytes = types.stream().anyMatch(DataType::isBytes)
+                ? input.getFileBytes()
+                        / Math.max(256, input.getRowCount())
+                        / (types.stream().anyMatch(DataType::isArray) ? 1 : TEXT_EXPANSION)
                 : 0;
         return Math.max(types.stream().mapToInt(InputPlan::getValueBytes).sum(), textBytes);
     }

@@ -18,7 +18,7 @@ public record VoTableType(
             case BIGINT, DECIMAL -> new VoTableType("long", null, null);
             case REAL -> new VoTableType("float", null, null);
             case DOUBLE -> new VoTableType("double", null, null);
-            case VARCHAR -> new VoTableType("unicodeChar", "*", null);
+            case VARCHAR, VARCHAR_ARRAY, TIMESTAMP_ARRAY, DECIMAL_ARRAY -> new VoTableType("unicodeChar", "*", null);
             case BINARY -> new VoTableType("char", "*", null);
             case TIMESTAMP -> new VoTableType("char", "*", "timestamp");
             default -> new VoTableType(fromDataType(type.getElementType()).datatype, "*", null);

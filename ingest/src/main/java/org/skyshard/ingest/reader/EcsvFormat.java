@@ -4,15 +4,19 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.ingest.reader.column.ArrayCell;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.column.RowCollector;
 import org.skyshard.ingest.reader.csv.CsvRow;
@@ -26,7 +30,7 @@ import org.skyshard.ingest.reader.input.TableFile;
 
 /**
  * Astropy's Enhanced CSV. STIL's reader is not used: it refuses astropy's YAML tags, takes UTF-8 for ASCII and turns
- * malformed values into NULL. An array cell stays as its JSON text.
+ * malformed values into NULL. An array of several dimensions stays as its JSON text.
  */
 final class EcsvFormat implements TableFormat {
     private static final int SAMPLE_ROW_COUNT = 100;
@@ -65,17 +69,20 @@ final class EcsvFormat implements TableFormat {
             for (CsvRow row; (row = rows.readRow()) != null; collector.finishRow()) {
                 for (int column = 0; column < indexes.length; column++) {
                     String field = row.fields().get(indexes[column]);
-                    if (jsonIndexes.get(indexes[column])) {
-                        try {
-                            field = decodeJsonCell(field);
-                        } catch (JsonProcessingException e) {
-                            throw file.createError("line " + rows.getLineNumber(row) + ", column "
-                                    + storedColumns.get(column).name() + ": invalid JSON: " + e.getOriginalMessage());
+                    Object value = field;
+                    try {
+                        if (storedColumns.get(column).type() == DataType.VARCHAR_ARRAY && field.startsWith("[")) {
+                            value = parseStrings(field);
+                        } else if (jsonIndexes.get(indexes[column])) {
+                            value = decodeJsonCell(field);
                         }
+                    } catch (JsonProcessingException e) {
+                        throw file.createError("line " + rows.getLineNumber(row) + ", column "
+                                + storedColumns.get(column).name() + ": invalid JSON: " + e.getOriginalMessage());
                     }
-                    boolean isNull = field.isEmpty()
+                    boolean isNull = value.equals("")
                             || (hasNullWords || arrayIndexes.get(indexes[column])) && isNullWord(row, indexes[column]);
-                    collector.append(column, isNull ? null : field);
+                    collector.append(column, isNull ? null : value);
                 }
             }
             collector.flush();
@@ -99,10 +106,22 @@ final class EcsvFormat implements TableFormat {
         }
     }
 
+    private static ArrayCell parseStrings(String cell) throws IOException {
+        List<@Nullable String> elements = new ArrayList<>();
+        try (JsonParser parser = JSON.createParser(cell)) {
+            for (JsonToken token; (token = parser.nextToken()) != null; ) {
+                if (token.isScalarValue()) {
+                    elements.add(token == JsonToken.VALUE_NULL ? null : parser.getText());
+                }
+            }
+        }
+        return new ArrayCell(elements);
+    }
+
     /** Returns whether the file writes NULL as {@code null}, as Gaia's do, which shows in a column that is not text. */
     private static boolean hasNullWords(TableFile file, EcsvHeader header) throws IOException {
         List<ColumnSchema> typedColumns = header.masks().getDataColumns().stream()
-                .filter(column -> column.type() != DataType.VARCHAR)
+                .filter(column -> !column.type().isBytes())
                 .toList();
         try (CsvRows rows = new CsvRows(file, header.csvHeader(), FileSplit.createWholeFile(0))) {
             int[] indexes = ColumnNames.findAll(file, rows.getNames(), typedColumns);

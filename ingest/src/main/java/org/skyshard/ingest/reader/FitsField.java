@@ -13,14 +13,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
-import org.skyshard.ingest.reader.column.ArrayText;
+import org.skyshard.ingest.reader.column.ArrayCell;
 import uk.ac.starlink.fits.BintableStarTable;
 import uk.ac.starlink.table.ColumnInfo;
 
 /**
  * One column of a FITS binary table (FITS 4.0, section 7.3). STIL's cell readers are not used: they scale in single
- * precision, ignore TNULL in arrays, and return half of a variable-length complex array. An array or a complex number
- * becomes text, such as {@code [1.0, 2.5]}.
+ * precision, ignore TNULL in arrays, and return half of a variable-length complex array. A complex number
+ * becomes two elements of an array.
  */
 final class FitsField {
     private static final Pattern FORM = Pattern.compile("([0-9]*)([PQ]?)([LXBIJKAEDCM])");
@@ -119,11 +119,12 @@ final class FitsField {
 
     private DataType findType(DataType describedType) {
         if (elementType == 'A') {
-            return describedType;
+            return stringLength > 0 ? DataType.VARCHAR_ARRAY : describedType.getElementType();
         }
-        if (!isScalar()) {
-            return DataType.VARCHAR;
-        }
+        return isScalar() ? findElementType() : findElementType().getArrayType();
+    }
+
+    private DataType findElementType() {
         if (integerZero != null) {
             BigInteger valueCount = BigInteger.ONE.shiftLeft(Byte.SIZE * getElementBytes());
             BigInteger minimum = elementType == 'B' ? integerZero : integerZero.subtract(valueCount.shiftRight(1));
@@ -179,7 +180,7 @@ final class FitsField {
             return decodeElement(bytes, offset, 0);
         }
         int elementCount = stringLength > 0 ? Math.ceilDiv(count, stringLength) : isComplex ? 2 * count : count;
-        return ArrayText.formatArray(
+        return ArrayCell.readElements(
                 elementCount,
                 index -> stringLength > 0
                         ? decodeString(

@@ -34,13 +34,13 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
-import org.skyshard.ingest.reader.column.ArrayText;
+import org.skyshard.ingest.reader.column.ArrayCell;
 import org.skyshard.ingest.reader.column.ValueConverter;
 import org.skyshard.ingest.reader.input.TableFile;
 
 /**
  * One leaf column of a Parquet file and its conversion to a SQL type. A struct's fields become columns named
- * {@code struct.field}; a list becomes text, such as {@code [1.0, 2.5]}.
+ * {@code struct.field}; a list becomes an array, and a list of lists text, such as {@code [[1.0], [2.5]]}.
  */
 final class ParquetColumn {
     private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
@@ -93,9 +93,14 @@ final class ParquetColumn {
     }
 
     DataType getType() {
-        if (isRepeated()) {
-            return DataType.VARCHAR;
-        }
+        return switch (leaf.maxRepetitionLevel()) {
+            case 0 -> getLeafType();
+            case 1 -> getLeafType().getArrayType();
+            default -> DataType.VARCHAR;
+        };
+    }
+
+    private DataType getLeafType() {
         return switch (logicalType) {
             case LogicalType.IntType(int bitWidth, boolean signed) ->
                 switch (signed ? bitWidth : 2 * bitWidth) {
@@ -133,8 +138,19 @@ final class ParquetColumn {
         }
         ColumnBuilder builder = ColumnBuilder.create(target.type());
         ValueConverter converter = new ValueConverter(file, target, builder);
+        int layer = reader.getLayerCount() - 1;
+        // Layers above the only repeated one have one item for each row.
+        boolean isPlainList = target.type() == getType()
+                && target.type().isArray()
+                && reader.getLayerKind(layer) == LayerKind.REPEATED;
+        int[] offsets = isPlainList ? reader.getLayerOffsets(layer) : new int[0];
+        ColumnVector elements = isPlainList && offsets[rowCount] > 0 ? wrap(reader, offsets[rowCount]) : null;
         for (int row = 0; row < rowCount; row++) {
-            converter.append(getValue(reader, 0, row), firstRow + row);
+            if (elements != null && offsets[row] < offsets[row + 1]) {
+                converter.appendArray(elements, offsets[row], offsets[row + 1], firstRow + row);
+            } else {
+                converter.append(getValue(reader, 0, row), firstRow + row);
+            }
         }
         return builder.build();
     }
@@ -204,7 +220,7 @@ final class ParquetColumn {
             return getValue(reader, layer + 1, index);
         }
         int[] offsets = reader.getLayerOffsets(layer);
-        return ArrayText.formatArray(
+        return ArrayCell.readElements(
                 offsets[index + 1] - offsets[index], element -> getValue(reader, layer + 1, offsets[index] + element));
     }
 

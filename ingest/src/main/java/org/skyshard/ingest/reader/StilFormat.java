@@ -135,8 +135,18 @@ abstract sealed class StilFormat implements TableFormat permits FitsAsciiFormat,
             case "Float" -> DataType.REAL;
             case "Double" -> DataType.DOUBLE;
             case "String", "Character" -> "timestamp".equals(column.getXtype()) ? DataType.TIMESTAMP : DataType.VARCHAR;
+            case "boolean[]" -> DataType.BOOLEAN_ARRAY;
+            case "short[]" -> DataType.SMALLINT_ARRAY;
+            case "int[]" -> DataType.INTEGER_ARRAY;
+            case "long[]" -> DataType.BIGINT_ARRAY;
+            case "float[]" -> DataType.REAL_ARRAY;
+            case "double[]" -> DataType.DOUBLE_ARRAY;
+            case "String[]" -> DataType.VARCHAR_ARRAY;
             default -> DataType.VARCHAR;
         };
+        if (type.isArray() && getText(column.getXtype()).matches("(?i)(adql:)?(point|circle|polygon)")) {
+            type = DataType.VARCHAR;
+        }
         String name = getText(column.getName());
         return new ColumnSchema(
                 name.isEmpty() ? "col" + (index + 1) : name,

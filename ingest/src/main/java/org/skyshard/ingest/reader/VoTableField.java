@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
-import org.skyshard.ingest.reader.column.ArrayText;
+import org.skyshard.ingest.reader.column.ArrayCell;
 import org.skyshard.ingest.reader.column.TextValues;
 
 /**
@@ -33,7 +33,7 @@ record VoTableField(String datatype, String nullText, boolean isArray, boolean i
             return parseArray(text);
         }
         if (isArray && cell != null) {
-            return ArrayText.formatArray(Array.getLength(cell), index -> replaceNull(Array.get(cell, index)));
+            return ArrayCell.readElements(Array.getLength(cell), index -> replaceNull(Array.get(cell, index)));
         }
         if (cell instanceof Character && text != null) {
             return text;
@@ -70,11 +70,11 @@ record VoTableField(String datatype, String nullText, boolean isArray, boolean i
         return decoded.isEmpty() ? StilFormat.EMPTY_TEXT : decoded;
     }
 
-    private @Nullable ArrayText parseArray(String text) {
+    private @Nullable ArrayCell parseArray(String text) {
         List<String> words = datatype.equals("bit")
                 ? Splitter.fixedLength(1).trimResults().omitEmptyStrings().splitToList(text)
                 : WORD_SPLITTER.splitToList(text);
-        return words.isEmpty() ? null : ArrayText.formatArray(words.size(), index -> parseElement(words.get(index)));
+        return words.isEmpty() ? null : ArrayCell.readElements(words.size(), index -> parseElement(words.get(index)));
     }
 
     /** A malformed element stays as it is written. */

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
-import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.protocol.OutputColumn;
@@ -19,7 +18,7 @@ final class Binary2Encoder implements ResultEncoder {
 
     private final OutputBuffer output;
     private final List<ColumnSchema> columns;
-    private final List<DataType> types;
+    private final VoTableColumns outputColumns;
     private final boolean overflow;
 
     /** The bytes not yet in Base64. Up to two wait for the next segment. */
@@ -28,15 +27,16 @@ final class Binary2Encoder implements ResultEncoder {
     Binary2Encoder(QueryResult result, List<OutputColumn> knownColumns, OutputBuffer output) {
         this.output = output;
         columns = result.getColumns();
-        types = OutputTypes.resolveVoTableTypes(result, knownColumns);
+        outputColumns = VoTableColumns.resolveColumns(result, knownColumns);
         overflow = result.isOverflow();
-        output.appendText(VoTableDocument.formatHeader(result, types) + "<BINARY2>\n<STREAM encoding=\"base64\">\n");
+        output.appendText(
+                VoTableDocument.formatHeader(result, outputColumns) + "<BINARY2>\n<STREAM encoding=\"base64\">\n");
     }
 
     @Override
     public SegmentEncoder createSegmentEncoder() {
         return new BufferedSegmentEncoder(
-                (batch, segment) -> Binary2Rows.appendBatch(batch, columns, types, segment), segment -> {
+                (batch, segment) -> Binary2Rows.appendBatch(batch, columns, outputColumns, segment), segment -> {
                     rows.moveFrom(segment);
                     moveAsBase64(rows.getSize() - rows.getSize() % 3);
                 });
@@ -52,7 +52,7 @@ final class Binary2Encoder implements ResultEncoder {
 
     @Override
     public List<OutputColumn> describeColumns() {
-        return OutputTypes.describeTypes(types);
+        return outputColumns.describeColumns();
     }
 
     @Override

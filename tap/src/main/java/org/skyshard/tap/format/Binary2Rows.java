@@ -8,41 +8,46 @@ import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.GeometryType;
+import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.DoubleColumn;
-import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.coordinator.protocol.OutputColumn;
 
 /** Appends rows in the BINARY2 layout, before Base64: each row's NULL flags and then its values. For one thread. */
 final class Binary2Rows {
     private final List<ColumnSchema> columns;
+    private final VoTableColumns outputColumns;
     private final List<DataType> types;
     private final OutputBuffer rows;
     private final int flagByteCount;
     private final int[] rowStarts;
     private final int[] positions;
 
-    /** The encoded values of the current block, by column and row. Null for a column that is not a geometry. */
-    private final byte[][][] geometryValues;
+    /** The encoded values of the current block, by column and row. Null for a column that is neither a geometry nor an array. */
+    private final byte[][][] encodedValues;
 
-    private Binary2Rows(List<ColumnSchema> columns, List<DataType> types, OutputBuffer rows, int blockRowCount) {
+    private Binary2Rows(
+            List<ColumnSchema> columns, VoTableColumns outputColumns, OutputBuffer rows, int blockRowCount) {
         this.columns = columns;
-        geometryValues = new byte[columns.size()][][];
-        this.types = types;
+        encodedValues = new byte[columns.size()][][];
+        this.outputColumns = outputColumns;
+        types = outputColumns.types();
         this.rows = rows;
         flagByteCount = (types.size() + 7) / 8;
         rowStarts = new int[blockRowCount];
         positions = new int[blockRowCount];
     }
 
-    static void appendBatch(Batch batch, List<ColumnSchema> columns, List<DataType> types, OutputBuffer rows) {
+    static void appendBatch(Batch batch, List<ColumnSchema> columns, VoTableColumns outputColumns, OutputBuffer rows) {
+        List<DataType> types = outputColumns.types();
         ColumnVector[] vectors = new ColumnVector[types.size()];
         Arrays.setAll(
                 vectors,
                 index -> OutputTypes.convertVector(batch.getColumn(index), types.get(index), batch.rowCount()));
-        Binary2Rows encoder = new Binary2Rows(columns, types, rows, Math.min(BLOCK_ROW_COUNT, batch.rowCount()));
+        Binary2Rows encoder =
+                new Binary2Rows(columns, outputColumns, rows, Math.min(BLOCK_ROW_COUNT, batch.rowCount()));
         for (int firstRow = 0; firstRow < batch.rowCount(); firstRow += BLOCK_ROW_COUNT) {
             encoder.encodeBlock(vectors, firstRow, Math.min(BLOCK_ROW_COUNT, batch.rowCount() - firstRow));
         }
@@ -55,14 +60,14 @@ final class Binary2Rows {
         int fixedOffset = flagByteCount;
         for (int column = 0; column < vectors.length; column++) {
             setNullFlags(vectors[column], column, firstRow, rowCount);
-            if (geometryValues[column] != null) {
+            if (encodedValues[column] != null) {
                 for (int index = 0; index < rowCount; index++) {
-                    byte[] value = geometryValues[column][index];
+                    byte[] value = encodedValues[column][index];
                     System.arraycopy(value, 0, target, positions[index] + fixedOffset, value.length);
                     positions[index] += value.length;
                 }
             } else if (vectors[column] instanceof BytesColumn strings) {
-                boolean wide = types.get(column) == DataType.VARCHAR;
+                boolean wide = isUnicode(column);
                 for (int index = 0; index < rowCount; index++) {
                     positions[index] += putString(strings, firstRow + index, wide, positions[index] + fixedOffset);
                 }
@@ -83,16 +88,18 @@ final class Binary2Rows {
         for (int column = 0; column < vectors.length; column++) {
             GeometryType geometryType = columns.get(column).geometryType();
             if (geometryType != null) {
-                geometryValues[column] = new byte[rowCount][];
+                encodedValues[column] = new byte[rowCount][];
                 for (int index = 0; index < rowCount; index++) {
                     byte[] value =
                             GeometryArrays.encodeValue((BytesColumn) vectors[column], firstRow + index, geometryType);
-                    geometryValues[column][index] = value;
+                    encodedValues[column][index] = value;
                     positions[index] += value.length;
                 }
+            } else if (BinaryValues.isBinaryArray(types.get(column))) {
+                encodeArrays(vectors[column], column, firstRow, rowCount);
             } else if (vectors[column] instanceof BytesColumn strings) {
                 fixedBytes += Integer.BYTES;
-                int unitBytes = types.get(column) == DataType.VARCHAR ? 2 : 1;
+                int unitBytes = isUnicode(column) ? 2 : 1;
                 for (int index = 0; index < rowCount; index++) {
                     positions[index] += unitBytes * countUtf16Units(strings, firstRow + index);
                 }
@@ -108,16 +115,32 @@ final class Binary2Rows {
         }
     }
 
+    private boolean isUnicode(int column) {
+        return types.get(column) == DataType.VARCHAR || types.get(column).isArray();
+    }
+
+    private void encodeArrays(ColumnVector arrays, int column, int firstRow, int rowCount) {
+        DataType type = types.get(column);
+        OutputColumn layout = outputColumns.describeColumn(column);
+        long nullValue = type == DataType.BOOLEAN_ARRAY ? '?' : layout.getNullValue();
+        ArrayView array = new ArrayView(type);
+        encodedValues[column] = new byte[rowCount][];
+        for (int index = 0; index < rowCount; index++) {
+            array.selectRow(arrays, firstRow + index);
+            byte[] value = new byte[Integer.BYTES + array.getElementCount() * layout.getElementWidth()];
+            BinaryValues.putInt(value, 0, array.getElementCount());
+            BinaryValues.putElements(array, type, layout.getElementWidth(), nullValue, value, Integer.BYTES);
+            encodedValues[column][index] = value;
+            positions[index] += value.length;
+        }
+    }
+
     private void setNullFlags(ColumnVector vector, int column, int firstRow, int rowCount) {
         byte[] target = rows.getArray();
         int byteIndex = column >> 3;
         int flag = 0x80 >> (column & 7);
         for (int index = 0, row = firstRow; index < rowCount; index++, row++) {
-            // The type tests are loop-invariant, and spare the most common columns a megamorphic call.
-            boolean isNull = vector instanceof FloatColumn floats
-                    ? floats.isNull(row)
-                    : vector instanceof DoubleColumn doubles ? doubles.isNull(row) : vector.isNull(row);
-            target[rowStarts[index] + byteIndex] |= (byte) (isNull ? flag : 0);
+            target[rowStarts[index] + byteIndex] |= (byte) (BinaryValues.isNull(vector, row) ? flag : 0);
         }
     }
 

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import org.skyshard.common.DataType;
+import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
@@ -22,7 +23,7 @@ final class BinaryValues {
 
     private BinaryValues() {}
 
-    /** Returns the bytes of one value, or 0 for a type that is written as text. */
+    /** Returns the bytes of one value, or 0 for an array and for a type that is written as text. */
     static int getWidth(DataType type) {
         return switch (type) {
             case BOOLEAN -> 1;
@@ -31,6 +32,41 @@ final class BinaryValues {
             case BIGINT, DOUBLE -> 8;
             default -> 0;
         };
+    }
+
+    /** Returns false for arrays of strings, timestamps and decimals, which are written as text. */
+    static boolean isBinaryArray(DataType type) {
+        return type.isArray() && getWidth(type.getElementType()) > 0;
+    }
+
+    /** Writes the elements of an array of {@code type} with {@code width} bytes each. NULLs are as in {@link #putColumn}. */
+    static void putElements(ArrayView array, DataType type, int width, long nullValue, byte[] target, int offset) {
+        for (int index = 0, position = offset; index < array.getElementCount(); index++, position += width) {
+            long bits = switch (type) {
+                case REAL_ARRAY -> Float.floatToIntBits((float) array.getDouble(index));
+                case DOUBLE_ARRAY -> Double.doubleToLongBits(array.getDouble(index));
+                case BOOLEAN_ARRAY ->
+                    array.isNull(index) ? nullValue : array.getData()[array.getOffset(index)] != 0 ? 'T' : 'F';
+                default -> array.isNull(index) ? nullValue : array.getLong(index);
+            };
+            putInteger(bits, width, target, position);
+        }
+    }
+
+    /** In a loop, the type tests are invariant, and spare the most common columns a megamorphic call. */
+    static boolean isNull(ColumnVector vector, int row) {
+        return vector instanceof FloatColumn floats
+                ? floats.isNull(row)
+                : vector instanceof DoubleColumn doubles ? doubles.isNull(row) : vector.isNull(row);
+    }
+
+    static void putInteger(long value, int width, byte[] target, int offset) {
+        switch (width) {
+            case 1 -> target[offset] = (byte) value;
+            case 2 -> SHORTS.set(target, offset, (short) value);
+            case 4 -> INTS.set(target, offset, (int) value);
+            default -> LONGS.set(target, offset, value);
+        }
     }
 
     static void putInt(byte[] target, int offset, int value) {
@@ -69,11 +105,7 @@ final class BinaryValues {
             case IntColumn column -> {
                 for (int index = 0, row = firstRow; index < rowCount; index++, row++) {
                     long value = column.isNull(row) ? nullValue : column.values()[row];
-                    switch (width) {
-                        case 2 -> SHORTS.set(target, positions[index] + offset, (short) value);
-                        case 4 -> INTS.set(target, positions[index] + offset, (int) value);
-                        default -> LONGS.set(target, positions[index] + offset, value);
-                    }
+                    putInteger(value, width, target, positions[index] + offset);
                 }
             }
             case BooleanColumn column -> {

@@ -40,6 +40,7 @@ final class DelimitedEncoder implements ResultEncoder {
                 index -> ValueText.create(
                         batch.getColumn(index),
                         columns.get(index).type(),
+                        batch.rowCount(),
                         segment,
                         (data, start, end) -> appendString(data, start, end, segment)));
         for (int row = 0; row < batch.rowCount(); row++) {

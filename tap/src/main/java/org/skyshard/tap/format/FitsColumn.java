@@ -4,30 +4,57 @@ import java.util.OptionalLong;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.coordinator.protocol.OutputColumn;
 
-/** The layout of one FITS column, which depends on its values: the width of text, and an unused integer for NULL. */
+/** The layout of one FITS column or VOTable array, which depends on its values: their length, and an unused integer for NULL. */
 final class FitsColumn {
     private final String name;
+    private final DataType columnType;
+
+    /** For an array, the type of its elements. */
     private final DataType type;
+
     private final long minimum;
     private int maxLength = 1;
+    private long elementCount;
     private boolean hasNullIntegers;
 
     /** Bit i is set if the value {@code minimum + i} occurs. */
     private long lowestValues;
 
-    FitsColumn(String name, DataType type) {
+    FitsColumn(String name, DataType columnType) {
         this.name = name;
-        this.type = type;
+        this.columnType = columnType;
+        type = BinaryValues.isBinaryArray(columnType) ? columnType.getElementType() : columnType;
         minimum = -1L << (8 * BinaryValues.getWidth(type) - 1);
     }
 
     void addValues(ColumnVector vector, int rowCount) {
+        if (type == columnType) {
+            addScalars(vector, rowCount);
+            return;
+        }
+        ArrayView array = new ArrayView(columnType);
+        for (int row = 0; row < rowCount; row++) {
+            array.selectRow(vector, row);
+            elementCount += array.getElementCount();
+            maxLength = Math.max(maxLength, array.getElementCount());
+            for (int index = 0; isIntegerArray(columnType) && index < array.getElementCount(); index++) {
+                addInteger(array.isNull(index), array.getLong(index));
+            }
+        }
+    }
+
+    static boolean isIntegerArray(DataType type) {
+        return type == DataType.SMALLINT_ARRAY || type == DataType.INTEGER_ARRAY || type == DataType.BIGINT_ARRAY;
+    }
+
+    private void addScalars(ColumnVector vector, int rowCount) {
         if (vector instanceof BytesColumn strings) {
             for (int row = 0; row < rowCount; row++) {
                 if (!strings.isNull(row)) {
@@ -54,9 +81,15 @@ final class FitsColumn {
 
     OutputColumn describeColumn() {
         OutputColumn.Builder column = OutputColumn.newBuilder()
-                .setType(type.name())
+                .setType(columnType.name())
                 .setWidth(getWidth())
                 .setForm(getForm());
+        if (type != columnType) {
+            column.setElementWidth(getWidth())
+                    .setHeapBytes(elementCount * getWidth())
+                    .setWidth(2 * Long.BYTES)
+                    .setForm("1Q" + getForm() + "(" + maxLength + ")");
+        }
         getNullValue().ifPresent(column::setNullValue);
         return column.build();
     }
@@ -83,7 +116,7 @@ final class FitsColumn {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "column " + name
-                            + " has NULLs and all of the 64 lowest BIGINT values, so FITS cannot mark its NULLs;"
+                            + " has NULLs and all of the 64 lowest BIGINT values, so this format cannot mark its NULLs;"
                             + " use another format");
         }
         return hasNullIntegers

@@ -2,15 +2,19 @@ package org.skyshard.tap.format;
 
 import static org.skyshard.tap.format.BinaryValues.BLOCK_ROW_COUNT;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
@@ -18,7 +22,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.protocol.OutputColumn;
 
-/** Writes a FITS binary table. It reads the result twice, because the header holds text widths and NULL values. */
+/** Writes a FITS binary table. It reads the result twice, because the header holds text widths and NULL values. Arrays need a third pass, for the heap after the rows. */
 final class FitsEncoder implements ResultEncoder {
     private static final int MAX_COLUMN_COUNT = 999;
 
@@ -30,13 +34,20 @@ final class FitsEncoder implements ResultEncoder {
     private final OutputColumn[] columns;
     private final int rowBytes;
     private final long dataBytes;
+    private final int[] arrayColumns;
+    private final long heapBytes;
+    private long heapOffset;
 
     FitsEncoder(QueryResult result, List<OutputColumn> knownColumns, OutputBuffer output) {
         this.output = output;
         columns = (knownColumns.isEmpty() ? measureColumns(result) : knownColumns).toArray(OutputColumn[]::new);
         types = OutputTypes.parseTypes(List.of(columns));
         rowBytes = Arrays.stream(columns).mapToInt(OutputColumn::getWidth).sum();
-        dataBytes = result.getRowCount() * rowBytes;
+        arrayColumns = IntStream.range(0, columns.length)
+                .filter(column -> BinaryValues.isBinaryArray(types.get(column)))
+                .toArray();
+        heapBytes = Arrays.stream(columns).mapToLong(OutputColumn::getHeapBytes).sum();
+        dataBytes = result.getRowCount() * rowBytes + heapBytes;
         if (columns.length > MAX_COLUMN_COUNT || rowBytes > MAX_ROW_BYTES) {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -74,7 +85,7 @@ final class FitsEncoder implements ResultEncoder {
                 .addValue("NAXIS", 2)
                 .addValue("NAXIS1", rowBytes)
                 .addValue("NAXIS2", result.getRowCount())
-                .addValue("PCOUNT", 0)
+                .addValue("PCOUNT", heapBytes)
                 .addValue("GCOUNT", 1)
                 .addValue("TFIELDS", columns.length)
                 .addString("EXTNAME", "result")
@@ -104,7 +115,61 @@ final class FitsEncoder implements ResultEncoder {
 
     @Override
     public SegmentEncoder createSegmentEncoder() {
-        return new BufferedSegmentEncoder(this::encodeBatch, output::moveFrom);
+        return new BufferedSegmentEncoder(this::encodeBatch, segment -> {
+            assignHeapOffsets(segment);
+            output.moveFrom(segment);
+        });
+    }
+
+    @Override
+    public SegmentEncoder createSegmentEncoder(int passIndex) {
+        return passIndex == 0 ? createSegmentEncoder() : new BufferedSegmentEncoder(this::encodeHeap, output::moveFrom);
+    }
+
+    @Override
+    public int getPassCount() {
+        return heapBytes > 0 ? 2 : 1;
+    }
+
+    @Override
+    public ByteString getPendingBytes() {
+        return heapBytes > 0 ? ByteString.copyFrom(Longs.toByteArray(heapOffset)) : ByteString.EMPTY;
+    }
+
+    @Override
+    public void resumeEncoding(ByteString pendingBytes) {
+        heapOffset = heapBytes > 0 ? Longs.fromByteArray(pendingBytes.toByteArray()) : 0;
+    }
+
+    /** Completes the array descriptors of a segment, which have only their element counts. */
+    private void assignHeapOffsets(OutputBuffer segment) {
+        ByteBuffer rows = ByteBuffer.wrap(segment.getArray());
+        for (int position = 0; arrayColumns.length > 0 && position < segment.getSize(); ) {
+            for (OutputColumn column : columns) {
+                if (column.getElementWidth() > 0) {
+                    rows.putLong(position + Long.BYTES, heapOffset);
+                    heapOffset += rows.getLong(position) * column.getElementWidth();
+                }
+                position += column.getWidth();
+            }
+        }
+    }
+
+    private void encodeHeap(Batch batch, OutputBuffer segment) {
+        List<ArrayView> arrays = Arrays.stream(arrayColumns)
+                .mapToObj(column -> new ArrayView(types.get(column)))
+                .toList();
+        for (int row = 0; row < batch.rowCount(); row++) {
+            for (int index = 0; index < arrayColumns.length; index++) {
+                int column = arrayColumns[index];
+                ArrayView array = arrays.get(index);
+                array.selectRow(batch.getColumn(column), row);
+                int width = columns[column].getElementWidth();
+                int offset = segment.extendBy(array.getElementCount() * width);
+                BinaryValues.putElements(
+                        array, types.get(column), width, columns[column].getNullValue(), segment.getArray(), offset);
+            }
+        }
     }
 
     private void encodeBatch(Batch batch, OutputBuffer segment) {
@@ -120,7 +185,14 @@ final class FitsEncoder implements ResultEncoder {
             int offset = 0;
             for (int column = 0; column < columns.length; column++) {
                 int width = columns[column].getWidth();
-                if (vectors[column] instanceof BytesColumn strings) {
+                if (BinaryValues.isBinaryArray(types.get(column))) {
+                    ArrayView array = new ArrayView(types.get(column));
+                    for (int index = 0; index < rowCount; index++) {
+                        array.selectRow(vectors[column], firstRow + index);
+                        BinaryValues.putInteger(
+                                array.getElementCount(), Long.BYTES, segment.getArray(), positions[index] + offset);
+                    }
+                } else if (vectors[column] instanceof BytesColumn strings) {
                     for (int index = 0; index < rowCount; index++) {
                         putString(strings, firstRow + index, segment.getArray(), positions[index] + offset, width);
                     }

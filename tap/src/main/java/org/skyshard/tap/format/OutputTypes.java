@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.ArrayText;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.BytesColumn;
@@ -43,10 +44,7 @@ final class OutputTypes {
      * As {@link #resolveDecimals}, with BINARY, which is written as VOTable's {@code char}, for uploaded text that is all
      * ASCII. A client then gets back the datatype that it sent.
      */
-    static List<DataType> resolveVoTableTypes(QueryResult result, List<OutputColumn> knownColumns) {
-        if (!knownColumns.isEmpty()) {
-            return parseTypes(knownColumns);
-        }
+    static List<DataType> resolveVoTableTypes(QueryResult result) {
         List<DataType> types = resolveDecimals(result);
         for (int index = 0; index < types.size(); index++) {
             ColumnSchema column = result.getColumns().get(index);
@@ -67,12 +65,6 @@ final class OutputTypes {
         return types;
     }
 
-    static List<OutputColumn> describeTypes(List<DataType> types) {
-        return types.stream()
-                .map(type -> OutputColumn.newBuilder().setType(type.name()).build())
-                .toList();
-    }
-
     static List<DataType> parseTypes(List<OutputColumn> columns) {
         return columns.stream()
                 .map(column -> DataType.valueOf(column.getType()))
@@ -91,10 +83,13 @@ final class OutputTypes {
         }
     }
 
-    /** Returns a DECIMAL vector as its output type, a TIMESTAMP vector as text, and any other unchanged. */
+    /** Returns a DECIMAL vector as its output type, a TIMESTAMP vector or arrays without a binary form as text, and any other unchanged. */
     static ColumnVector convertVector(ColumnVector vector, DataType outputType, int rowCount) {
         if (vector instanceof DecimalColumn column && outputType == DataType.BIGINT) {
             return new LongColumn(column.low(), column.nulls());
+        }
+        if (outputType.isArray() && !BinaryValues.isBinaryArray(outputType)) {
+            return ArrayText.formatArrays(vector, outputType, rowCount);
         }
         if (vector instanceof BytesColumn || (outputType != DataType.VARCHAR && outputType != DataType.TIMESTAMP)) {
             return vector;

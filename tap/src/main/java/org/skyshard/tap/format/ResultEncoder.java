@@ -23,6 +23,15 @@ interface ResultEncoder {
 
     SegmentEncoder createSegmentEncoder();
 
+    /** Returns how often all rows are encoded, one pass after the other. */
+    default int getPassCount() {
+        return 1;
+    }
+
+    default SegmentEncoder createSegmentEncoder(int passIndex) {
+        return createSegmentEncoder();
+    }
+
     /** Returns the bytes that follow the last segment. */
     default ByteString encodeTrailer() throws IOException {
         return ByteString.EMPTY;
@@ -36,7 +45,7 @@ interface ResultEncoder {
         return List.of();
     }
 
-    /** Returns the bytes of appended segments that are not yet in the buffer. */
+    /** Returns the state after the appended segments: their bytes that are not yet in the buffer, or the size of their FITS heap. */
     default ByteString getPendingBytes() {
         return ByteString.EMPTY;
     }

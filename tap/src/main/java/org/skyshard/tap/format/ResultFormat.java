@@ -22,7 +22,8 @@ public enum ResultFormat {
     CSV("text/csv;header=present", "csv", "csv"),
     TSV("text/tab-separated-values", "tsv", "tsv"),
     FITS("application/fits", "fits", "fits"),
-    PARQUET("application/vnd.apache.parquet", "parquet", "parquet");
+    PARQUET("application/vnd.apache.parquet", "parquet", "parquet"),
+    ARROW("application/vnd.apache.arrow.stream", "arrows", "arrow");
 
     private static final Map<String, ResultFormat> FORMATS_BY_NAME = new HashMap<>(Map.of("text/csv", CSV));
 
@@ -54,7 +55,8 @@ public enum ResultFormat {
         if (format == null) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,
-                    "unsupported RESPONSEFORMAT '" + name + "': use votable, votable/td, csv, tsv, fits or parquet");
+                    "unsupported RESPONSEFORMAT '" + name
+                            + "': use votable, votable/td, csv, tsv, fits, parquet or arrow");
         }
         return format;
     }
@@ -98,6 +100,7 @@ public enum ResultFormat {
             case TSV -> new DelimitedEncoder(result.getColumns(), '\t', output);
             case FITS -> new FitsEncoder(result, knownColumns, output);
             case PARQUET -> new ParquetEncoder(result, output);
+            case ARROW -> new ArrowEncoder(result, output);
         };
     }
 }

@@ -168,9 +168,11 @@ public final class ResultStreamer implements AutoCloseable {
         }
         OutputBuffer buffer = new OutputBuffer();
         ResultEncoder encoder = format.createEncoder(result, List.of(), buffer);
-        SegmentEncoder segmentEncoder = encoder.createSegmentEncoder();
-        segmentEncoder.encodeRows(segment.batches(), 0, result.getColumns().size());
-        segmentEncoder.appendRows();
+        for (int passIndex = 0; passIndex < encoder.getPassCount(); passIndex++) {
+            SegmentEncoder segmentEncoder = encoder.createSegmentEncoder(passIndex);
+            segmentEncoder.encodeRows(segment.batches(), 0, result.getColumns().size());
+            segmentEncoder.appendRows();
+        }
         encoder.encodeTrailer().writeTo(buffer);
         return buffer.drainBytes();
     }
@@ -188,7 +190,8 @@ public final class ResultStreamer implements AutoCloseable {
             throws IOException {
         ByteString header = ByteString.copyFrom(buffer.drainBytes());
         LayoutRecorder recorder = new LayoutRecorder(encoder, header);
-        run.encodeRows(result, 0, result.getRowCount(), encoder, output, new SegmentPipeline.Listener() {
+        long totalRowCount = result.getRowCount() * encoder.getPassCount();
+        run.encodeRows(result, 0, totalRowCount, encoder, output, new SegmentPipeline.Listener() {
             // The header waits for the first rows, so that an unreadable result gets an error status.
             private boolean headerWritten;
 
@@ -205,7 +208,7 @@ public final class ResultStreamer implements AutoCloseable {
 
             @Override
             public void handleSegmentEnd(long rowCount) {
-                if (rowCount < result.getRowCount()) {
+                if (rowCount < totalRowCount) {
                     recorder.endSegment(rowCount);
                 }
             }
@@ -216,7 +219,7 @@ public final class ResultStreamer implements AutoCloseable {
                 output.writeErrorMarker(buffer.drainBytes());
             }
         });
-        ResultLayout layout = recorder.buildLayout(result.getRowCount());
+        ResultLayout layout = recorder.buildLayout(totalRowCount);
         for (ByteBuffer bytes : layout.getTrailer().asReadOnlyByteBufferList()) {
             writeSlices(bytes, output, false);
         }

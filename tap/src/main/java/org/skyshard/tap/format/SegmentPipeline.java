@@ -97,6 +97,10 @@ final class SegmentPipeline implements AutoCloseable {
         private final Deque<SegmentEncoder> idleEncoders = new ConcurrentLinkedDeque<>();
 
         private int taskCount = EncodingPlan.MIN_TASK_COUNT;
+        private int passIndex;
+
+        /** The rows that this run has encoded in earlier passes. */
+        private long precedingRowCount;
 
         private Run(EncodingPlan plan, BufferBudget.Reservation reservation) {
             this.plan = plan;
@@ -106,7 +110,28 @@ final class SegmentPipeline implements AutoCloseable {
             }
         }
 
+        /** The row indexes count the rows of all of the encoder's passes. */
         void encodeRows(
+                QueryResult result,
+                long firstRow,
+                long rowCount,
+                ResultEncoder encoder,
+                ResultStreamer.Output output,
+                Listener listener)
+                throws IOException {
+            long passRowCount = Math.max(1, result.getRowCount());
+            precedingRowCount = 0;
+            do {
+                long row = firstRow + precedingRowCount;
+                long count = Math.min(rowCount - precedingRowCount, passRowCount - row % passRowCount);
+                passIndex = (int) (row / passRowCount);
+                idleEncoders.clear();
+                encodePass(result, row % passRowCount, count, encoder, output, listener);
+                precedingRowCount += count;
+            } while (precedingRowCount < rowCount);
+        }
+
+        private void encodePass(
                 QueryResult result,
                 long firstRow,
                 long rowCount,
@@ -144,13 +169,13 @@ final class SegmentPipeline implements AutoCloseable {
                 }
                 throw failure;
             }
-            long rowCount = reader.getRowCount();
+            long rowCount = precedingRowCount + reader.getRowCount();
             for (int taskIndex = 0; taskIndex < plan.tasksPerSegment(); taskIndex++) {
                 int firstColumn = columnCount * taskIndex / plan.tasksPerSegment();
                 int endColumn = columnCount * (taskIndex + 1) / plan.tasksPerSegment();
                 writer.waitForWrites(taskCount - 1);
-                SegmentEncoder segmentEncoder =
-                        Objects.requireNonNullElseGet(idleEncoders.poll(), encoder::createSegmentEncoder);
+                SegmentEncoder segmentEncoder = Objects.requireNonNullElseGet(
+                        idleEncoders.poll(), () -> encoder.createSegmentEncoder(passIndex));
                 Future<?> encoding = encoderPool.submit(() -> {
                     segmentEncoder.encodeRows(segment.batches(), firstColumn, endColumn);
                     return null;

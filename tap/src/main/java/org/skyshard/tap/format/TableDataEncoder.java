@@ -7,7 +7,9 @@ import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
+import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.protocol.OutputColumn;
 import org.skyshard.tap.format.ResultEncoder.SegmentEncoder;
@@ -19,14 +21,14 @@ final class TableDataEncoder implements ResultEncoder {
     private static final byte[] ROW_END = "</TD></TR>\n".getBytes(US_ASCII);
 
     private final OutputBuffer output;
-    private final List<DataType> types;
+    private final VoTableColumns outputColumns;
     private final boolean overflow;
 
     TableDataEncoder(QueryResult result, List<OutputColumn> knownColumns, OutputBuffer output) {
         this.output = output;
-        types = OutputTypes.resolveVoTableTypes(result, knownColumns);
+        outputColumns = VoTableColumns.resolveColumns(result, knownColumns);
         overflow = result.isOverflow();
-        output.appendText(VoTableDocument.formatHeader(result, types) + "<TABLEDATA>\n");
+        output.appendText(VoTableDocument.formatHeader(result, outputColumns) + "<TABLEDATA>\n");
     }
 
     @Override
@@ -35,14 +37,18 @@ final class TableDataEncoder implements ResultEncoder {
     }
 
     private void encodeBatch(Batch batch, OutputBuffer segment) {
-        ValueText[] values = new ValueText[types.size()];
+        ValueText[] values = new ValueText[batch.columns().size()];
+        List<DataType> types = outputColumns.types();
         Arrays.setAll(
                 values,
-                index -> ValueText.create(
-                        batch.getColumn(index),
-                        types.get(index),
-                        segment,
-                        (data, start, end) -> appendString(data, start, end, segment)));
+                index -> BinaryValues.isBinaryArray(types.get(index))
+                        ? createArrayText(batch.getColumn(index), index, segment)
+                        : ValueText.create(
+                                batch.getColumn(index),
+                                types.get(index),
+                                batch.rowCount(),
+                                segment,
+                                (data, start, end) -> appendString(data, start, end, segment)));
         for (int row = 0; row < batch.rowCount(); row++) {
             for (int index = 0; index < values.length; index++) {
                 segment.write(index == 0 ? ROW_START : CELL_SEPARATOR);
@@ -52,6 +58,30 @@ final class TableDataEncoder implements ResultEncoder {
         }
     }
 
+    private ValueText createArrayText(ColumnVector arrays, int column, OutputBuffer segment) {
+        DataType type = outputColumns.types().get(column);
+        String nullText = FitsColumn.isIntegerArray(type)
+                ? Long.toString(outputColumns.describeColumn(column).getNullValue())
+                : type == DataType.BOOLEAN_ARRAY ? "?" : "NaN";
+        ArrayView array = new ArrayView(type);
+        return row -> {
+            array.selectRow(arrays, row);
+            ColumnVector elements = array.toVector();
+            ValueText text = ValueText.create(
+                    elements, type.getElementType(), array.getElementCount(), segment, (_, _, _) -> {});
+            for (int index = 0; index < array.getElementCount(); index++) {
+                if (index > 0) {
+                    segment.write(' ');
+                }
+                if (elements.isNull(index)) {
+                    segment.appendText(nullText);
+                } else {
+                    text.appendValue(index);
+                }
+            }
+        };
+    }
+
     @Override
     public ByteString encodeTrailer() {
         return ByteString.copyFromUtf8("</TABLEDATA>\n" + VoTableDocument.formatTrailer(overflow));
@@ -59,7 +89,7 @@ final class TableDataEncoder implements ResultEncoder {
 
     @Override
     public List<OutputColumn> describeColumns() {
-        return OutputTypes.describeTypes(types);
+        return outputColumns.describeColumns();
     }
 
     @Override

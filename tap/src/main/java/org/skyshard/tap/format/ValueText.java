@@ -6,6 +6,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import org.skyshard.common.DataType;
+import org.skyshard.common.vector.ArrayText;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
@@ -25,7 +26,11 @@ interface ValueText {
         void appendString(byte[] data, int start, int end);
     }
 
-    static ValueText create(ColumnVector vector, DataType type, OutputBuffer output, StringWriter strings) {
+    static ValueText create(
+            ColumnVector vector, DataType type, int rowCount, OutputBuffer output, StringWriter strings) {
+        if (type.isArray()) {
+            return create(ArrayText.formatArrays(vector, type, rowCount), DataType.VARCHAR, rowCount, output, strings);
+        }
         return switch (vector) {
             case DoubleColumn(double[] values) ->
                 row -> {

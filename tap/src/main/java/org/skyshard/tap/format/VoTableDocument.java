@@ -3,7 +3,7 @@ package org.skyshard.tap.format;
 import static com.google.common.base.Strings.nullToEmpty;
 
 import java.util.List;
-import org.skyshard.common.DataType;
+import java.util.Map;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.tapschema.VoTableType;
@@ -19,12 +19,12 @@ public final class VoTableDocument {
     }
 
     /** Returns the document up to and including the start tag of DATA. */
-    static String formatHeader(QueryResult result, List<DataType> outputTypes) {
+    static String formatHeader(QueryResult result, VoTableColumns outputColumns) {
         XmlText xml = openResource().addElement("INFO", "", "name", "QUERY_STATUS", "value", "OK");
         if (!result.getRelease().isEmpty()) {
             xml.addElement("INFO", "", "name", "RELEASE", "value", result.getRelease());
         }
-        return openTable(xml, result.getColumns(), outputTypes, Long.toString(result.getRowCount()))
+        return openTable(xml, result.getColumns(), outputColumns, Long.toString(result.getRowCount()))
                 .openElement("DATA")
                 .toString();
     }
@@ -34,7 +34,8 @@ public final class VoTableDocument {
         return openTable(
                                 openResource(),
                                 columns,
-                                columns.stream().map(ColumnSchema::type).toList(),
+                                new VoTableColumns(
+                                        columns.stream().map(ColumnSchema::type).toList(), Map.of()),
                                 "")
                         .closeElement("TABLE")
                 + DOCUMENT_END;
@@ -42,15 +43,15 @@ public final class VoTableDocument {
 
     /** Adds the COOSYS elements, the start tag of TABLE and the FIELDs to {@code xml}. {@code rowCount} may be empty. */
     private static XmlText openTable(
-            XmlText xml, List<ColumnSchema> columns, List<DataType> outputTypes, String rowCount) {
+            XmlText xml, List<ColumnSchema> columns, VoTableColumns outputColumns, String rowCount) {
         ResultFrames frames = new ResultFrames(columns);
         frames.addCoordinateSystems(xml);
         xml.openElement("TABLE", "name", "result", "nrows", rowCount);
-        for (int index = 0; index < outputTypes.size(); index++) {
+        for (int index = 0; index < columns.size(); index++) {
             ColumnSchema column = columns.get(index);
             VoTableType type = column.geometryType() != null
                     ? VoTableType.fromGeometryType(column.geometryType())
-                    : VoTableType.fromDataType(outputTypes.get(index));
+                    : VoTableType.fromDataType(outputColumns.getFieldType(index));
             xml.openElement(
                             "FIELD",
                             "name",
@@ -67,8 +68,9 @@ public final class VoTableDocument {
                             column.ucd(),
                             "ref",
                             frames.getReference(column))
-                    .addOptionalElement("DESCRIPTION", column.description())
-                    .closeElement("FIELD");
+                    .addOptionalElement("DESCRIPTION", column.description());
+            outputColumns.addNullValue(index, xml);
+            xml.closeElement("FIELD");
         }
         return xml;
     }

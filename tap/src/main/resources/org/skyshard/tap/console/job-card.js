@@ -9,7 +9,7 @@ import { MAX_PREVIEW_ROWS, claimResultPanel, clearResult, showError, showResult 
 import { createSampleLoader } from "./sample.js";
 import { readResult } from "./votable.js";
 
-const FORMATS = { VOTable: "votable", CSV: "csv", TSV: "tsv", FITS: "fits", Parquet: "parquet" };
+const FORMATS = { VOTable: "votable", CSV: "csv", TSV: "tsv", FITS: "fits", Parquet: "parquet", Arrow: "arrow" };
 const MAX_PART_COUNT = 99_999;
 
 /** @type {(job: Job) => boolean} */

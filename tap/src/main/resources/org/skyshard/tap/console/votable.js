@@ -12,6 +12,8 @@ const FIXED_TYPES = {
   float: [4, (data, offset) => formatFloat(data.getFloat32(offset))],
   double: [8, (data, offset) => String(data.getFloat64(offset))],
 };
+const MAX_SHOWN_ELEMENT_COUNT = 20;
+const NULL_BOOLEAN = "?".charCodeAt(0);
 const BASE64_SLICE_LENGTH = 8 << 20;
 const UTF_16 = new TextDecoder("utf-16be", { ignoreBOM: true });
 const UTF_8 = new TextDecoder();
@@ -25,9 +27,9 @@ function formatFloat(value) {
 
 /**
  * Finds the rows, but decodes a value only when it is requested: a wide result has millions.
- * @type {(bytes: Uint8Array, types: string[], arraySizes: (string | null)[]) => Pick<Result, "rowCount" | "readCells">}
+ * @type {(bytes: Uint8Array, types: string[], arraySizes: (string | null)[], fields: Element[]) => Pick<Result, "rowCount" | "readCells">}
  */
-function indexRows(bytes, types, arraySizes) {
+function indexRows(bytes, types, arraySizes, fields) {
   const data = new DataView(bytes.buffer);
   const flagByteCount = Math.ceil(types.length / 8);
   const elementSizes = types.map(type => (type in FIXED_TYPES ? FIXED_TYPES[type][0] : type === "char" ? 1 : 2));
@@ -40,12 +42,19 @@ function indexRows(bytes, types, arraySizes) {
     }
     return offset;
   };
-  /** A numeric array, which is a geometry, becomes its elements separated by spaces. @type {(column: number, start: number, end: number) => string} */
+  /** A geometry becomes its numbers separated by spaces, and another array its text as in CSV. @type {(column: number, start: number, end: number) => string} */
   const formatCell = (column, start, end) => {
     const type = types[column];
     if (!(type in FIXED_TYPES)) return (type === "char" ? UTF_8 : UTF_16).decode(bytes.subarray(start, end));
     const [byteCount, formatValue] = FIXED_TYPES[type];
-    return Array.from({ length: (end - start) / byteCount }, (_, index) => formatValue(data, start + index * byteCount)).join(" ");
+    const count = (end - start) / byteCount;
+    const isArray = arraySizes[column] && !fields[column].hasAttribute("xtype");
+    const length = isArray ? Math.min(count, MAX_SHOWN_ELEMENT_COUNT) : count;
+    const values = Array.from({ length }, (_, index) => formatValue(data, start + index * byteCount));
+    if (!isArray) return values.join(" ");
+    const nullText = fields[column].querySelector("VALUES")?.getAttribute("null") ?? "NaN";
+    const elements = values.map((value, index) => (value === nullText || (type === "boolean" && bytes[start + index] === NULL_BOOLEAN) ? "null" : value));
+    return `[${elements.join(", ")}${length < count ? `, … ${count - length} more` : ""}]`;
   };
   /** @type {number[]} */
   const rowOffsets = [];
@@ -96,6 +105,6 @@ export async function readResult(response) {
       unit: field.getAttribute("unit") ?? "",
       numeric: types[index] in FIXED_TYPES && types[index] !== "boolean" && !arraySizes[index],
     })),
-    ...indexRows(await decodeBase64(text.slice(streamStart, streamEnd)), types, arraySizes),
+    ...indexRows(await decodeBase64(text.slice(streamStart, streamEnd)), types, arraySizes, fields),
   };
 }

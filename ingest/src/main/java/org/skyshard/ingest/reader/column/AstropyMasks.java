@@ -8,7 +8,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.ArrayEncoder;
+import org.skyshard.common.vector.ArrayText;
+import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 
@@ -53,6 +57,7 @@ public final class AstropyMasks {
     /** Returns a consumer of the columns of {@link #addMasks}, which passes {@code columns} to {@code consumer}. */
     public Consumer<Batch> createMaskingConsumer(List<ColumnSchema> columns, Consumer<Batch> consumer) {
         int[] maskedColumns = findMaskedColumns(columns);
+        List<DataType> storedTypes = ColumnTypes.getTypes(addMasks(columns));
         return batch -> {
             List<ColumnVector> vectors = new ArrayList<>(batch.columns().subList(0, columns.size()));
             int maskIndex = columns.size();
@@ -62,7 +67,8 @@ public final class AstropyMasks {
                         applyMask(
                                 vectors.get(column),
                                 columns.get(column).type(),
-                                batch.getColumn(maskIndex++),
+                                batch.getColumn(maskIndex),
+                                storedTypes.get(maskIndex++),
                                 batch.rowCount()));
             }
             consumer.accept(new Batch(batch.rowCount(), vectors));
@@ -80,17 +86,47 @@ public final class AstropyMasks {
         return (index < 0 ? column.name() : fileNames.get(index)) + SUFFIX;
     }
 
-    private static ColumnVector applyMask(ColumnVector values, DataType type, ColumnVector mask, int rowCount) {
+    private static ColumnVector applyMask(
+            ColumnVector values, DataType type, ColumnVector storedMask, DataType maskType, int rowCount) {
+        if (type.isArray() && maskType == DataType.BOOLEAN_ARRAY) {
+            return maskElements(values, type, storedMask, rowCount);
+        }
+        ColumnVector mask = maskType.isArray() ? ArrayText.formatArrays(storedMask, maskType, rowCount) : storedMask;
         ColumnBuilder builder = ColumnBuilder.create(type);
         for (int row = 0; row < rowCount; row++) {
             if (Boolean.TRUE.equals(mask.getObject(row))) {
                 builder.appendNull();
-            } else if (mask.getObject(row) instanceof String flags && values.getObject(row) instanceof String array) {
+            } else if (!type.isArray()
+                    && mask.getObject(row) instanceof String flags
+                    && values.getObject(row) instanceof String array) {
                 builder.appendObject(ArrayText.applyMask(array, flags));
             } else {
                 builder.appendRow(values, row);
             }
         }
         return builder.build();
+    }
+
+    private static ColumnVector maskElements(ColumnVector values, DataType type, ColumnVector masks, int rowCount) {
+        ArrayEncoder masked = new ArrayEncoder(type);
+        ArrayView array = new ArrayView(type);
+        ArrayView mask = new ArrayView(DataType.BOOLEAN_ARRAY);
+        for (int row = 0; row < rowCount; row++) {
+            if (!array.selectRow(values, row)) {
+                masked.appendNullArray();
+                continue;
+            }
+            mask.selectRow(masks, row);
+            BooleanColumn flags = (BooleanColumn) mask.toVector();
+            for (int index = 0; index < array.getElementCount(); index++) {
+                if (index < mask.getElementCount() && flags.isTrue(index)) {
+                    masked.appendNull();
+                } else {
+                    masked.appendElements(array, index, index + 1);
+                }
+            }
+            masked.finishArray();
+        }
+        return masked.getVector();
     }
 }

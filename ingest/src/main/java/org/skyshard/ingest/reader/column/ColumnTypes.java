@@ -15,10 +15,14 @@ public final class ColumnTypes {
         return columns.stream().map(ColumnSchema::type).toList();
     }
 
-    /** Returns the narrowest type for values of both types: VARCHAR unless they are equal or both numeric. */
+    /** Returns the narrowest type for values of both types: VARCHAR unless they are equal, both numeric or both arrays of numbers. */
     public static DataType widen(DataType left, DataType right) {
         if (left == right) {
             return left;
+        }
+        if (left.isArray() && right.isArray()) {
+            DataType elementType = widen(left.getElementType(), right.getElementType());
+            return isNumeric(elementType) ? elementType.getArrayType() : DataType.VARCHAR;
         }
         if (INTEGER_TYPES.contains(left) && INTEGER_TYPES.contains(right)) {
             return INTEGER_TYPES.get(Math.max(INTEGER_TYPES.indexOf(left), INTEGER_TYPES.indexOf(right)));

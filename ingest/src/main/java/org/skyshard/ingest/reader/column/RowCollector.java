@@ -32,9 +32,16 @@ public final class RowCollector {
 
     public void append(int column, @Nullable Object value) {
         converters[column].append(value, row);
-        if (value instanceof String || value instanceof ArrayText) {
-            characterCount += value.toString().length();
+        characterCount += estimateLength(value);
+    }
+
+    private static long estimateLength(@Nullable Object value) {
+        if (value instanceof ArrayCell array) {
+            return array.elements().stream()
+                    .mapToLong(element -> Double.BYTES + estimateLength(element))
+                    .sum();
         }
+        return value instanceof String text ? text.length() : 0;
     }
 
     /** Adds a whole row. {@code indexes} selects each column's field, which is empty if NULL. */

@@ -4,11 +4,16 @@ import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDateTime;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.ArrayEncoder;
+import org.skyshard.common.vector.ArrayText;
 import org.skyshard.common.vector.ColumnBuilder;
+import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.ingest.reader.input.DateOrder;
 import org.skyshard.ingest.reader.input.TableFile;
 
@@ -29,6 +34,7 @@ public final class ValueConverter {
     private final TableFile file;
     private final ColumnSchema column;
     private final ColumnBuilder builder;
+    private @Nullable ArrayEncoder arrayEncoder;
 
     public ValueConverter(TableFile file, ColumnSchema column, ColumnBuilder builder) {
         this.file = file;
@@ -36,7 +42,7 @@ public final class ValueConverter {
         this.builder = builder;
     }
 
-    /** Appends null, a Boolean, Number, LocalDateTime or String; a VARCHAR column takes any object as its text. */
+    /** Appends null, a Boolean, Number, LocalDateTime, String or ArrayCell; a VARCHAR column takes any object as its text. */
     public void append(@Nullable Object value, long row) {
         if (value == null
                 || (value instanceof Double || value instanceof Float)
@@ -44,9 +50,42 @@ public final class ValueConverter {
             builder.appendNull();
         } else if (column.type() == DataType.VARCHAR) {
             builder.appendObject(value.toString());
-        } else if (!tryAppend(value)) {
+        } else if (!(column.type().isArray() ? tryAppendArray(value, row) : tryAppend(value))) {
             throw file.createError(row, column.name(), quoteValue(value.toString()) + describeProblem(value));
         }
+    }
+
+    private boolean tryAppendArray(Object value, long row) {
+        DataType elementType = column.type().getElementType();
+        if (value instanceof String text && TextValues.isNullValue(TextValues.normalizeText(text))) {
+            builder.appendNull();
+            return true;
+        }
+        List<? extends @Nullable Object> values = value instanceof ArrayCell array
+                ? array.elements()
+                : ArrayText.parseElements(value.toString(), elementType);
+        if (values == null) {
+            return false;
+        }
+        ColumnBuilder elements = ColumnBuilder.create(elementType);
+        elements.reserve(values.size());
+        ValueConverter converter = new ValueConverter(file, column.withType(elementType), elements);
+        values.forEach(element -> converter.append(element, row));
+        appendArray(elements.getVector(), 0, values.size(), row);
+        return true;
+    }
+
+    /** Appends the rows {@code [from, to)} of a vector of the column's element type, as one array. */
+    public void appendArray(ColumnVector elements, int from, int to, long row) {
+        if (arrayEncoder == null) {
+            arrayEncoder = new ArrayEncoder(column.type());
+        }
+        try {
+            arrayEncoder.appendElements(elements, from, to);
+        } catch (SkyshardException e) {
+            throw file.createError(row, column.name(), e.getMessage());
+        }
+        arrayEncoder.finishArray(builder);
     }
 
     private String describeProblem(Object value) {

@@ -137,9 +137,8 @@ public record EcsvHeader(
                 .toList();
     }
 
-    private static ColumnSchema describeColumn(Node column) {
-        String datatype = getText(column, "datatype");
-        DataType type = switch (datatype) {
+    private static DataType parseType(String datatype) {
+        return switch (datatype) {
             case "bool" -> DataType.BOOLEAN;
             case "int8", "uint8", "int16" -> DataType.SMALLINT;
             case "uint16", "int32" -> DataType.INTEGER;
@@ -149,6 +148,13 @@ public record EcsvHeader(
             case "float64", "float128" -> DataType.DOUBLE;
             default -> datatype.matches("datetime64\\[(D|m|[mun]?s)]") ? DataType.TIMESTAMP : DataType.VARCHAR;
         };
+    }
+
+    private static ColumnSchema describeColumn(Node column) {
+        String subtype = getText(column, "subtype");
+        DataType type = subtype.matches("(bool|u?int\\d+|float\\d+|str\\w*)\\[(\\d+|null)]")
+                ? parseType(subtype.substring(0, subtype.indexOf('['))).getArrayType()
+                : parseType(getText(column, "datatype"));
         return new ColumnSchema(
                 getText(column, "name").strip(),
                 type,
