@@ -47,7 +47,8 @@ def is_equal(column, expected, actual):
     if actual is None:
         # VOTable writers store an array without values as NULL.
         return all(value is None for value in expected_values)
-    return [normalize_value(value, column.type) for value in parse_array(actual, column.type)] == expected_values
+    actual_values = parse_array(actual, column.type) if isinstance(actual, str) else actual
+    return [normalize_value(value, column.type) for value in actual_values] == expected_values
 
 
 def find_differences(writer, columns, table_name, **request):

@@ -89,7 +89,7 @@ class ResultDownloadTest extends ServerFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"votable", "votable/td", "csv", "fits", "parquet"})
+    @ValueSource(strings = {"votable", "votable/td", "csv", "fits", "parquet", "arrow"})
     void encodesOnlyTheRowsOfARange(String format) throws Exception {
         String path = RESULTS + "/result?FORMAT=" + format;
         byte[] expected = fetchBytes(path).body();
@@ -109,6 +109,21 @@ class ResultDownloadTest extends ServerFixture {
         HttpResponse<byte[]> repeated = fetchBytes(path);
         assertThat(repeated.headers().firstValueAsLong("Content-Length")).hasValue(expected.length);
         assertThat(Arrays.mismatch(repeated.body(), expected)).isEqualTo(-1);
+    }
+
+    /** Most ranges of a FITS file start in its heap, or end there. */
+    @ParameterizedTest
+    @ValueSource(strings = {"votable", "fits", "parquet", "arrow"})
+    void encodesRangesOfArrays(String format) throws Exception {
+        backend.results.put("arrays", SampleResults.appendArrays(SampleResults.createRandom(60_000, 6), 6));
+        String path = "/tap/async/" + client.submitJob(new TapQuery("arrays", format)) + "/results/result";
+        byte[] expected = fetchBytes(path).body();
+        for (int end = expected.length, start = end * 7 / 8; start > 1 << 20; end = start, start = end * 7 / 8) {
+            byte[] actual = fetchBytes(path, "Range", "bytes=" + start + "-" + (end - 1))
+                    .body();
+            assertThat(Arrays.mismatch(actual, Arrays.copyOfRange(expected, start, end)))
+                    .isEqualTo(-1);
+        }
     }
 
     /** The footer of so many columns makes row groups large enough to be encoded in several tasks. */

@@ -13,9 +13,11 @@ import java.util.List;
 import java.util.Random;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.ArrayEncoder;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.ColumnVector;
 
 final class SampleResults {
     static final List<DataType> TYPES =
@@ -49,6 +51,27 @@ final class SampleResults {
         batches.add(builder.build());
         List<ColumnSchema> columns = new ArrayList<>();
         TYPES.forEach(type -> columns.add(new ColumnSchema("c" + columns.size(), type, "deg", "", "a < b")));
+        return new FakeResult(columns, batches);
+    }
+
+    /** Appends, for the first columns of a random result, an array of up to three of the values from each row on. */
+    static FakeResult appendArrays(FakeResult result, int columnCount) {
+        List<ColumnSchema> columns = new ArrayList<>(result.columns());
+        TYPES.subList(0, columnCount)
+                .forEach(type -> columns.add(new ColumnSchema("c" + columns.size(), type.getArrayType())));
+        List<Batch> batches = new ArrayList<>();
+        for (Batch batch : result.batches()) {
+            List<ColumnVector> vectors = new ArrayList<>(batch.columns());
+            for (int column = 0; column < columnCount; column++) {
+                ArrayEncoder arrays = new ArrayEncoder(TYPES.get(column).getArrayType());
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    arrays.appendElements(batch.getColumn(column), row, Math.min(batch.rowCount(), row + row % 4));
+                    arrays.finishArray();
+                }
+                vectors.add(arrays.getVector());
+            }
+            batches.add(new Batch(batch.rowCount(), vectors));
+        }
         return new FakeResult(columns, batches);
     }
 

@@ -33,7 +33,7 @@ record VoTableField(String datatype, String nullText, boolean isArray, boolean i
             return parseArray(text);
         }
         if (isArray && cell != null) {
-            return ArrayCell.readElements(Array.getLength(cell), index -> replaceNull(Array.get(cell, index)));
+            return ArrayCell.readElements(Array.getLength(cell), index -> correctElement(Array.get(cell, index)));
         }
         if (cell instanceof Character && text != null) {
             return text;
@@ -108,8 +108,13 @@ record VoTableField(String datatype, String nullText, boolean isArray, boolean i
                 : Longs.tryParse(word.startsWith("+") ? word.substring(1) : word);
     }
 
-    private @Nullable Object replaceNull(@Nullable Object element) {
-        return element == null || isNullValue(element.toString()) ? null : element;
+    private @Nullable Object correctElement(@Nullable Object element) {
+        if (datatype.equals("boolean") && element instanceof Short code) {
+            return "TtFf10".indexOf(code) < 0 ? null : "Tt1".indexOf(code) >= 0;
+        }
+        return element == null || (!nullText.isEmpty() || element instanceof String) && isNullValue(element.toString())
+                ? null
+                : element;
     }
 
     private boolean isNullValue(String word) {

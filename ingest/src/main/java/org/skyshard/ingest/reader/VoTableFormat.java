@@ -272,12 +272,14 @@ final class VoTableFormat extends StilFormat {
 
         /**
          * Astropy writes a scalar bit as 0x08, and STIL tests only 0x80, so the whole byte is read instead. STIL also removes
-         * the trailing spaces of text, so its code units are read instead.
+         * the trailing spaces of text, and reads a NULL in a Boolean array as false, so their code units are read instead.
          */
         private Attributes replaceDatatype(Attributes field) {
-            boolean isBit = "bit".equals(field.getValue("datatype"))
-                    && Objects.toString(field.getValue("arraysize"), "1").equals("1");
-            if (!isBit && !isUnpaddedText(field)) {
+            boolean isScalar =
+                    Objects.toString(field.getValue("arraysize"), "1").equals("1");
+            boolean isBit = "bit".equals(field.getValue("datatype")) && isScalar;
+            boolean isBooleanArray = "boolean".equals(field.getValue("datatype")) && !isScalar;
+            if (!isBit && !isBooleanArray && !isUnpaddedText(field)) {
                 return field;
             }
             AttributesImpl replacement = new AttributesImpl(field);
@@ -366,6 +368,8 @@ final class VoTableFormat extends StilFormat {
                             Objects.toString(declaration.fields().get(index).getValue("datatype"), "char");
                     if (datatype.equals("bit") && column.getContentClass() == Short.class) {
                         column.setContentClass(Boolean.class);
+                    } else if (datatype.equals("boolean") && column.isArray()) {
+                        column.setContentClass(boolean[].class);
                     }
                     boolean isText =
                             unpaddedFields.contains(declaration.fields().get(index));

@@ -28,7 +28,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.ArrayText;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
@@ -447,10 +450,21 @@ class CsvFormatTest {
         return TableFiles.readTable(Files.write(directory.resolve("t"), bytes), "t", Long.MAX_VALUE);
     }
 
+    /** An array becomes its text. */
     static List<List<Object>> getRows(TableFiles.Table table) {
-        return table.batches().stream()
-                .flatMap(batch -> Batches.toRows(batch).stream())
-                .toList();
+        List<List<Object>> rows = new ArrayList<>();
+        for (Batch batch : table.batches()) {
+            List<ColumnVector> vectors = new ArrayList<>();
+            for (ColumnSchema column : table.columns()) {
+                ColumnVector vector = batch.getColumn(vectors.size());
+                vectors.add(
+                        column.type().isArray()
+                                ? ArrayText.formatArrays(vector, column.type(), batch.rowCount())
+                                : vector);
+            }
+            rows.addAll(Batches.toRows(new Batch(batch.rowCount(), vectors)));
+        }
+        return rows;
     }
 
     @Test

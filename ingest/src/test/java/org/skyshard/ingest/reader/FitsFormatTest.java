@@ -40,7 +40,7 @@ class FitsFormatTest {
             TFORM1='B' TSCAL1=0.25 TZERO1=16777216 | ff | "" | DOUBLE | 1.677727975E7
             TFORM1='E' TZERO1=2459000 | 3d800000 | "" | DOUBLE | 2459000.0625
             TFORM1='I' TSCAL1=1.0D-3 TNULL1=-1 | ffff | "" | DOUBLE | null
-            TFORM1='2I' TSCAL1=0.001 TZERO1=2459000.5 TNULL1=7 | 04d20007 | "" | VARCHAR | [2459001.734, null]
+            TFORM1='2I' TSCAL1=0.001 TZERO1=2459000.5 TNULL1=7 | 04d20007 | "" | DOUBLE_ARRAY | [2459001.734, null]
             TFORM1='B' TZERO1=-128 | 00 | "" | SMALLINT | -128
             TFORM1='I' TZERO1=32768 | 7fff | "" | INTEGER | 65535
             TFORM1='I' TZERO1=5000000000 | 0001 | "" | BIGINT | 5000000001
@@ -51,15 +51,15 @@ class FitsFormatTest {
             TFORM1='I' TZERO1=32768 TNULL1=65535 | 7fff | "" | INTEGER | null
             TFORM1='J' TZERO1=2147483648 TNULL1=999999 | 800f423f | "" | BIGINT | null
             TFORM1='I' TZERO1=32768 TNULL1=0 | 8005 | "" | INTEGER | 5
-            TFORM1='3L' | 544600 | "" | VARCHAR | [true, false, null]
-            TFORM1='3X' | a0 | "" | VARCHAR | [true, false, true]
+            TFORM1='3L' | 544600 | "" | BOOLEAN_ARRAY | [true, false, null]
+            TFORM1='3X' | a0 | "" | BOOLEAN_ARRAY | [true, false, true]
             TFORM1='4A' | c3a92000 | "" | VARCHAR | é
-            TFORM1='4A' TDIM1='(2,2)' | 61626320 | "" | VARCHAR | [ab, c]
-            TFORM1='PE(2)' | 0000000200000001 | 003fc00000c0000000 | VARCHAR | [1.5, -2.0]
-            TFORM1='PE()' | 0000000000000000 | "" | VARCHAR | []
+            TFORM1='4A' TDIM1='(2,2)' | 61626320 | "" | VARCHAR_ARRAY | [ab, c]
+            TFORM1='PE(2)' | 0000000200000001 | 003fc00000c0000000 | REAL_ARRAY | [1.5, -2.0]
+            TFORM1='PE()' | 0000000000000000 | "" | REAL_ARRAY | []
             TFORM1='1PA(3)' THEAP=10 | 0000000300000000 | 00004d3331 | VARCHAR | M31
-            TFORM1='PC(1)' | 0000000100000000 | 3fc00000c0000000 | VARCHAR | [1.5, -2.0]
-            TFORM1='QI(1)' TSCAL1=0.001 TZERO1=2459000.5 | 00000000000000010000000000000000 | 04d2 | VARCHAR | [2459001.734]
+            TFORM1='PC(1)' | 0000000100000000 | 3fc00000c0000000 | REAL_ARRAY | [1.5, -2.0]
+            TFORM1='QI(1)' TSCAL1=0.001 TZERO1=2459000.5 | 00000000000000010000000000000000 | 04d2 | DOUBLE_ARRAY | [2459001.734]
             """)
     void readsCell(String cards, String row, String heap, DataType type, String expected) throws IOException {
         byte[] bytes = createFile(
@@ -71,7 +71,7 @@ class FitsFormatTest {
         for (byte[] contents : List.of(bytes, compressed.toByteArray())) {
             TableFiles.Table table = readTable(contents);
             assertThat(table.columns().getFirst().type()).isEqualTo(type);
-            assertThat(String.valueOf(table.batches().getFirst().getColumn(0).getObject(0)))
+            assertThat(String.valueOf(CsvFormatTest.getRows(table).getFirst().getFirst()))
                     .isEqualTo(expected);
         }
     }

@@ -71,7 +71,6 @@ class VoTableFormatTest {
             datatype='double'><VALUES null='-99'/> | -99.5 | -99.5
             datatype='float'><VALUES null='99.99'/> | 99.990 | null
             datatype='float' arraysize='2'><VALUES null='-99'/> | 1.5 -99.0 | [1.5, null]
-            datatype='float' arraysize='2'> | 1.5 1e50 | [1.5, 1e50]
             datatype='float'> | -Inf | -Infinity
             datatype='int'><VALUES ref='v'/> | -1 | null
             """)
@@ -89,6 +88,8 @@ class VoTableFormatTest {
     @Test
     void rejectsAFloatThatOverflows() {
         assertThatThrownBy(() -> readRows(formatCell("datatype='float'>", "1e50")))
+                .hasMessage("t, row 1, column x: '1e50' is not a valid REAL");
+        assertThatThrownBy(() -> readRows(formatCell("datatype='float' arraysize='2'>", "1.5 1e50")))
                 .hasMessage("t, row 1, column x: '1e50' is not a valid REAL");
     }
 

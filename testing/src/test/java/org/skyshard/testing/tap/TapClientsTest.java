@@ -72,6 +72,12 @@ class TapClientsTest {
     }
 
     @Test
+    void servesArrays() throws Exception {
+        assertThat(programs.runPythonTests("test_arrays.py").getSuccessfulOutput())
+                .contains("\nOK");
+    }
+
+    @Test
     void servesStilts() throws Exception {
         Files.writeString(directory.resolve("ids.csv"), "id,note\n2,match\n7,none\n");
         for (String sync : new String[] {"sync=true", "sync=false"}) {
