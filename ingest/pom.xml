@@ -56,11 +56,6 @@
       <version>1.12</version>
     </dependency>
     <dependency>
-      <groupId>ch.randelshofer</groupId>
-      <artifactId>fastdoubleparser</artifactId>
-      <version>2.0.1</version>
-    </dependency>
-    <dependency>
       <groupId>uk.ac.starlink</groupId>
       <artifactId>stil</artifactId>
     </dependency>

@@ -25,6 +25,8 @@ public record FunctionDefinition(
         NUMERIC,
         TEXT,
         GEOMETRY,
+        /** Functions of geometries as text. */
+        REGION,
         TIMESTAMP
     }
 

@@ -126,6 +126,20 @@ public final class FunctionRegistry {
                 new Entry(Function.FRAME_LONGITUDE).setRange(0, 360),
                 new Entry(Function.FRAME_LATITUDE).setRange(-90, 90));
 
+        registerAll(
+                Family.REGION,
+                Set.of(),
+                Function.NORMALIZE_GEOMETRY,
+                Function.REGION_CONTAINS,
+                Function.REGIONS_INTERSECT,
+                Function.REGION_WITHIN_REGION,
+                Function.BOUNDING_RA,
+                Function.BOUNDING_DEC,
+                Function.BOUNDING_RADIUS,
+                Function.REGION_AREA,
+                Function.CENTROID_RA,
+                Function.CENTROID_DEC);
+
         registerEntries(
                 Family.TIMESTAMP,
                 new Entry(Function.TIMESTAMP_ADD),

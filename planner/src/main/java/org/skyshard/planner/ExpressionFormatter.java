@@ -1,5 +1,6 @@
 package org.skyshard.planner;
 
+import com.google.common.base.Ascii;
 import java.util.List;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Function;
@@ -9,6 +10,7 @@ import org.skyshard.planner.scalar.Types;
 /** Formats plan expressions as SQL-like text. */
 final class ExpressionFormatter {
     private static final int MAXIMUM_ARGUMENTS = 12;
+    private static final int MAXIMUM_TEXT_LENGTH = 200;
 
     private ExpressionFormatter() {}
 
@@ -25,7 +27,10 @@ final class ExpressionFormatter {
             case BOOLEAN_VALUE -> literal.getBooleanValue() ? "TRUE" : "FALSE";
             case LONG_VALUE -> Long.toString(literal.getLongValue());
             case DOUBLE_VALUE -> Double.toString(literal.getDoubleValue());
-            case STRING_VALUE -> "'" + literal.getStringValue().replace("'", "''") + "'";
+            case STRING_VALUE ->
+                "'"
+                        + Ascii.truncate(literal.getStringValue(), MAXIMUM_TEXT_LENGTH, "...")
+                                .replace("'", "''") + "'";
             case ARRAY_VALUE -> "ARRAY[...]";
             case VALUE_NOT_SET -> "NULL";
         };

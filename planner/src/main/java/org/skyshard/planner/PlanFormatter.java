@@ -121,6 +121,9 @@ public final class PlanFormatter {
         return switch (region.getKindCase()) {
             case CONE -> "cone(" + cone.getRa() + ", " + cone.getDec() + ", " + cone.getRadius() + ")";
             case POLYGON -> "polygon of " + region.getPolygon().getCoordinatesCount() / 2 + " vertices";
+            case CELLS ->
+                region.getCells().getRunLengthsCount() / 2 + " range(s) of order-"
+                        + region.getCells().getOrder() + " cells";
             case RANGE, KIND_NOT_SET ->
                 "ra in [" + range.getMinimumRa() + ", " + range.getMaximumRa() + "], dec in [" + range.getMinimumDec()
                         + ", " + range.getMaximumDec() + "]";

@@ -14,6 +14,7 @@ import org.skyshard.executor.api.ChunkRouter;
 import org.skyshard.plan.BlockSample;
 import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.Region;
+import org.skyshard.plan.Regions;
 import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.Stage;
 
@@ -103,6 +104,11 @@ final class ConstraintEvaluator {
         if (region.hasCone()) {
             Region.Cone cone = region.getCone();
             return Sphere.getDistance(ra, dec, cone.getRa(), cone.getDec()) <= cone.getRadius() + Sphere.TOLERANCE;
+        }
+        if (region.hasCells()) {
+            return !Double.isNaN(ra + dec)
+                    && Regions.decodeCells(region.getCells())
+                            .mayIntersect(ra, dec, region.getCells().getMargin());
         }
         if (region.hasPolygon()) {
             return new SkyPolygon(region.getPolygon().getCoordinatesList().stream()

@@ -111,7 +111,16 @@ class QueryErrorsTest {
             SELECT EXTRACT(ERA FROM DATE '2020-01-01') | unknown time unit 'ERA'
             SELECT 1e999 | outside the range of DOUBLE
             SELECT AREA(BOX(180, 0, 200, 20)) | BOX has a side of 200.0 degrees
-            SELECT AREA(REGION('UNION (CIRCLE 1 2 3)')) | a constant with one POSITION, CIRCLE, BOX or POLYGON
+            SELECT AREA(REGION('NOT (CIRCLE 1 2 3)')) | NOT is not supported
+            SELECT REGION('POLYGON ICRS 1 2 3 4 5') | POLYGON takes three or more vertices, not 5 number(s)
+            SELECT REGION('CIRCLE 1 95 3') | (1.0, 95.0) is no position
+            SELECT CAST('1 2 3' AS POINT) | it is a CIRCLE
+            SELECT MOC('1 2 3') | a MOC must start with an order
+            SELECT MOC('0/12') | the MOC order 0 has no cell 12
+            SELECT MOC('30/1') | the MOC order 30 exceeds 29
+            SELECT MOC('3/5-4') | the MOC range 5-4 descends
+            SELECT MOC('3/5 x') | expected a number at character 5
+            SELECT MOC('3/99999999999999999999') | is too large
             SELECT CAST(1 AS MONEY) | unknown type MONEY
             SELECT 1_000 | line 1, column 9: syntax error: unexpected "_000"
             SELECT 2 ^ 3 | use POWER or BIT_XOR

@@ -19,6 +19,8 @@ import org.skyshard.common.chunk.RowSample;
 import org.skyshard.common.chunk.Slice;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.CoordinateRange;
+import org.skyshard.common.sky.Healpix;
+import org.skyshard.common.sky.Moc;
 import org.skyshard.common.sky.SkyPolygon;
 import org.skyshard.common.sky.SkyRegion;
 import org.skyshard.common.sky.Sphere;
@@ -69,6 +71,12 @@ class PruningTest {
             double size = Math.min(radius, 60);
             SkyPolygon polygon = new SkyPolygon(new double[] {
                 ra, dec, ra + size, Math.max(-90, dec - size), ra + size / 3, dec, ra + size, Math.min(90, dec + size)
+            });
+            int order = attempt % (Healpix.MAX_ORDER + 1);
+            long cell = Healpix.getIndex(order, ra, dec);
+            checkRegion(table, Moc.fromRanges(order, cell, cell + 1, cell + 3, cell + 40), row -> {
+                long offset = Healpix.getIndex(order, row.ra(), row.dec()) - cell;
+                return !Double.isNaN(row.ra() + row.dec()) && (offset == 0 || (offset >= 3 && offset < 40));
             });
             checkRegion(table, polygon, row -> polygon.contains(row.ra(), row.dec()));
             checkRegion(

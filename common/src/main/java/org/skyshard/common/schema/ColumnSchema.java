@@ -7,7 +7,7 @@ import org.skyshard.common.DataType;
  * A column of a table or result. Absent annotations are empty strings.
  *
  * @param uploaded true if it comes from an upload, and so need not have the datatype that TAP_SCHEMA publishes for text
- * @param geometryType the shape, if this result column is the text form of a geometry
+ * @param geometryType the shape, if the column is the text form of a geometry
  * @param coordinate the attribute, or null if {@code ucd} and {@code unit} give it; see {@link #getCoordinate}
  */
 public record ColumnSchema(
@@ -32,7 +32,7 @@ public record ColumnSchema(
     }
 
     public ColumnSchema markUploaded() {
-        return new ColumnSchema(name, type, unit, ucd, description, true, null, coordinate);
+        return new ColumnSchema(name, type, unit, ucd, description, true, geometryType, coordinate);
     }
 
     public ColumnSchema withGeometryType(@Nullable GeometryType newType) {

@@ -47,6 +47,19 @@ public record CoordinateRange(double minimumRa, double maximumRa, double minimum
         return this;
     }
 
+    /** Returns a cone that includes this range, whose dec bounds are in [-90, 90]. */
+    public Cone getBoundingCone() {
+        double ra = (minimumRa + maximumRa) / 2;
+        double dec = (minimumDec + maximumDec) / 2;
+        // Up to this width, the farthest position from the center is a corner.
+        if (!(maximumRa - minimumRa <= 180 && Double.isFinite(ra + dec))) {
+            return new Cone(0, 0, 180);
+        }
+        double radius = Math.max(
+                Sphere.getDistance(ra, dec, minimumRa, minimumDec), Sphere.getDistance(ra, dec, minimumRa, maximumDec));
+        return new Cone(ra, dec, radius + Sphere.TOLERANCE);
+    }
+
     /** Returns a range that includes every position within {@code margin} of this one. */
     CoordinateRange expand(double margin) {
         double halfWidth = Sphere.getRaHalfWidth(Math.max(Math.abs(minimumDec), Math.abs(maximumDec)), margin);

@@ -117,7 +117,7 @@ public final class Healpix {
 
     /** Returns false only if the region has no point in the cell. Each level of {@code depth} halves the slack. */
     public static boolean mayIntersect(SkyRegion region, int order, long cell, int depth) {
-        Relation relation = relateCell(region, order, cell);
+        Relation relation = region.relateCell(order, cell);
         if (relation != Relation.UNDECIDED || depth == 0 || order == MAX_ORDER) {
             return relation != Relation.DISJOINT;
         }
@@ -129,13 +129,8 @@ public final class Healpix {
         return false;
     }
 
-    private static Relation relateCell(SkyRegion region, int order, long cell) {
-        SkyPosition center = getCenter(order, cell);
-        return region.relateCircle(center.ra(), center.dec(), getCellRadius(order));
-    }
-
     private static void collectCells(SkyRegion region, int order, long cell, int targetOrder, RangeCollector ranges) {
-        Relation relation = relateCell(region, order, cell);
+        Relation relation = region.relateCell(order, cell);
         if (relation == Relation.DISJOINT) {
             return;
         }

@@ -14,7 +14,17 @@ record PaddedRegion(SkyRegion region, double margin) implements SkyRegion {
     }
 
     @Override
+    public boolean mayIntersect(double ra, double dec, double radius) {
+        return region.mayIntersect(ra, dec, radius + margin);
+    }
+
+    @Override
     public CoordinateRange getBounds() {
         return region.getBounds().expand(margin);
+    }
+
+    @Override
+    public boolean hasTightBounds() {
+        return region.hasTightBounds();
     }
 }

@@ -48,6 +48,11 @@ public final class SkyPolygon implements SkyRegion {
 
     /** Returns the area in square degrees. */
     public double getArea() {
+        return Math.toDegrees(Math.toDegrees(Math.abs(getSignedArea())));
+    }
+
+    /** Returns the steradians of the interior, negated if it is right of the edges. */
+    private double getSignedArea() {
         double sum = 0;
         for (Arc edge : edges) {
             double volume =
@@ -56,8 +61,35 @@ public final class SkyPolygon implements SkyRegion {
                     * StrictMath.atan2(
                             volume, edge.start().add(center).dot(edge.end().add(center)));
         }
-        double steradians = Math.abs(Math.IEEEremainder(sum, 4 * Math.PI));
-        return Math.toDegrees(Math.toDegrees(steradians));
+        return Math.IEEEremainder(sum, 4 * Math.PI);
+    }
+
+    /** Returns the center of mass: the direction of the sum of the edges' normals, weighted by their lengths. */
+    public SkyPosition getCentroid() {
+        Vector3 moment = new Vector3(0, 0, 0);
+        for (Arc edge : edges) {
+            // Differences from the center keep the precision of a small polygon: the terms that they omit cancel.
+            double length = Math.toRadians(edge.start().getAngle(edge.end()));
+            moment = moment.add(edge.start().subtract(center).cross(edge.end().subtract(center)))
+                    .add(edge.normal().scale(length - StrictMath.sin(length)));
+        }
+        Vector3 centroid = moment.scale(Math.signum(getSignedArea()));
+        centroid = centroid.getLength() == 0 ? center : centroid;
+        return new SkyPosition(centroid.getLongitude(), centroid.getLatitude());
+    }
+
+    public Cone getBoundingCone() {
+        return boundingCone;
+    }
+
+    /** Returns an upper bound, at most 180, of the degrees from the position to any point of the polygon. */
+    public double getMaximumDistance(double ra, double dec) {
+        Vector3 point = Vector3.fromPosition(ra, dec);
+        double distance = firstVertex.getAngle(point);
+        for (Arc edge : edges) {
+            distance = Math.max(distance, edge.end().getAngle(point));
+        }
+        return distance < 89 ? distance : 180;
     }
 
     /** Returns the distance in degrees to the nearest point of the boundary, from inside or outside. */

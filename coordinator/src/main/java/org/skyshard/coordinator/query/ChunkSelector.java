@@ -17,6 +17,7 @@ import org.skyshard.exchange.task.RowConstraints;
 import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.IdList;
 import org.skyshard.plan.Region;
+import org.skyshard.plan.Regions;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.Stage;
@@ -141,7 +142,13 @@ final class ChunkSelector {
         return Iterables.any(stage.getConstraintsList(), constraint -> {
             long targetCount = switch (constraint.getKindCase()) {
                 case IDS, OWN_IDS -> getIdList(constraint).getValuesCount();
-                case REGIONS -> constraint.getRegions().getRegionsCount();
+                case REGIONS ->
+                    constraint.getRegions().getRegionsList().stream()
+                            .mapToLong(region -> Math.clamp(
+                                    region.getCells().getRunLengthsCount() / 2,
+                                    1,
+                                    StageChunks.MAXIMUM_LOOKUP_CHUNK_COUNT))
+                            .sum();
                 case ROUTED -> constraint.getRouted().getEstimatedRowCount();
                 case RANGE, SAMPLE, KIND_NOT_SET -> 0;
             };
@@ -158,6 +165,9 @@ final class ChunkSelector {
         return switch (region.getKindCase()) {
             case CONE -> Math.PI * Math.pow(region.getCone().getRadius(), 2);
             case POLYGON -> new SkyPolygon(Doubles.toArray(region.getPolygon().getCoordinatesList())).getArea();
+            case CELLS ->
+                Regions.decodeCells(region.getCells()).getArea()
+                        + Math.PI * Math.pow(region.getCells().getMargin(), 2);
             case RANGE ->
                 Math.clamp(range.getMaximumRa() - range.getMinimumRa(), 0, 360)
                         * Math.clamp(range.getMaximumDec() - range.getMinimumDec(), 0, 180);

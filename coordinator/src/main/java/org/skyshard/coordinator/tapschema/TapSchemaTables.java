@@ -55,7 +55,8 @@ public final class TapSchemaTables {
 
     private void addColumn(Table table, int index) {
         Column column = table.columns().get(index);
-        VoTableType type = VoTableType.fromDataType(column.source().type());
+        VoTableType type =
+                VoTableType.fromColumn(column.source(), column.source().type());
         columns.appendObjects(
                 table.name(),
                 column.name(),

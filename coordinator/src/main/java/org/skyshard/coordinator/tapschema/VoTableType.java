@@ -2,6 +2,7 @@ package org.skyshard.coordinator.tapschema;
 
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.GeometryType;
 
 /** The VOTable attributes of a SQL type. */
@@ -25,11 +26,17 @@ public record VoTableType(
         };
     }
 
-    public static VoTableType fromGeometryType(GeometryType type) {
+    /** {@code outputType} is that of the column's values in the document. */
+    public static VoTableType fromColumn(ColumnSchema column, DataType outputType) {
+        GeometryType type = column.geometryType();
+        if (type == null) {
+            return fromDataType(outputType);
+        }
         return switch (type) {
-            case POINT -> new VoTableType("double", "2", "point");
-            case CIRCLE -> new VoTableType("double", "3", "circle");
-            case POLYGON -> new VoTableType("double", "*", "polygon");
+            case POINT -> new VoTableType("double", "2", type.getXtype());
+            case CIRCLE -> new VoTableType("double", "3", type.getXtype());
+            case POLYGON -> new VoTableType("double", "*", type.getXtype());
+            case REGION, MOC -> new VoTableType(fromDataType(outputType).datatype(), "*", type.getXtype());
         };
     }
 }

@@ -1,6 +1,5 @@
 package org.skyshard.exchange.task;
 
-import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -9,9 +8,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.skyshard.common.chunk.RowSample;
-import org.skyshard.common.sky.Cone;
-import org.skyshard.common.sky.CoordinateRange;
-import org.skyshard.common.sky.SkyPolygon;
 import org.skyshard.common.sky.SkyRegion;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
@@ -20,7 +16,7 @@ import org.skyshard.executor.api.ChunkRouter;
 import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.IdList;
 import org.skyshard.plan.Literal;
-import org.skyshard.plan.Region;
+import org.skyshard.plan.Regions;
 import org.skyshard.plan.RoutedInput;
 import org.skyshard.plan.ScanConstraint;
 import org.skyshard.storage.pruning.RowConstraint;
@@ -55,12 +51,7 @@ public final class RowConstraints {
     public static RowConstraint convert(ScanConstraint constraint) {
         String table = constraint.getTable();
         return switch (constraint.getKindCase()) {
-            case REGIONS ->
-                new RowConstraint.Regions(
-                        table,
-                        constraint.getRegions().getRegionsList().stream()
-                                .map(RowConstraints::convertRegion)
-                                .toList());
+            case REGIONS -> new RowConstraint.Regions(table, Regions.decodeRegions(constraint.getRegions()));
             case IDS -> new RowConstraint.Ids(table, getKeys(constraint.getIds()));
             case RANGE ->
                 new RowConstraint.Range(
@@ -98,22 +89,6 @@ public final class RowConstraints {
             case STRING_VALUE -> IdKeys.getKey(id.getStringValue());
             case BOOLEAN_VALUE, DOUBLE_VALUE, ARRAY_VALUE, VALUE_NOT_SET ->
                 throw new IllegalArgumentException("an ID cannot be a " + id.getValueCase());
-        };
-    }
-
-    private static SkyRegion convertRegion(Region region) {
-        Region.CoordinateRange range = region.getRange();
-        return switch (region.getKindCase()) {
-            case CONE ->
-                new Cone(
-                        region.getCone().getRa(),
-                        region.getCone().getDec(),
-                        region.getCone().getRadius());
-            case POLYGON -> new SkyPolygon(Doubles.toArray(region.getPolygon().getCoordinatesList()));
-            case RANGE ->
-                new CoordinateRange(
-                        range.getMinimumRa(), range.getMaximumRa(), range.getMinimumDec(), range.getMaximumDec());
-            case KIND_NOT_SET -> throw new IllegalArgumentException("the region has no kind");
         };
     }
 }

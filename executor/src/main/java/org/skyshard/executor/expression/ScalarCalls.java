@@ -2,7 +2,9 @@ package org.skyshard.executor.expression;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.RowSample;
@@ -19,6 +21,7 @@ import org.skyshard.executor.kernel.numeric.GeometryKernels;
 import org.skyshard.executor.kernel.numeric.HealpixKernel;
 import org.skyshard.executor.kernel.numeric.ShiftKernels;
 import org.skyshard.executor.kernel.text.RegexKernel;
+import org.skyshard.executor.kernel.text.RegionKernels;
 import org.skyshard.executor.kernel.text.StringKernels;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.FunctionRegistry;
@@ -61,6 +64,7 @@ final class ScalarCalls {
             case NUMERIC -> Arithmetic.create(function, arguments);
             case TEXT -> graph.applyOperation(function, StringKernels.create(function, arguments.length), arguments);
             case GEOMETRY -> graph.applyOperation(function, GeometryKernels.create(function), arguments);
+            case REGION -> createRegionCall(function, arguments);
             case TIMESTAMP -> graph.applyOperation(function, TimestampKernels.create(function), arguments);
             case INTRINSIC -> throw new IllegalArgumentException("function " + function + " has no kernel");
         };
@@ -106,6 +110,17 @@ final class ScalarCalls {
 
     private static Number getNumber(Node literal) {
         return (Number) Objects.requireNonNull(((ConstantNode) literal).value);
+    }
+
+    private static Node createRegionCall(Function function, Node[] arguments) {
+        Map<Integer, String> constantTexts = new HashMap<>();
+        for (int index = 0; index < arguments.length; index++) {
+            if (arguments[index] instanceof ConstantNode constant && constant.value instanceof String text) {
+                constantTexts.put(index, text);
+            }
+        }
+        return arguments[0].graph.applyOperation(
+                function, RegionKernels.createOperation(function, constantTexts), arguments);
     }
 
     private static Node createHealpixIndex(Node[] arguments) {

@@ -32,7 +32,9 @@ final class ParquetAnnotations {
         return columns.stream()
                 .map(column -> {
                     ColumnSchema source = annotations.getOrDefault(column.name(), column);
-                    return source.withType(column.type());
+                    return source.geometryType() != null && column.type().isBytes()
+                            ? source
+                            : source.withGeometryType(null).withType(column.type());
                 })
                 .toList();
     }

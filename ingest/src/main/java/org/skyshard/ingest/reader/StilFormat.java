@@ -9,10 +9,13 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.schema.AngleUnit;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.column.RowCollector;
@@ -148,12 +151,24 @@ abstract sealed class StilFormat implements TableFormat permits FitsAsciiFormat,
             type = DataType.VARCHAR;
         }
         String name = getText(column.getName());
+        GeometryType geometryType = findGeometryType(column);
         return new ColumnSchema(
-                name.isEmpty() ? "col" + (index + 1) : name,
-                type,
-                getText(column.getUnitString()),
-                getText(column.getUCD()),
-                getText(column.getDescription()));
+                        name.isEmpty() ? "col" + (index + 1) : name,
+                        geometryType == null ? type : DataType.VARCHAR,
+                        getText(column.getUnitString()),
+                        getText(column.getUCD()),
+                        getText(column.getDescription()))
+                .withGeometryType(geometryType);
+    }
+
+    /** An {@code xtype} with a unit other than degrees, such as pixels, is no geometry on the sky. */
+    private static @Nullable GeometryType findGeometryType(ColumnInfo column) {
+        boolean canBeGeometry = (column.isArray() || column.getContentClass() == String.class)
+                && AngleUnit.parse(getText(column.getUnitString())) == AngleUnit.DEGREE;
+        return Stream.of(GeometryType.values())
+                .filter(type -> canBeGeometry && type.getXtype().equalsIgnoreCase(column.getXtype()))
+                .findFirst()
+                .orElse(null);
     }
 
     private static String getText(@Nullable String text) {

@@ -22,6 +22,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.ingest.reader.column.GeometryValues;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -57,7 +58,9 @@ public final class TableFiles {
                 }
                 batches.add(batch);
             });
-            return new Table(columns, batches);
+            List<ColumnSchema> resolvedColumns = new ArrayList<>(columns);
+            GeometryValues.resolveColumns(resolvedColumns, batches, file);
+            return new Table(resolvedColumns, batches);
         } catch (IOException | RuntimeException e) {
             throw describeFailure(file, e);
         }

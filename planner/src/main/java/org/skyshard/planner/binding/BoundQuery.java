@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
+import org.skyshard.planner.geometry.Geometry;
 import org.skyshard.planner.logical.Ordering;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;

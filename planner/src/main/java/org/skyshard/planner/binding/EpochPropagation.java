@@ -7,6 +7,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.Function;
+import org.skyshard.planner.geometry.Geometry;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;

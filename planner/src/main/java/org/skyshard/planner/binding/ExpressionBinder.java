@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.Coordinate;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
+import org.skyshard.planner.geometry.Geometry;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;

@@ -8,8 +8,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -18,16 +16,23 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.geometry.MocText;
+import org.skyshard.common.geometry.ShapeText;
+import org.skyshard.common.geometry.StcText;
 import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
+import org.skyshard.planner.geometry.FrameConversion;
+import org.skyshard.planner.geometry.Geometry;
+import org.skyshard.planner.geometry.GeometryColumns;
+import org.skyshard.planner.geometry.GeometryPredicates;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.ParameterTrace;
 import org.skyshard.planner.scalar.Scalar;
-import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
@@ -37,14 +42,11 @@ import org.skyshard.planner.typing.InvalidCallException;
 
 /** Binds ADQL's geometry constructors and the functions of geometries. */
 final class GeometryBinder {
-    private static final Set<String> CONSTRUCTORS =
-            Set.of("POINT", "CIRCLE", "BOX", "POLYGON", "CENTROID", "REGION", "EPOCH_PROP_POS", "IVO_EPOCH_PROP_POS");
+    private static final Set<String> CONSTRUCTORS = Set.of(
+            "POINT", "CIRCLE", "BOX", "POLYGON", "CENTROID", "REGION", "MOC", "EPOCH_PROP_POS", "IVO_EPOCH_PROP_POS");
     private static final Set<String> FUNCTIONS =
             Set.of("CONTAINS", "INTERSECTS", "DISTANCE", "AREA", "COORD1", "COORD2", "COORDSYS");
     private static final Set<String> CAST_TARGETS = Set.of("POINT", "CIRCLE", "POLYGON");
-
-    private static final Pattern REGION_PATTERN =
-            Pattern.compile("(?is)(POSITION|POINT|CIRCLE|BOX|POLYGON)\\s+((?:[a-z][\\w.]*\\s+){0,4})([-+.\\d].*)");
 
     private final ExpressionBinder expressions;
     private final PositionBinder positions;
@@ -96,8 +98,9 @@ final class GeometryBinder {
             expressions.getScope().pointSystems.put(call, first.system());
         }
         return switch (name) {
-            case "CONTAINS" -> Call.of(Function.CAST, ValueType.INTEGER, first.testWithin(second));
-            case "INTERSECTS" -> Call.of(Function.CAST, ValueType.INTEGER, first.testIntersects(second));
+            case "CONTAINS" -> Call.of(Function.CAST, ValueType.INTEGER, GeometryPredicates.testWithin(first, second));
+            case "INTERSECTS" ->
+                Call.of(Function.CAST, ValueType.INTEGER, GeometryPredicates.testIntersects(first, second));
             case "DISTANCE" -> {
                 expressions.getQueries().recordDistance();
                 yield requirePoint(name, first).computeDistance(requirePoint(name, second));
@@ -142,7 +145,7 @@ final class GeometryBinder {
         }
         if (node instanceof SqlIdentifier identifier) {
             Field field = expressions.findField(identifier);
-            return field == null ? expressions.mapAlias(identifier, this::findGeometry) : field.geometry();
+            return field == null ? expressions.mapAlias(identifier, this::findGeometry) : findColumnGeometry(field);
         }
         if (node.getKind() == SqlKind.CAST
                 && ((SqlCall) node).operand(1) instanceof SqlDataTypeSpec type
@@ -157,7 +160,8 @@ final class GeometryBinder {
             }
             Scalar text = Coercions.requireType(
                     "CAST to a geometry", expressions.bind(((SqlCall) node).operand(0)), ValueType.VARCHAR);
-            return parseRegion(Scalars.apply(Function.CONCAT, Constant.of(type.getTypeName() + " "), text));
+            return parseText(
+                    GeometryType.valueOf(type.getTypeName().toString().toUpperCase(Locale.ROOT)), text, operand);
         }
         if (node instanceof SqlCase conditional) {
             return findConditionalGeometry(conditional);
@@ -169,6 +173,24 @@ final class GeometryBinder {
         return CONSTRUCTORS.contains(name)
                 ? ExpressionBinder.reportAt(node, () -> construct(name, ((SqlCall) node).getOperandList()))
                 : null;
+    }
+
+    /** An enclosing circle has other columns of the row, which a grouping removes. */
+    private @Nullable Geometry findColumnGeometry(Field field) {
+        Geometry geometry = field.geometry();
+        Geometry circle = geometry == null ? null : geometry.enclosingCircle();
+        if (geometry == null || circle == null) {
+            return geometry;
+        }
+        for (Scope owner = expressions.getScope(); owner != null; owner = owner.parent) {
+            if (owner.clause != Clause.WHERE && owner.clause != Clause.JOIN && owner.fields.contains(field)) {
+                return geometry.withEnclosingCircle(null);
+            }
+        }
+        boolean isStoredPoint = geometry.shape() == GeometryType.POINT
+                && circle.shape() == GeometryType.POINT
+                && circle.system().equals(geometry.system());
+        return isStoredPoint ? circle : geometry;
     }
 
     /** Returns null unless every result is NULL or a geometry, all with the same shape and size. */
@@ -198,6 +220,10 @@ final class GeometryBinder {
                                 .equals(preferred.frame()))
                 ? preferred
                 : new CoordinateSystem(SkyFrame.ICRS, CoordinateSystem.Origin.MIXED);
+        if (first.isText() && system.origin() == CoordinateSystem.Origin.MIXED) {
+            return null;
+        }
+        ValueType componentType = first.isText() ? ValueType.VARCHAR : ValueType.DOUBLE;
         results.replaceAll(result -> result == null
                 ? null
                 : result.withSystem(result.system().resolveAgainst(preferred)).convertTo(system.frame()));
@@ -212,10 +238,10 @@ final class GeometryBinder {
                 Geometry result = results.get(branch);
                 arguments.add(
                         result == null
-                                ? Constant.createNull(ValueType.DOUBLE)
+                                ? Constant.createNull(componentType)
                                 : result.components().get(component));
             }
-            components.add(new Call(Function.CASE, ValueType.DOUBLE, arguments));
+            components.add(new Call(Function.CASE, componentType, arguments));
         }
         return new Geometry(first.shape(), system, components);
     }
@@ -230,8 +256,13 @@ final class GeometryBinder {
     private Geometry requireGeometry(String name, SqlNode node) {
         Geometry geometry = findGeometry(node);
         if (geometry == null) {
-            String type = Types.getName(expressions.bind(node).type());
-            throw SqlErrors.create(node, name + " needs a POINT, CIRCLE, BOX or POLYGON, not " + type);
+            ValueType type = expressions.bind(node).type();
+            throw SqlErrors.create(
+                    node,
+                    name + " needs a POINT, CIRCLE, BOX or POLYGON, not " + Types.getName(type)
+                            + (type == ValueType.VARCHAR
+                                    ? "; convert text with REGION(text) or CAST(text AS POINT)"
+                                    : ""));
         }
         return geometry;
     }
@@ -252,9 +283,15 @@ final class GeometryBinder {
         if (name.endsWith("EPOCH_PROP_POS")) {
             return EpochPropagation.bindPosition(name, expressions, operands);
         }
-        if (name.equals("REGION")) {
+        if (name.equals("REGION") || name.equals("MOC")) {
             Coercions.checkArgumentCount(name, operands.size(), 1, 1);
-            return parseRegion(expressions.bind(operands.getFirst()));
+            Geometry source = findGeometry(operands.getFirst());
+            return source != null && source.shape().name().equals(name)
+                    ? source
+                    : parseText(
+                            GeometryType.valueOf(name),
+                            Coercions.requireType(name, expressions.bind(operands.getFirst()), ValueType.VARCHAR),
+                            source);
         }
         CoordinateSystem declared = CoordinateSystem.DEFAULT;
         List<Scalar> numbers = new ArrayList<>();
@@ -339,14 +376,10 @@ final class GeometryBinder {
 
     private static void checkNumbers(String name, List<Scalar> numbers) {
         int count = numbers.size();
-        String expected = switch (name) {
-            case "POINT" -> count == 2 ? "" : "ra and dec";
-            case "CIRCLE" -> count == 3 ? "" : "a center and a radius";
-            case "BOX" -> count == 4 ? "" : "a center, a width and a height";
-            default -> count >= 6 && count % 2 == 0 ? "" : "three or more vertices";
-        };
-        if (!expected.isEmpty()) {
-            throw new InvalidCallException(name + " takes " + expected + ", not " + count + " number(s)");
+        try {
+            StcText.checkNumberCount(name, count);
+        } catch (IllegalArgumentException e) {
+            throw new InvalidCallException(String.valueOf(e.getMessage()));
         }
         for (int index = 1; index < (name.equals("POLYGON") ? count : 2); index += 2) {
             if (ParameterTrace.evaluateGuarded(
@@ -369,24 +402,40 @@ final class GeometryBinder {
             checkSingleFrame(name, system);
             return Geometry.createBox(system, numbers.get(0), numbers.get(1), numbers.get(2), numbers.get(3));
         }
-        return name.equals("POLYGON")
-                ? Geometry.createPolygon(system, numbers)
-                : new Geometry(GeometryType.valueOf(name), system, numbers);
+        return new Geometry(GeometryType.valueOf(name), system, numbers);
     }
 
-    /** Reads the STC-S text of one shape: its name, words that give the coordinate system, and its numbers. */
-    private static Geometry parseRegion(Scalar value) {
-        Matcher matcher = REGION_PATTERN.matcher(
-                Simplifier.simplify(value) instanceof Constant(var _, String text) ? text.strip() : "");
-        if (!matcher.matches()) {
-            throw new InvalidCallException(
-                    "the text of a geometry must be a constant with one POSITION, CIRCLE, BOX or POLYGON, such as 'CIRCLE ICRS 10 20 0.5'");
+    /** {@code source} is the geometry whose value {@code text} is, if any. A constant with one shape is bound as its constructor. */
+    private static Geometry parseText(GeometryType type, Scalar text, @Nullable Geometry source) {
+        CoordinateSystem unnamed = source == null ? CoordinateSystem.DEFAULT : source.system();
+        checkSingleFrame(type.name(), unnamed);
+        CoordinateSystem system = source == null ? GeometryColumns.ICRS : unnamed;
+        if (!(Simplifier.simplify(text) instanceof Constant(var _, String value))) {
+            return Geometry.fromText(
+                    type,
+                    system,
+                    Call.of(
+                            Function.NORMALIZE_GEOMETRY,
+                            ValueType.VARCHAR,
+                            text,
+                            Constant.of(type.name()),
+                            Constant.of(system.frame().toString())));
         }
-        List<Scalar> numbers = Arrays.stream(matcher.group(3).split("\\s+"))
-                .map(number -> Coercions.convertLiteral(Constant.of(number), ValueType.DOUBLE))
-                .toList();
-        String name = matcher.group(1).toUpperCase(Locale.ROOT).replace("POSITION", "POINT");
-        checkNumbers(name, numbers);
-        return createGeometry(name, CoordinateSystem.parse(matcher.group(2)), numbers);
+        try {
+            if (ShapeText.normalizeText(value, type, system.frame()) == null) {
+                throw new InvalidCallException("the text of a " + type + " has no numbers");
+            }
+        } catch (SkyshardException e) {
+            throw new InvalidCallException(String.valueOf(e.getMessage()));
+        }
+        List<StcText.Part> parts = MocText.isMoc(value) ? List.of() : StcText.parseParts(value);
+        if (parts.size() != 1) {
+            return Geometry.fromText(type, system, Constant.of(value));
+        }
+        StcText.Part part = parts.getFirst();
+        return createGeometry(
+                part.name(),
+                part.frame() == null ? unnamed : new CoordinateSystem(part.frame(), CoordinateSystem.Origin.DECLARED),
+                Arrays.stream(part.numbers()).<Scalar>mapToObj(Constant::of).toList());
     }
 }

@@ -11,6 +11,7 @@ import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.sky.FrameName;
 import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.Function;
+import org.skyshard.planner.geometry.Geometry;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
@@ -123,7 +124,9 @@ final class PositionBinder {
      */
     Geometry useStoredPosition(Geometry geometry) {
         Scope scope = expressions.getScope();
-        if (geometry.shape() == GeometryType.POLYGON || (scope.clause != Clause.WHERE && scope.clause != Clause.JOIN)) {
+        if (geometry.shape() == GeometryType.POLYGON
+                || geometry.isText()
+                || (scope.clause != Clause.WHERE && scope.clause != Clause.JOIN)) {
             return geometry;
         }
         List<Scalar> stored = expressions.getQueries().getTables().findStoredPosition(geometry);

@@ -13,6 +13,7 @@ import org.skyshard.plan.FunctionRegistry;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.function.PhotometryFunctions;
 import org.skyshard.planner.function.RegexFunctions;
+import org.skyshard.planner.geometry.FrameConversion;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;

@@ -1,7 +1,7 @@
 package org.skyshard.planner.binding;
 
-import static org.skyshard.planner.binding.Geometry.isAtMost;
 import static org.skyshard.planner.function.DomainChecks.restrictDomain;
+import static org.skyshard.planner.geometry.Geometry.isAtMost;
 import static org.skyshard.planner.scalar.Scalars.apply;
 import static org.skyshard.planner.scalar.Scalars.conjoin;
 import static org.skyshard.planner.scalar.Scalars.createPredicate;
@@ -12,6 +12,8 @@ import java.util.List;
 import org.skyshard.common.schema.GeometryType;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
+import org.skyshard.planner.geometry.Geometry;
+import org.skyshard.planner.geometry.GeometryPredicates;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
@@ -141,8 +143,9 @@ final class SciSqlGeometry {
                     "SCISQL_S2PTINCPOLY takes pairs of coordinates, not " + arguments.size() + " numbers");
         }
         Geometry point = new Geometry(GeometryType.POINT, CoordinateSystem.DEFAULT, arguments.subList(0, 2));
-        Geometry polygon = Geometry.createPolygon(CoordinateSystem.DEFAULT, arguments.subList(2, arguments.size()));
-        return createResult(arguments, point.testWithin(polygon), testPositions(arguments));
+        Geometry polygon =
+                new Geometry(GeometryType.POLYGON, CoordinateSystem.DEFAULT, arguments.subList(2, arguments.size()));
+        return createResult(arguments, GeometryPredicates.testWithin(point, polygon), testPositions(arguments));
     }
 
     private static Scalar createResult(List<Scalar> arguments, Scalar isInside, Scalar... domain) {

@@ -15,6 +15,7 @@ import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWindow;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.planner.geometry.Geometry;
 import org.skyshard.planner.logical.Ordering;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
@@ -102,6 +103,11 @@ final class SelectBinder {
         WindowBinder.addWindows(scope, builder, aggregated ? List.of() : inheritedOrder);
         builder.addFilter(qualify);
         boolean inheritsOrder = order.isEmpty() && !aggregated && !select.isDistinct();
+        if (aggregated || select.isDistinct()) {
+            outputs = outputs.stream()
+                    .map(SelectList.Output::removeEnclosingCircle)
+                    .toList();
+        }
         return buildOutput(
                 builder, outputs, select.isDistinct() ? select : null, inheritsOrder ? inheritedOrder : order, suffix);
     }

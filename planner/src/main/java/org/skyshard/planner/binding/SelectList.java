@@ -10,6 +10,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.planner.geometry.Geometry;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.syntax.SqlErrors;
@@ -28,7 +29,12 @@ final class SelectList {
             String name,
             Scalar value,
             @Nullable Geometry geometry,
-            @Nullable Field source) {}
+            @Nullable Field source) {
+        /** Equal geometries can have different enclosing circles, so a grouping cannot keep them. */
+        Output removeEnclosingCircle() {
+            return geometry == null ? this : new Output(name, value, geometry.withEnclosingCircle(null), source);
+        }
+    }
 
     private final ExpressionBinder expressions;
     private final List<Item> items = new ArrayList<>();

@@ -8,9 +8,12 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSetOperator;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.Coordinate;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
+import org.skyshard.planner.geometry.Geometry;
+import org.skyshard.planner.geometry.GeometryColumns;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
@@ -89,7 +92,12 @@ final class SetOperationBinder {
             }
         }
         for (int index = 0; index < fields.size(); index++) {
-            fields.set(index, annotateField(call.getKind(), fields.get(index), inputs, index));
+            Field field = annotateField(call.getKind(), fields.get(index), inputs, index);
+            List<@Nullable Geometry> geometries = new ArrayList<>();
+            getSourceFields(inputs, index).forEach(source -> geometries.add(source.geometry()));
+            fields.set(
+                    index,
+                    field.withColumn(field.column(), GeometryColumns.mergeGeometries(geometries, field.column())));
         }
         return fields;
     }

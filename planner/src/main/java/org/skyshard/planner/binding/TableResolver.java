@@ -23,6 +23,7 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.geometry.BoundsColumns;
 import org.skyshard.common.schema.AngleUnit;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
@@ -36,6 +37,8 @@ import org.skyshard.common.sky.FrameName;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.planner.api.PlanningContext;
+import org.skyshard.planner.geometry.Geometry;
+import org.skyshard.planner.geometry.GeometryColumns;
 import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
@@ -237,10 +240,26 @@ final class TableResolver {
                 annotated = schema.withCoordinate(
                         new Coordinate(FrameName.ICRS, axis, AngleUnit.DEGREE, Evidence.DECLARED));
             }
-            fields.add(new Field(qualifier, annotated, column, null, false, AngleFacts.NONE));
+            fields.add(new Field(
+                    qualifier,
+                    annotated,
+                    column,
+                    GeometryColumns.findGeometry(schema, column),
+                    false,
+                    AngleFacts.NONE));
         }
         addStoredPosition(table, fields);
-        return new BoundQuery(new Relation.Scan(table, indexes, batches), fields);
+        for (BoundsColumns bounds : BoundsColumns.findAll(table)) {
+            Field field = fields.get(bounds.geometry());
+            fields.set(
+                    bounds.geometry(),
+                    field.withColumn(
+                            field.column(),
+                            GeometryColumns.createStoredGeometry(table, bounds, List.copyOf(indexes.keySet()))));
+        }
+        return new BoundQuery(
+                new Relation.Scan(table, indexes, batches),
+                fields.subList(0, BoundsColumns.countVisibleColumns(table)));
     }
 
     private void addStoredPosition(TableSchema table, List<Field> fields) {

@@ -3,7 +3,9 @@ package org.skyshard.planner.logical;
 import com.google.common.collect.Lists;
 import java.util.IdentityHashMap;
 import java.util.List;
+import org.skyshard.common.geometry.ShapeReader;
 import org.skyshard.common.schema.ColumnStatistics;
+import org.skyshard.common.sky.Moc;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Call;
@@ -111,6 +113,11 @@ public final class Estimator {
             case IS_NULL -> estimateNullFraction(relation, call.getArgument(0));
             case NOT, NOT_EQUAL, IS_NOT_NULL -> 1;
             case POLYGON_CONTAINS -> POLYGON_SELECTIVITY;
+            case REGION_CONTAINS ->
+                call.getArgument(2) instanceof Constant(var _, String text)
+                                && ShapeReader.loadShape(text).parts().getFirst() instanceof Moc moc
+                        ? Math.min(1, SKY_SKEW * moc.getArea() / Moc.SKY_SQUARE_DEGREES)
+                        : DEFAULT_SELECTIVITY;
             case IN_SAMPLE -> Constant.getNumber(call.getArgument(2));
             default -> DEFAULT_SELECTIVITY;
         };

@@ -107,6 +107,10 @@ public record ValueRange(double minimum, double maximum) {
                 first.maximum < Double.MAX_VALUE ? enclose(-MAXIMUM_LOGARITHM, MAXIMUM_LOGARITHM) : UNBOUNDED;
             case MOD -> enclose(last.minimum, last.maximum, -last.minimum, -last.maximum);
             case FAIL_IF -> last;
+            case BOUNDING_RADIUS -> {
+                double maximum = BoundingRadii.findMaximum(relation, call.getArgument(0));
+                yield enclose(-maximum, maximum);
+            }
             case SQRT -> enclose(0, Math.sqrt(first.maximum));
             case POWER ->
                 last.equals(enclose(2))

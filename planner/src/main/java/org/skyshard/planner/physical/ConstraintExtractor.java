@@ -17,13 +17,11 @@ import org.skyshard.plan.Function;
 import org.skyshard.plan.IdList;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.Region;
-import org.skyshard.plan.RegionUnion;
 import org.skyshard.plan.ScanConstraint;
 import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.JoinCondition;
 import org.skyshard.planner.logical.KnownRows;
 import org.skyshard.planner.logical.Relation;
-import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Comparisons;
 import org.skyshard.planner.scalar.Constant;
@@ -38,11 +36,15 @@ import org.skyshard.planner.scalar.Types;
  * conditions that reject NULL are used, so a row that an outer or anti join invents never causes pruning.
  */
 final class ConstraintExtractor {
+    /** As many as an IN list can have. */
+    private static final int MAXIMUM_JOINED_CELLS = 100_000;
 
     private final Distribution.Chunked chunked;
+    private final RegionConstraints regions;
 
     ConstraintExtractor(Distribution.Chunked chunked) {
         this.chunked = chunked;
+        regions = new RegionConstraints(chunked);
     }
 
     List<ScanConstraint> extract(Scalar condition) {
@@ -62,9 +64,11 @@ final class ConstraintExtractor {
                 addSample(call, constraints);
             }
         }
+        regions.addCells(Scalars.getConjuncts(condition), constraints);
         ranges.forEach((source, range) -> {
             if (source.isRa() || source.isDec()) {
-                constraints.add(createRegions(source, List.of(createCoordinateRange(source, ranges))));
+                constraints.add(
+                        RegionConstraints.createConstraint(source, List.of(createCoordinateRange(source, ranges))));
             } else if (!source.isParentId() || constraints.stream().noneMatch(ScanConstraint::hasIds)) {
                 constraints.add(createConstraint(source).setRange(range).build());
             }
@@ -85,14 +89,16 @@ final class ConstraintExtractor {
                 KnownRows.find(join.right(), List.of(key.right()), maximumRows)
                         .ifPresent(rows -> constraints.add(createIds(
                                 source, rows.stream().map(List::getFirst).toList())));
+            } else if (!inputs.matchesNulls(key)) {
+                regions.addJoinedCells(key, join.right(), MAXIMUM_JOINED_CELLS, constraints);
             }
         }
         DistanceCondition distance = inputs.condition().distance();
-        Distribution.StoredColumn position = distance == null ? null : findSlicePosition(distance.first());
+        Distribution.StoredColumn position = distance == null ? null : regions.findSlicePosition(distance.first());
         if (distance != null && position != null) {
             double radius = inputs.condition().getMaximumRadius(join);
             for (List<Region> cones : findEnclosingCones(inputs.right(), distance.second())) {
-                constraints.add(createRegions(
+                constraints.add(RegionConstraints.createConstraint(
                         position,
                         cones.stream().map(cone -> widenCone(cone, radius)).toList()));
             }
@@ -102,10 +108,10 @@ final class ConstraintExtractor {
                             maximumRows)
                     .map(rows -> rows.stream()
                             .filter(row -> !row.get(0).isNull() && !row.get(1).isNull())
-                            .map(row -> createCone(row.get(0), row.get(1), radius))
+                            .map(row -> RegionConstraints.createCone(row.get(0), row.get(1), radius))
                             .toList())
                     .filter(cones -> cones.stream().allMatch(Optional::isPresent))
-                    .ifPresent(cones -> constraints.add(createRegions(
+                    .ifPresent(cones -> constraints.add(RegionConstraints.createConstraint(
                             position, cones.stream().map(Optional::orElseThrow).toList())));
         }
         if (!constraints.isEmpty()) {
@@ -140,28 +146,10 @@ final class ConstraintExtractor {
     }
 
     private void addRegionOrIds(Call call, List<ScanConstraint> constraints) {
-        DistanceCondition distance =
-                call.function() == Function.OR ? null : DistanceCondition.match(Relations.SINGLE_ROW, call);
-        if (distance != null) {
-            for (DistanceCondition oriented : List.of(distance, distance.reverse())) {
-                Distribution.StoredColumn position = findSlicePosition(oriented.first());
-                if (position != null) {
-                    createCone(oriented.second().ra(), oriented.second().dec(), Constant.getNumber(oriented.radius()))
-                            .ifPresent(cone -> constraints.add(createRegions(position, List.of(cone))));
-                }
-            }
-        } else if (call.function() == Function.POLYGON_CONTAINS) {
-            Distribution.StoredColumn position =
-                    findSlicePosition(new DistanceCondition.Position(call.getArgument(0), call.getArgument(1)));
-            List<Double> coordinates =
-                    call.arguments().stream().skip(2).map(Constant::getNumber).toList();
-            if (position != null && coordinates.stream().allMatch(Double::isFinite)) {
-                Region polygon = Region.newBuilder()
-                        .setPolygon(Region.Polygon.newBuilder().addAllCoordinates(coordinates))
-                        .build();
-                constraints.add(createRegions(position, List.of(polygon)));
-            }
-        } else if (call.function() == Function.OR) {
+        if (regions.addRegions(call, constraints)) {
+            return;
+        }
+        if (call.function() == Function.OR) {
             addUnions(call.arguments(), constraints);
         } else if (isEqualityWithConstants(call) && hasIndex(call.getArgument(0))) {
             constraints.add(createIds(
@@ -200,7 +188,7 @@ final class ConstraintExtractor {
                 return match.isEmpty();
             });
         }
-        unions.forEach(union -> constraints.add(union.build()));
+        unions.forEach(union -> constraints.add(RegionConstraints.mergeCells(union.build())));
     }
 
     /** Bounds are closed, because converting to DOUBLE can make a strictly smaller value equal. */
@@ -267,28 +255,6 @@ final class ConstraintExtractor {
     private static boolean isEqualityWithConstants(Call call) {
         return (call.function() == Function.EQUAL || call.function() == Function.IN)
                 && call.getArgument(1) instanceof Constant;
-    }
-
-    private Distribution.@Nullable StoredColumn findSlicePosition(DistanceCondition.Position position) {
-        Distribution.StoredColumn source = chunked.findPosition(position);
-        return source != null && source.inSlice() ? source : null;
-    }
-
-    /** Returns nothing unless the center is a valid constant position and the radius is a number. */
-    private static Optional<Region> createCone(Scalar ra, Scalar dec, double radius) {
-        Region.Cone.Builder cone = Region.Cone.newBuilder()
-                .setRa(Constant.getNumber(ra))
-                .setDec(Constant.getNumber(dec))
-                .setRadius(Math.clamp(radius, 0, 180));
-        return Double.isFinite(cone.getRa()) && Math.abs(cone.getDec()) <= 90 && !Double.isNaN(radius)
-                ? Optional.of(Region.newBuilder().setCone(cone).build())
-                : Optional.empty();
-    }
-
-    private static ScanConstraint createRegions(Distribution.StoredColumn source, List<Region> regions) {
-        return createConstraint(source)
-                .setRegions(RegionUnion.newBuilder().addAllRegions(regions))
-                .build();
     }
 
     private static ScanConstraint createIds(Distribution.StoredColumn source, List<Constant> ids) {

@@ -1,9 +1,8 @@
 package org.skyshard.planner.typing;
 
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.skyshard.common.geometry.StcText;
 import org.skyshard.common.schema.AngleUnit;
 import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.Coordinate.Axis;
@@ -14,10 +13,6 @@ import org.skyshard.common.sky.SkyFrame;
 /** The frame of a geometry's coordinates, and how it is known. */
 public record CoordinateSystem(SkyFrame frame, Origin origin) {
     public static final CoordinateSystem DEFAULT = new CoordinateSystem(SkyFrame.ICRS, Origin.DEFAULT);
-
-    /** The STC-S words that do not change a direction: reference positions and the flavor. */
-    private static final Pattern NEUTRAL_WORD =
-            Pattern.compile("(GEO|BARY|HELIO|TOPO)CENTER|LSR[KD]?|RELOCATABLE|UNKNOWNREFPOS|SPHER(ICAL)?2");
 
     private static final String DECLARATION_HINT =
             "declare the system, as in POINT('ICRS', x, y) or POINT('GALACTIC', x, y)";
@@ -38,21 +33,12 @@ public record CoordinateSystem(SkyFrame frame, Origin origin) {
 
     /** Reads an STC-S coordinate system: a frame, then optionally an equinox, a reference position and a flavor. */
     public static CoordinateSystem parse(String text) {
-        List<String> words = Stream.of(text.strip().toUpperCase(Locale.ROOT).split("\\s+"))
-                .filter(NEUTRAL_WORD.asMatchPredicate().negate())
-                .toList();
-        String name = String.join(" ", words);
-        if (name.matches("|UNKNOWN(FRAME)?( J2000(\\.0*)?)?")) {
-            return DEFAULT;
+        try {
+            SkyFrame frame = StcText.parseFrame(text);
+            return frame == null ? DEFAULT : new CoordinateSystem(frame, Origin.DECLARED);
+        } catch (IllegalArgumentException e) {
+            throw new InvalidCallException(String.valueOf(e.getMessage()));
         }
-        SkyFrame frame = SkyFrame.findFrame(FrameName.parse(name));
-        if (frame == null
-                || words.size() > (frame.getName().epoch() == 0 ? 2 : 3)
-                || (frame.getName().equinox() == 0 && !name.matches("\\S+( J2000(\\.0*)?)?"))) {
-            throw new InvalidCallException("unsupported coordinate system '" + text.strip() + "'; use "
-                    + SkyFrame.SYSTEM_NAMES + ", with spherical coordinates");
-        }
-        return new CoordinateSystem(frame, Origin.DECLARED);
     }
 
     /**

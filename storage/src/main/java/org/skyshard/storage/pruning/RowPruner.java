@@ -1,6 +1,5 @@
 package org.skyshard.storage.pruning;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -8,7 +7,6 @@ import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.RowSample;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
-import org.skyshard.common.sky.CoordinateRange;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.sky.SkyPosition;
 import org.skyshard.common.sky.SkyRegion;
@@ -16,6 +14,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.parquet.ParquetTable;
 import org.skyshard.storage.parquet.directory.PageDirectory;
+import org.skyshard.storage.parquet.directory.PageRegions;
 import org.skyshard.storage.proto.ChunkTableEntry;
 import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.Coordinates;
@@ -148,17 +147,18 @@ public final class RowPruner {
                         each.relateCircle(center.ra(), center.dec(), cellRadius) == SkyRegion.Relation.CONTAINED)) {
             rows.set(0, parentRowCount);
         } else if (parentRowCount > 0) {
-            collectBoundedRows(nearby.stream().map(SkyRegion::getBounds).toList(), rows);
+            collectPageRows(nearby, rows);
         }
     }
 
-    private void collectBoundedRows(List<CoordinateRange> bounds, BitSet rows) {
+    private void collectPageRows(List<SkyRegion> regions, BitSet rows) {
         ParquetTable table = chunkRead.getParquetTable(parent.name());
         PageDirectory pages = table.getDirectory();
+        PageRegions pageRegions = new PageRegions(pages, parent.raColumn(), parent.decColumn(), regions);
         ColumnReader raReader = table.openColumn(parent.raColumn());
         ColumnReader decReader = table.openColumn(parent.decColumn());
         for (int page = 0; page < pages.getPageCount(); page++) {
-            List<CoordinateRange> candidates = selectBounds(bounds, pages, page);
+            List<PageRegions.Candidate> candidates = pageRegions.findCandidates(page);
             int firstRow = pages.getFirstRow(page);
             int rowCount = pages.getFirstRow(page + 1) - firstRow;
             if (candidates.size() > (readsPositions ? MAX_TESTED_REGION_COUNT : 0)) {
@@ -166,28 +166,14 @@ public final class RowPruner {
             } else if (!candidates.isEmpty()) {
                 double[] ra = Coordinates.toDoubles(raReader.read(firstRow, rowCount), rowCount);
                 double[] dec = Coordinates.toDoubles(decReader.read(firstRow, rowCount), rowCount);
-                for (CoordinateRange range : candidates) {
+                for (PageRegions.Candidate candidate : candidates) {
                     for (int row = 0; row < rowCount; row++) {
-                        if (range.mayContain(ra[row], dec[row])) {
+                        if (candidate.mayContain(ra[row], dec[row])) {
                             rows.set(firstRow + row);
                         }
                     }
                 }
             }
         }
-    }
-
-    private List<CoordinateRange> selectBounds(List<CoordinateRange> bounds, PageDirectory pages, int page) {
-        double minimumRa = pages.getMinimum(parent.raColumn(), page);
-        double maximumRa = pages.getMaximum(parent.raColumn(), page);
-        double minimumDec = pages.getMinimum(parent.decColumn(), page);
-        double maximumDec = pages.getMaximum(parent.decColumn(), page);
-        List<CoordinateRange> selected = new ArrayList<>();
-        for (CoordinateRange range : bounds) {
-            if (range.mayOverlap(minimumRa, maximumRa, minimumDec, maximumDec)) {
-                selected.add(range);
-            }
-        }
-        return selected;
     }
 }

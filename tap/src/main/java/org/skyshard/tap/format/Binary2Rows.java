@@ -87,7 +87,7 @@ final class Binary2Rows {
         Arrays.fill(positions, 0);
         for (int column = 0; column < vectors.length; column++) {
             GeometryType geometryType = columns.get(column).geometryType();
-            if (geometryType != null) {
+            if (geometryType != null && geometryType.isNumeric()) {
                 encodedValues[column] = new byte[rowCount][];
                 for (int index = 0; index < rowCount; index++) {
                     byte[] value =

@@ -19,6 +19,7 @@ final class GeometryArrays {
             case POLYGON ->
                 ByteBuffer.allocate(Integer.BYTES + numbers.length * Double.BYTES)
                         .putInt(numbers.length);
+            case REGION, MOC -> throw new IllegalArgumentException("the type " + type + " is no array");
         };
         for (String number : numbers) {
             value.putDouble(Double.parseDouble(number.replace("inf", "Infinity")));

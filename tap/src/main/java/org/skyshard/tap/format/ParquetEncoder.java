@@ -26,7 +26,8 @@ final class ParquetEncoder implements ResultEncoder {
         ImmutableMap.Builder<String, String> metadata = ImmutableMap.<String, String>builder()
                 .put("skyshard.release", result.getRelease())
                 .put("skyshard.query_status", result.isOverflow() ? "OVERFLOW" : "OK");
-        if (result.getColumns().stream().anyMatch(ResultFrames::differsFromIcrsDegrees)) {
+        if (result.getColumns().stream()
+                .anyMatch(column -> column.geometryType() != null || ResultFrames.differsFromIcrsDegrees(column))) {
             metadata.put("IVOA.VOTable-Parquet.version", "1.0")
                     .put("IVOA.VOTable-Parquet.content", VoTableDocument.formatMetadata(result.getColumns()));
         }

@@ -49,9 +49,7 @@ public final class VoTableDocument {
         xml.openElement("TABLE", "name", "result", "nrows", rowCount);
         for (int index = 0; index < columns.size(); index++) {
             ColumnSchema column = columns.get(index);
-            VoTableType type = column.geometryType() != null
-                    ? VoTableType.fromGeometryType(column.geometryType())
-                    : VoTableType.fromDataType(outputColumns.getFieldType(index));
+            VoTableType type = VoTableType.fromColumn(column, outputColumns.getFieldType(index));
             xml.openElement(
                             "FIELD",
                             "name",
@@ -63,7 +61,10 @@ public final class VoTableDocument {
                             "xtype",
                             nullToEmpty(type.xtype()),
                             "unit",
-                            column.geometryType() != null ? "deg" : column.unit(),
+                            column.geometryType() != null
+                                            && column.geometryType().isNumeric()
+                                    ? "deg"
+                                    : column.unit(),
                             "ucd",
                             column.ucd(),
                             "ref",

@@ -76,6 +76,8 @@ public record CapabilitiesDocument(List<String> securityMethods, long maxUploadB
                         "CIRCLE",
                         "BOX",
                         "POLYGON",
+                        "REGION",
+                        "CENTROID",
                         "CONTAINS",
                         "INTERSECTS",
                         "DISTANCE",

@@ -57,7 +57,8 @@ record TablesDocument(boolean tapPlusFlags) {
     }
 
     private void addColumn(XmlText xml, PublishedSchema.Column column) {
-        VoTableType type = VoTableType.fromDataType(column.source().type());
+        VoTableType type =
+                VoTableType.fromColumn(column.source(), column.source().type());
         xml.openElement(
                         "column",
                         "std",

@@ -14,6 +14,7 @@ import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.Coordinate.Axis;
 import org.skyshard.common.schema.Coordinate.Evidence;
 import org.skyshard.common.schema.CoordinateNames;
+import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.sky.FrameName;
 
 /**
@@ -55,8 +56,10 @@ record FrameDeclarations(
         for (int index : indexes) {
             Coordinate coordinate = CoordinateNames.resolveCoordinate(columns.get(index), columns);
             hasCoordinate |= coordinate.axis() != Axis.UNKNOWN;
-            if (coordinate.axis() != Axis.UNKNOWN
-                    && Coordinate.getFrameUcd(coordinate.frame()).equals(frameUcd)) {
+            GeometryType geometryType = columns.get(index).geometryType();
+            if ((geometryType != null && geometryType.isNumeric())
+                    || (coordinate.axis() != Axis.UNKNOWN
+                            && Coordinate.getFrameUcd(coordinate.frame()).equals(frameUcd))) {
                 columns.set(index, columns.get(index).withCoordinate(coordinate.withFrame(frame, Evidence.DECLARED)));
             }
         }

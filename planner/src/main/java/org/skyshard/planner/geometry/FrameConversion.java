@@ -1,4 +1,4 @@
-package org.skyshard.planner.binding;
+package org.skyshard.planner.geometry;
 
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,11 +13,11 @@ import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 
 /** Builds the expressions that convert a position, which is a longitude and a latitude, between frames. */
-final class FrameConversion {
+public final class FrameConversion {
     private FrameConversion() {}
 
     /** A position that is itself a conversion is converted from its source, so a round trip leaves stored columns. */
-    static List<Scalar> convertPosition(List<Scalar> position, SkyFrame source, SkyFrame target) {
+    public static List<Scalar> convertPosition(List<Scalar> position, SkyFrame source, SkyFrame target) {
         if (source.equals(target)) {
             return position;
         }
@@ -33,7 +33,7 @@ final class FrameConversion {
     }
 
     /** Returns the target frame if the position is the result of one conversion, and otherwise null. */
-    static @Nullable SkyFrame findTargetFrame(List<Scalar> position) {
+    public static @Nullable SkyFrame findTargetFrame(List<Scalar> position) {
         Call longitude = Scalars.matchCall(position.get(0), Function.FRAME_LONGITUDE);
         Call latitude = Scalars.matchCall(position.get(1), Function.FRAME_LATITUDE);
         return longitude != null && latitude != null && longitude.arguments().equals(latitude.arguments())
@@ -45,7 +45,10 @@ final class FrameConversion {
      * Returns the frame in which two geometries need the fewest conversions for each row. Rotations preserve distances
      * and great circles, so every frame gives the same answer; only unconverted columns allow pruning.
      */
-    static SkyFrame chooseCommonFrame(Geometry first, Geometry second) {
+    public static SkyFrame chooseCommonFrame(Geometry first, Geometry second) {
+        if (requiresIcrs(first) || requiresIcrs(second)) {
+            return SkyFrame.ICRS;
+        }
         SkyFrame firstFrame = first.system().frame();
         SkyFrame secondFrame = second.system().frame();
         return Collections.min(
@@ -58,6 +61,13 @@ final class FrameConversion {
                         frame -> countRowConversions(first, frame) + countRowConversions(second, frame)));
     }
 
+    private static boolean requiresIcrs(Geometry geometry) {
+        Geometry circle = geometry.enclosingCircle();
+        return geometry.isText()
+                || (circle != null
+                        && !circle.system().frame().equals(geometry.system().frame()));
+    }
+
     private static int countRowConversions(Geometry geometry, SkyFrame target) {
         List<Scalar> position =
                 convertPosition(geometry.getCenter(), geometry.system().frame(), target);
@@ -67,7 +77,7 @@ final class FrameConversion {
                 : 1;
     }
 
-    static SkyFrame getFrame(Call conversion, int argumentIndex) {
+    public static SkyFrame getFrame(Call conversion, int argumentIndex) {
         return SkyFrame.valueOf(String.valueOf(((Constant) conversion.getArgument(argumentIndex)).value()));
     }
 }

@@ -1,10 +1,11 @@
-package org.skyshard.planner.binding;
+package org.skyshard.planner.geometry;
 
 import static org.skyshard.planner.scalar.Scalars.apply;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.sky.SkyFrame;
@@ -20,28 +21,28 @@ import org.skyshard.planner.typing.DaliRanges;
 import org.skyshard.planner.typing.PolygonCentroid;
 
 /**
- * An ADQL geometry as DOUBLE expressions in degrees. Plans have no geometry type: each function of geometries becomes
+ * An ADQL geometry as expressions. Plans have no geometry type: each function of geometries becomes
  * an expression over the components.
  *
- * @param components longitude and latitude; for a circle, then the radius; for a polygon, repeated for each vertex
- * @param enclosingCircle a circle around a polygon that varies by row, which lets a join on it use a neighbor search
+ * @param components longitude and latitude in degrees; for a circle, then the radius; for a polygon, repeated for each vertex. If
+ *     their number is unknown, the only component is the VARCHAR value.
+ * @param enclosingCircle a circle around the geometry that is better than the one that {@link GeometryPredicates} derives from the components
  */
 public record Geometry(
         GeometryType shape,
         CoordinateSystem system,
         List<Scalar> components,
         @Nullable Geometry enclosingCircle) {
-    private static final int MAXIMUM_ENCLOSED_VERTICES = 16;
     private static final Constant ZERO = Constant.of(0.0);
     private static final Constant HALF_TURN = Constant.of(180.0);
     private static final Constant FULL_TURN = Constant.of(360.0);
 
-    Geometry(GeometryType shape, CoordinateSystem system, List<Scalar> components) {
+    public Geometry(GeometryType shape, CoordinateSystem system, List<Scalar> components) {
         this(shape, system, components, null);
     }
 
     /** Returns the polygon whose great-circle sides cross the box's arms at right angles at their ends. */
-    static Geometry createBox(CoordinateSystem system, Scalar ra, Scalar dec, Scalar width, Scalar height) {
+    public static Geometry createBox(CoordinateSystem system, Scalar ra, Scalar dec, Scalar width, Scalar height) {
         List<Scalar> vertices = new ArrayList<>();
         for (double[] corner : new double[][] {{-0.5, -0.5}, {-0.5, 0.5}, {0.5, 0.5}, {0.5, -0.5}}) {
             Scalar east = apply(
@@ -64,7 +65,7 @@ public record Geometry(
     }
 
     /** Returns the direction of the vector that has the given components in the local basis at {@code ra} and {@code dec}. */
-    static List<Scalar> computePosition(Scalar ra, Scalar dec, Scalar radial, Scalar east, Scalar north) {
+    public static List<Scalar> computePosition(Scalar ra, Scalar dec, Scalar radial, Scalar east, Scalar north) {
         Scalar sine = apply(Function.SIN, apply(Function.RADIANS, dec));
         Scalar cosine = apply(Function.COS, apply(Function.RADIANS, dec));
         // The x axis is on the equator at ra, and the y axis points east.
@@ -80,41 +81,46 @@ public record Geometry(
                 apply(Function.DEGREES, apply(Function.ATAN2, z, projected)));
     }
 
-    static Geometry createPolygon(CoordinateSystem system, List<Scalar> vertices) {
-        if (vertices.size() > 2 * MAXIMUM_ENCLOSED_VERTICES
-                || vertices.stream().allMatch(value -> Scalars.getColumns(value).isEmpty())) {
-            return new Geometry(GeometryType.POLYGON, system, vertices);
-        }
-        // Every vertex is within half of the perimeter of the first. A circle smaller than a hemisphere is convex, so
-        // it also holds the interior.
-        Scalar perimeter = Constant.of(1e-9);
-        for (int index = 0; index < vertices.size(); index += 2) {
-            int next = (index + 2) % vertices.size();
-            perimeter = apply(
-                    Function.ADD,
-                    perimeter,
-                    new Call(
-                            Function.DISTANCE,
-                            ValueType.DOUBLE,
-                            Relations.concatenate(
-                                    vertices.subList(index, index + 2), vertices.subList(next, next + 2))));
-        }
-        Scalar radius = Scalars.createCase(
-                isAtMost(Constant.of(170.0), perimeter),
-                HALF_TURN,
-                apply(Function.MULTIPLY, perimeter, Constant.of(0.501)));
+    /** Returns the geometry whose value is {@code text}, which has been validated as a {@code shape}. */
+    public static Geometry fromText(GeometryType shape, CoordinateSystem system, Scalar text) {
+        List<Scalar> circle = Stream.of(Function.BOUNDING_RA, Function.BOUNDING_DEC, Function.BOUNDING_RADIUS)
+                .<Scalar>map(function -> Call.of(function, ValueType.DOUBLE, text))
+                .toList();
         return new Geometry(
-                GeometryType.POLYGON,
+                shape,
                 system,
-                vertices,
-                new Geometry(GeometryType.CIRCLE, system, List.of(vertices.get(0), vertices.get(1), radius)));
+                switch (shape) {
+                    case POINT -> circle.subList(0, 2);
+                    case CIRCLE -> circle;
+                    case POLYGON, REGION, MOC -> List.of(text);
+                });
     }
 
-    boolean hasLayoutOf(Geometry other) {
+    /** Returns true if the only component is the text. */
+    public boolean isText() {
+        return components.size() == 1;
+    }
+
+    boolean isConstant() {
+        return components.stream().allMatch(value -> Scalars.getColumns(value).isEmpty());
+    }
+
+    public Geometry withEnclosingCircle(@Nullable Geometry circle) {
+        return new Geometry(shape, system, components, circle);
+    }
+
+    public boolean hasLayoutOf(Geometry other) {
         return shape == other.shape && components.size() == other.components.size();
     }
 
-    Geometry computeCentroid() {
+    public Geometry computeCentroid() {
+        if (isText()) {
+            return new Geometry(
+                            GeometryType.POINT,
+                            new CoordinateSystem(SkyFrame.ICRS, system.origin()),
+                            List.of(applyToText(Function.CENTROID_RA), applyToText(Function.CENTROID_DEC)))
+                    .convertTo(system.frame());
+        }
         return new Geometry(
                 GeometryType.POINT,
                 system,
@@ -122,13 +128,18 @@ public record Geometry(
     }
 
     /** Returns the same coordinates, interpreted in {@code newSystem}. */
-    Geometry withSystem(CoordinateSystem newSystem) {
+    public Geometry withSystem(CoordinateSystem newSystem) {
         return new Geometry(
-                shape, newSystem, components, enclosingCircle == null ? null : enclosingCircle.withSystem(newSystem));
+                shape,
+                newSystem,
+                components,
+                enclosingCircle == null || newSystem.frame().equals(system.frame())
+                        ? enclosingCircle
+                        : enclosingCircle.withSystem(newSystem));
     }
 
-    /** Returns the same region of the sky, with coordinates in {@code target}. */
-    Geometry convertTo(SkyFrame target) {
+    /** Returns the same region of the sky, with coordinates in {@code target}. Text converts only to ICRS, and is then valid only as a function's argument. */
+    public Geometry convertTo(SkyFrame target) {
         List<Scalar> converted = new ArrayList<>();
         for (int index = 0; index + 1 < components.size(); index += 2) {
             converted.addAll(
@@ -136,6 +147,11 @@ public record Geometry(
         }
         if (shape == GeometryType.CIRCLE) {
             converted.add(getRadius());
+        } else if (isText()) {
+            converted.add(
+                    system.frame().equals(target)
+                            ? formatText()
+                            : apply(Function.CONCAT, Constant.of(system.frame() + " "), formatText()));
         }
         return new Geometry(
                 shape,
@@ -144,16 +160,23 @@ public record Geometry(
                 enclosingCircle == null ? null : enclosingCircle.convertTo(target));
     }
 
-    Geometry mapComponents(UnaryOperator<Scalar> transform) {
-        return new Geometry(shape, system, components.stream().map(transform).toList());
+    public Geometry mapComponents(UnaryOperator<Scalar> transform) {
+        return new Geometry(
+                shape,
+                system,
+                components.stream().map(transform).toList(),
+                enclosingCircle == null ? null : enclosingCircle.mapComponents(transform));
     }
 
-    /** Returns the DALI text form: the components, separated by spaces. */
-    Scalar formatText() {
-        return formatText(DaliRanges.normalizeComponents(components));
+    /** Returns the VARCHAR value: the components, separated by spaces. */
+    public Scalar formatText() {
+        return isText() ? components.getFirst() : formatText(DaliRanges.normalizeComponents(components));
     }
 
-    Scalar computeArea() {
+    public Scalar computeArea() {
+        if (isText()) {
+            return applyToText(Function.REGION_AREA);
+        }
         if (shape == GeometryType.POLYGON) {
             return new Call(Function.POLYGON_AREA, ValueType.DOUBLE, components);
         }
@@ -167,83 +190,23 @@ public record Geometry(
     }
 
     /** Returns the distance between the centers of two points or circles. */
-    Scalar computeDistance(Geometry other) {
+    public Scalar computeDistance(Geometry other) {
         return new Call(Function.DISTANCE, ValueType.DOUBLE, Relations.concatenate(getCenter(), other.getCenter()));
     }
 
-    Scalar testWithin(Geometry outer) {
-        if (shape == GeometryType.POINT) {
-            return testIntersects(outer);
-        }
-        if (shape == GeometryType.CIRCLE && outer.shape == GeometryType.POLYGON) {
-            return Scalars.conjoin(
-                    outer.testContainsPosition(getCenter()),
-                    isAtMost(getRadius(), outer.computeEdgeDistance(getCenter())));
-        }
-        if (shape == GeometryType.CIRCLE) {
-            Scalar reach = apply(Function.ADD, computeDistance(outer), getRadius());
-            return Scalars.disjoin(isAtMost(reach, outer.getRadius()), isAtMost(HALF_TURN, outer.getRadius()));
-        }
-        if (outer.shape == GeometryType.POLYGON) {
-            return testPolygons(Function.POLYGON_WITHIN_POLYGON, outer);
-        }
-        // A polygon is within a circle if it avoids the circle's complement, which is a circle around the antipode.
-        List<Scalar> antipode = List.of(
-                apply(Function.ADD, outer.components.get(0), HALF_TURN),
-                apply(Function.NEGATE, outer.components.get(1)));
-        return Scalars.conjoin(
-                Scalars.disjoin(isAtMost(HALF_TURN, outer.getRadius()), Scalars.negate(testContainsPosition(antipode))),
-                isAtMost(apply(Function.SUBTRACT, HALF_TURN, outer.getRadius()), computeEdgeDistance(antipode)));
-    }
-
-    Scalar testIntersects(Geometry other) {
-        if (shape.compareTo(other.shape) > 0) {
-            return other.testIntersects(this);
-        }
-        if (other.shape != GeometryType.POLYGON) {
-            return isAtMost(
-                    computeDistance(other),
-                    shape == GeometryType.POINT
-                            ? other.getRadius()
-                            : apply(Function.ADD, getRadius(), other.getRadius()));
-        }
-        return switch (shape) {
-            case POINT ->
-                other.enclosingCircle == null
-                        ? other.testContainsPosition(getCenter())
-                        : Scalars.conjoin(
-                                testIntersects(other.enclosingCircle), other.testContainsPosition(getCenter()));
-            case CIRCLE ->
-                Scalars.disjoin(
-                        other.testContainsPosition(getCenter()),
-                        isAtMost(other.computeEdgeDistance(getCenter()), getRadius()));
-            case POLYGON -> testPolygons(Function.POLYGONS_INTERSECT, other);
-        };
-    }
-
-    List<Scalar> getCenter() {
+    public List<Scalar> getCenter() {
         return components.subList(0, 2);
     }
 
-    private Scalar getRadius() {
+    private Scalar applyToText(Function function) {
+        return Call.of(function, ValueType.DOUBLE, convertTo(SkyFrame.ICRS).formatText());
+    }
+
+    Scalar getRadius() {
         return shape == GeometryType.CIRCLE ? components.get(2) : ZERO;
     }
 
-    private Scalar testContainsPosition(List<Scalar> position) {
-        return new Call(Function.POLYGON_CONTAINS, ValueType.BOOLEAN, Relations.concatenate(position, components));
-    }
-
-    private Scalar computeEdgeDistance(List<Scalar> position) {
-        return new Call(Function.POLYGON_EDGE_DISTANCE, ValueType.DOUBLE, Relations.concatenate(position, components));
-    }
-
-    private Scalar testPolygons(Function function, Geometry other) {
-        List<Scalar> arguments = Relations.concatenate(components, other.components);
-        arguments.addFirst(Constant.of(components.size() / 2L));
-        return new Call(function, ValueType.BOOLEAN, arguments);
-    }
-
-    static Scalar isAtMost(Scalar value, Scalar bound) {
+    public static Scalar isAtMost(Scalar value, Scalar bound) {
         return Scalars.createPredicate(Function.LESS_OR_EQUAL, value, bound);
     }
 

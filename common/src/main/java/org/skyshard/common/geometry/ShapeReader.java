@@ -1,0 +1,84 @@
+package org.skyshard.common.geometry;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.sky.Moc;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
+
+/** Gives the shapes of a column of geometry texts. A join repeats each text, so the process caches recent shapes. For one thread. */
+public final class ShapeReader {
+    private static final int MAXIMUM_SHORT_TEXT_BYTES = 256;
+    private static final long LONG_TEXT_CACHE_BYTES = 32 << 20;
+
+    private record Entry(byte[] text, Shape shape) {}
+
+    /** A direct-mapped cache, by the hash of the text. */
+    private static final AtomicReferenceArray<@Nullable Entry> SHORT_TEXTS = new AtomicReferenceArray<>(8192);
+
+    private static final Cache<String, Shape> LONG_TEXTS = Caffeine.newBuilder()
+            .maximumWeight(LONG_TEXT_CACHE_BYTES)
+            .<String, Shape>weigher((text, shape) ->
+                    Ints.saturatedCast(text.length() * (shape.parts().getFirst() instanceof Moc ? 4L : 16L)))
+            .build();
+
+    private final BytesColumn texts;
+    private int previousCode = BytesColumn.NULL_CODE;
+    private @Nullable Shape previousShape;
+
+    public ShapeReader(BytesColumn texts) {
+        this.texts = texts;
+    }
+
+    /** Returns null for NULL. Throws INVALID_QUERY for invalid text. */
+    public @Nullable Shape getShape(int row) {
+        int code = texts.codes()[row];
+        if (code == BytesColumn.NULL_CODE) {
+            return null;
+        }
+        if (code != previousCode) {
+            previousShape = loadShape(texts.dictionary(), code);
+            previousCode = code;
+        }
+        return previousShape;
+    }
+
+    /** As {@link ShapeText#parseShape}, but caches the shape of a long text. */
+    public static Shape loadShape(String text) {
+        if (text.length() <= MAXIMUM_SHORT_TEXT_BYTES) {
+            return ShapeText.parseShape(text);
+        }
+        Shape shape = LONG_TEXTS.getIfPresent(text);
+        if (shape == null) {
+            shape = ShapeText.parseShape(text);
+            LONG_TEXTS.put(text, shape);
+        }
+        return shape;
+    }
+
+    private static Shape loadShape(BytesDictionary dictionary, int code) {
+        int start = dictionary.offsets()[code];
+        int length = dictionary.getLength(code);
+        if (length > MAXIMUM_SHORT_TEXT_BYTES) {
+            return loadShape(dictionary.getString(code));
+        }
+        int slot = Hashing.farmHashFingerprint64()
+                        .hashBytes(dictionary.data(), start, length)
+                        .asInt()
+                & (SHORT_TEXTS.length() - 1);
+        Entry entry = SHORT_TEXTS.get(slot);
+        if (entry == null
+                || !Arrays.equals(entry.text, 0, entry.text.length, dictionary.data(), start, start + length)) {
+            entry = new Entry(
+                    Arrays.copyOfRange(dictionary.data(), start, start + length),
+                    ShapeText.parseShape(dictionary.getString(code)));
+            SHORT_TEXTS.set(slot, entry);
+        }
+        return entry.shape;
+    }
+}

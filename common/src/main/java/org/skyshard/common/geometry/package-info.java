@@ -1,0 +1,2 @@
+/** The values of geometry columns: their text forms, and the functions of them. */
+package org.skyshard.common.geometry;
