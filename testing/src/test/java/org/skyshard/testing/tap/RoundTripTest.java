@@ -16,6 +16,8 @@ class RoundTripTest {
             Programs programs = new Programs(directory, Map.of("SKYSHARD_URL", cluster.getUrl(0)));
             assertThat(programs.runPythonTests("test_round_trip.py").getSuccessfulOutput())
                     .contains("\nOK");
+            assertThat(programs.runPythonTests("test_light_curves.py").getSuccessfulOutput())
+                    .contains("\nOK");
             assertThat(programs.runPythonTests("test_frames.py").getSuccessfulOutput())
                     .contains("\nOK");
         }

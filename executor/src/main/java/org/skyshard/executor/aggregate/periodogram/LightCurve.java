@@ -1,10 +1,14 @@
 package org.skyshard.executor.aggregate.periodogram;
 
+import com.google.common.math.IntMath;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.executor.operator.ArrayLease;
 
 /**
- * A normalized light curve: times ascend from 0, the weights sum to 1, and the values have the weighted mean 0 and variance 1.
+ * A normalized light curve: times start at 0, the weights sum to 1, and the values have the weighted mean 0 and variance 1.
+ * Successive points are far apart in time, so that they add to different cells of a {@link NonuniformFft}.
  * Its {@link #computePower} defines the bits of every result. For one thread.
  */
 final class LightCurve {
@@ -14,14 +18,18 @@ final class LightCurve {
     /** A basis function is rounding noise if its deviation is below this for each cycle of the baseline. */
     private static final double NOISE_PER_CYCLE = 1e-13;
 
+    private static final double GOLDEN_SECTION = 0.6180339887;
+
     final int count;
     final double[] times;
     final double[] weights;
     final double[] weightedValues;
+    private final double baseline;
     private final double[] cosines;
     private final double[] sines;
 
-    private LightCurve(int count, ArrayLease lease) {
+    private LightCurve(int count, double baseline, ArrayLease lease) {
+        this.baseline = baseline;
         this.count = count;
         times = lease.takeDoubles(count);
         weights = lease.takeDoubles(count);
@@ -42,7 +50,7 @@ final class LightCurve {
         if (distinctCount < MINIMUM_DISTINCT_TIME_COUNT || !Double.isFinite(times[count - 1] - times[0])) {
             return null;
         }
-        LightCurve curve = new LightCurve(count, lease);
+        LightCurve curve = new LightCurve(count, times[count - 1] - times[0], lease);
         double origin = values[mostPreciseRow];
         double weightSum = 0;
         double offsetSum = 0;
@@ -65,11 +73,12 @@ final class LightCurve {
         for (int i = 0; i < count; i++) {
             curve.weightedValues[i] *= scale;
         }
+        curve.interleavePoints();
         return variance > 0 && Double.isFinite(variance) ? curve : null;
     }
 
     double getBaseline() {
-        return times[count - 1];
+        return baseline;
     }
 
     /** Returns the fraction of the variance that the best sinusoid of this frequency, with an offset, explains. */
@@ -82,6 +91,20 @@ final class LightCurve {
                 ? projectValues(cosines, cosineVariance, sines, noise * noise)
                 : projectValues(sines, sineVariance, cosines, noise * noise);
         return Math.min(1, power);
+    }
+
+    /** A stride near the golden section of the count spreads any range of points evenly. */
+    private void interleavePoints() {
+        int stride = (int) (GOLDEN_SECTION * count);
+        while (IntMath.gcd(stride, count) != 1) {
+            stride++;
+        }
+        for (double[] column : List.of(times, weights, weightedValues)) {
+            double[] source = Arrays.copyOf(column, count);
+            for (int i = 0, sourceIndex = 0; i < count; i++, sourceIndex = (sourceIndex + stride) % count) {
+                column[i] = source[sourceIndex];
+            }
+        }
     }
 
     /** Returns the weighted variance of {@code basis}. */

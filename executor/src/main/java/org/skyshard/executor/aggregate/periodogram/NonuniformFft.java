@@ -66,9 +66,19 @@ final class NonuniformFft {
     }
 
     /** Returns a bound of the error of a sum, relative to the sum of the coefficients' magnitudes. */
-    static double getErrorBound(int pointCount) {
-        int additionCount = Math.min(pointCount, TILE_LENGTH) + pointCount / TILE_LENGTH;
-        return TRANSFORM_ERROR + ERROR_PER_ADDITION * additionCount;
+    double computeErrorBound() {
+        int largestCount = 0;
+        for (int start = 0; start < curve.count; start += TILE_LENGTH) {
+            int[] additionCounts = new int[LANE_LENGTH];
+            for (int point = start; point < Math.min(curve.count, start + TILE_LENGTH); point++) {
+                int firstCell = getFirstCell(getPosition(point));
+                for (int cell = firstCell; cell < firstCell + KERNEL_WIDTH; cell++) {
+                    largestCount = Math.max(largestCount, ++additionCounts[cell]);
+                }
+            }
+        }
+        int tileCount = Math.ceilDiv(curve.count, TILE_LENGTH);
+        return TRANSFORM_ERROR + ERROR_PER_ADDITION * (largestCount + tileCount);
     }
 
     /** Writes the sum for frequency {@code lane * LANE_LENGTH + index} of the block to that lane of element {@code index} of {@code sums}. */
@@ -91,12 +101,19 @@ final class NonuniformFft {
         }
     }
 
+    /** The shift by half a kernel keeps all cells in the first half of the grid, without a wrap-around. */
+    private double getPosition(int point) {
+        return harmonic * (curve.times[point] * frequencyStep * LaneFft.LENGTH + 0.5 * KERNEL_WIDTH);
+    }
+
+    private static int getFirstCell(double position) {
+        return (int) Math.ceil(position - 0.5 * KERNEL_WIDTH);
+    }
+
     private void prepareKernels(int start, int count) {
         for (int point = 0; point < count; point++) {
-            // The shift by half a kernel keeps all cells in the first half of the grid, without a wrap-around.
-            double position =
-                    harmonic * (curve.times[start + point] * frequencyStep * LaneFft.LENGTH + 0.5 * KERNEL_WIDTH);
-            firstCells[point] = (int) Math.ceil(position - 0.5 * KERNEL_WIDTH);
+            double position = getPosition(start + point);
+            firstCells[point] = getFirstCell(position);
             for (int cell = 0; cell < KERNEL_WIDTH; cell++) {
                 kernelValues[point * KERNEL_WIDTH + cell] = (float) evaluateKernel(firstCells[point] + cell - position);
             }

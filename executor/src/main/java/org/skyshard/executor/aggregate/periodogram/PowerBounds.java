@@ -36,7 +36,7 @@ final class PowerBounds {
         this.curve = curve;
         fundamental = new NonuniformFft(curve, frequencyStep, 1, lease);
         secondHarmonic = new NonuniformFft(curve, frequencyStep, 2, lease);
-        sumError = (float) NonuniformFft.getErrorBound(curve.count);
+        sumError = (float) Math.max(fundamental.computeErrorBound(), secondHarmonic.computeErrorBound());
         valueSums = lease.takeFloats(2 * BLOCK_LENGTH);
         weightSums = lease.takeFloats(2 * BLOCK_LENGTH);
         harmonicSums = lease.takeFloats(2 * BLOCK_LENGTH);

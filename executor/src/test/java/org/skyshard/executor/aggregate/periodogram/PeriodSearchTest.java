@@ -60,7 +60,8 @@ class PeriodSearchTest {
         coefficients[point] = 1;
         float[] sums = new float[2 * NonuniformFft.BLOCK_LENGTH];
 
-        new NonuniformFft(curve, step, 1, ArrayLease.UNPOOLED).computeSums(coefficients, 3, sums);
+        NonuniformFft transform = new NonuniformFft(curve, step, 1, ArrayLease.UNPOOLED);
+        transform.computeSums(coefficients, 3, sums);
 
         double largestError = 0;
         for (int slot = 0; slot < NonuniformFft.BLOCK_LENGTH; slot++) {
@@ -72,7 +73,7 @@ class PeriodSearchTest {
                     largestError,
                     Math.hypot(sums[offset] - Math.cos(phase), sums[offset + LaneFft.LANES] - Math.sin(phase)));
         }
-        assertThat(largestError).isLessThan(NonuniformFft.getErrorBound(1) / 2);
+        assertThat(largestError).isLessThan(transform.computeErrorBound() / 2);
     }
 
     @ParameterizedTest
