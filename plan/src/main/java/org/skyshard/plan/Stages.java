@@ -62,6 +62,10 @@ public final class Stages {
         return ids;
     }
 
+    public static int countKeys(KeyList keys) {
+        return keys.getValuesCount() / Math.max(1, keys.getColumnsCount());
+    }
+
     /** Returns the inputs whose rows prune the stage's chunks. */
     public static List<RoutedInput> getRoutedInputs(Stage stage) {
         List<RoutedInput> inputs = new ArrayList<>();

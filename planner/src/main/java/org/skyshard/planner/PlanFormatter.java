@@ -1,5 +1,6 @@
 package org.skyshard.planner;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -22,6 +23,7 @@ import org.skyshard.plan.Sort;
 import org.skyshard.plan.SortKey;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageOutput;
+import org.skyshard.plan.Stages;
 import org.skyshard.plan.Window;
 import org.skyshard.plan.WindowCall;
 
@@ -82,6 +84,10 @@ public final class PlanFormatter {
         if (routing.hasChunkColumn()) {
             return "chunk ID";
         }
+        if (routing.hasKey()) {
+            return "index key ("
+                    + String.join(", ", Lists.transform(routing.getKey().getColumnsList(), names::get)) + ")";
+        }
         ChunkRouting.Circle circle = routing.getCircle();
         return routing.hasCircle()
                 ? "circle(" + names.get(circle.getRa()) + ", " + names.get(circle.getDec()) + ", " + circle.getRadius()
@@ -97,7 +103,14 @@ public final class PlanFormatter {
                         "a sample of " + constraint.getSample().getFraction() + " in blocks of "
                                 + constraint.getSample().getBlockRowCount() + " row(s)";
                     case IDS -> constraint.getIds().getValuesCount() + " ID(s)";
-                    case OWN_IDS -> constraint.getOwnIds().getValuesCount() + " own ID(s)";
+                    case KEYS ->
+                        Stages.countKeys(constraint.getKeys())
+                                + (constraint.getKeys().getColumnsCount() == 0
+                                        ? " own ID(s)"
+                                        : " key(s) of the index on "
+                                                + formatColumns(
+                                                        constraint.getTable(),
+                                                        constraint.getKeys().getColumnsList()));
                     case RANGE -> {
                         ColumnRange range = constraint.getRange();
                         String name = tables.apply(constraint.getTable())
@@ -113,6 +126,21 @@ public final class PlanFormatter {
                                         .toList(),
                                 " or ");
                 };
+    }
+
+    private String formatColumns(String table, List<Integer> columns) {
+        return columns.stream()
+                .map(column -> tables.apply(table).columns().get(column).name())
+                .collect(Collectors.joining(", ", "(", ")"));
+    }
+
+    private String formatScanKeys(Scan scan) {
+        if (scan.hasJoinKeys()) {
+            return ", prune "
+                    + formatColumns(scan.getTable(), scan.getJoinKeys().getColumnsList()) + " by the rows of stage "
+                    + scan.getJoinKeys().getStage();
+        }
+        return scan.hasKeyConstraint() ? ", prune " + formatConstraint(scan.getKeyConstraint()) : "";
     }
 
     private static String formatRegion(Region region) {
@@ -151,7 +179,7 @@ public final class PlanFormatter {
                     names.add("row_id");
                 }
                 String source = scan.getSource() == Scan.Source.CHUNK_WITH_OVERLAP ? " with overlap" : "";
-                yield "Scan " + scan.getTable() + source + " (" + String.join(", ", names) + ")";
+                yield "Scan " + scan.getTable() + source + " (" + String.join(", ", names) + ")" + formatScanKeys(scan);
             }
             case STAGE_INPUT -> {
                 names.addAll(stageColumns.get(node.getStageInput().getStage()));

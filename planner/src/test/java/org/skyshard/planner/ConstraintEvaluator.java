@@ -2,15 +2,23 @@ package org.skyshard.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.skyshard.common.chunk.RowRanges;
 import org.skyshard.common.chunk.RowSample;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.SkyPolygon;
 import org.skyshard.common.sky.Sphere;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.api.ChunkRouter;
+import org.skyshard.executor.fragment.ScanKeys;
 import org.skyshard.plan.BlockSample;
 import org.skyshard.plan.ChunkRouting;
 import org.skyshard.plan.Region;
@@ -49,6 +57,10 @@ final class ConstraintEvaluator {
 
     /** Routes each row only to the chunks in which it has a match, which is the least that any router may do. */
     static void routeRows(InMemoryRelease release, ChunkRouting routing, Batch rows, ChunkRouter.RouteConsumer routes) {
+        if (routing.hasKey()) {
+            routeKeys(release, routing, rows, routes);
+            return;
+        }
         InMemoryRelease.Table table = release.getTable(routing.getTable());
         for (int row = 0; row < rows.rowCount(); row++) {
             ScanConstraint.Builder builder = ScanConstraint.newBuilder();
@@ -81,8 +93,53 @@ final class ConstraintEvaluator {
         }
     }
 
+    static RowRanges findRows(List<List<Object>> rows, List<Integer> keyColumns, Batch keys) {
+        RowRanges ranges = new RowRanges();
+        IntStream.range(0, rows.size())
+                .filter(row -> hasKey(rows.get(row), keyColumns, keys))
+                .forEach(row -> ranges.addRange(row, row + 1));
+        return ranges;
+    }
+
+    private static void routeKeys(
+            InMemoryRelease release, ChunkRouting routing, Batch rows, ChunkRouter.RouteConsumer routes) {
+        List<Integer> keyColumns = release.getTable(routing.getTable())
+                .schema()
+                .listIndexes()
+                .get(routing.getKey().getIndex());
+        SetMultimap<List<String>, Integer> chunksByKey = HashMultimap.create();
+        for (int chunk = 0; chunk < release.getChunks().size(); chunk++) {
+            for (List<Object> stored : release.getChunks().get(chunk).rows().get(routing.getTable())) {
+                chunksByKey.put(formatKey(Lists.transform(keyColumns, stored::get)), chunk);
+            }
+        }
+        List<List<Object>> values = Batches.toRows(rows);
+        for (int row = 0; row < values.size(); row++) {
+            List<String> key = formatKey(Lists.transform(routing.getKey().getColumnsList(), values.get(row)::get));
+            for (int chunk : key.contains(null) ? Set.<Integer>of() : chunksByKey.get(key)) {
+                routes.addRoute(row, chunk);
+            }
+        }
+    }
+
+    private static boolean hasKey(List<Object> row, List<Integer> keyColumns, Batch keys) {
+        List<String> key = formatKey(Lists.transform(keyColumns, row::get));
+        return !key.contains(null)
+                && Batches.toRows(keys).stream()
+                        .map(ConstraintEvaluator::formatKey)
+                        .anyMatch(key::equals);
+    }
+
+    /** Makes integers of different types equal. */
+    private static List<String> formatKey(List<Object> values) {
+        return values.stream().map(value -> Objects.toString(value, null)).toList();
+    }
+
     private static boolean satisfies(InMemoryRelease.Table table, List<Object> row, ScanConstraint constraint) {
         TableSchema schema = table.schema();
+        if (constraint.hasKeys()) {
+            return hasKey(row, constraint.getKeys().getColumnsList(), ScanKeys.decodeKeys(constraint.getKeys()));
+        }
         if (constraint.hasIds()) {
             Object id = row.get(schema.idColumn());
             return constraint.getIds().getValuesList().stream()

@@ -43,6 +43,9 @@ public final class InMemoryRelease {
         }
 
         long getCell(List<Object> row, int order) {
+            if (!schema.hasPosition()) {
+                return Math.floorMod(row.get(schema.idColumn()).hashCode(), Healpix.getCellCount(order));
+            }
             return Healpix.getIndex(order, getNumber(row, schema.raColumn()), getNumber(row, schema.decColumn()));
         }
     }
@@ -204,6 +207,9 @@ public final class InMemoryRelease {
         for (List<Object> row : sorted) {
             long cell = table.getCell(row, chunkOrder);
             chunks.get((int) cell).rows().get(name).add(row);
+            if (!table.schema().hasPosition()) {
+                continue;
+            }
             Cone margin = new Cone(
                     table.getNumber(row, table.schema().raColumn()),
                     table.getNumber(row, table.schema().decColumn()),
@@ -241,10 +247,12 @@ public final class InMemoryRelease {
             chunk.rows().put(name, rows);
             chunk.childOffsets().put(name, offsets);
         }
-        // Orphans with one ID share a chunk, while those with a NULL ID are spread over all chunks.
+        // Orphans with one ID share a chunk, while those with a NULL or sentinel ID are spread over all chunks.
         rowsByParent.forEach((id, orphans) -> {
             for (int index = 0; index < orphans.size(); index++) {
-                int hash = id == null ? index : id.toString().hashCode();
+                int hash = id == null || table.schema().sentinelIds().contains(id.toString())
+                        ? index
+                        : id.toString().hashCode();
                 chunks.get(Math.floorMod(hash, chunks.size())).rows().get(name).add(orphans.get(index));
             }
         });
@@ -296,6 +304,6 @@ public final class InMemoryRelease {
                         source.parent(),
                         table.rows().size(),
                         statistics)
-                .withOrderColumns(source.orderColumns());
+                .withLayout(source.orderColumns(), source.secondaryIndexes(), source.sentinelIds());
     }
 }

@@ -15,6 +15,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.skyshard.common.chunk.ChunkData;
+import org.skyshard.common.chunk.ColumnReader;
+import org.skyshard.common.chunk.RowRanges;
 import org.skyshard.common.chunk.Slice;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.Batch;
@@ -242,7 +244,24 @@ public final class PlanRunner implements FragmentContext {
 
     @Override
     public TableData getTable(String table) {
-        return release.getData(table, release.getTable(table).rows());
+        List<List<Object>> rows = release.getTable(table).rows();
+        TableData data = release.getData(table, rows);
+        return new TableData() {
+            @Override
+            public int getRowCount() {
+                return data.getRowCount();
+            }
+
+            @Override
+            public ColumnReader openColumn(int columnIndex) {
+                return data.openColumn(columnIndex);
+            }
+
+            @Override
+            public RowRanges findRows(List<Integer> keyColumns, Batch keys) {
+                return ConstraintEvaluator.findRows(rows, keyColumns, keys);
+            }
+        };
     }
 
     @Override

@@ -69,6 +69,8 @@ class PlanShapeTest implements PlanningContext {
                 rowCount,
                 statistics,
                 name.equals("detection") ? 3 : TableSchema.NO_COLUMN,
+                List.of(),
+                List.of(),
                 List.of());
     }
 
@@ -268,7 +270,7 @@ class PlanShapeTest implements PlanningContext {
         assertThat(new Planner()
                         .plan(sql, this).plan().getStagesList().stream()
                                 .flatMap(stage -> stage.getConstraintsList().stream())
-                                .anyMatch(ScanConstraint::hasOwnIds))
+                                .anyMatch(ScanConstraint::hasKeys))
                 .isEqualTo(expectedLookup);
     }
 

@@ -24,10 +24,12 @@ import org.skyshard.storage.file.StorageOptions;
 import org.skyshard.storage.proto.FileEntry;
 import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.IdIndex;
+import org.skyshard.storage.release.ReleaseFiles;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.ReplicatedTable;
 import org.skyshard.storage.release.RowLocation;
 import org.skyshard.storage.release.StoredFile;
+import org.skyshard.storage.release.TableIndex;
 import org.skyshard.storage.scan.ScanStore;
 
 /**
@@ -77,31 +79,31 @@ public final class ChunkStore implements AutoCloseable {
         FileEntry entry = manifest.getTableEntry(table).getReplicatedFile();
         return replicatedTables.computeIfAbsent(
                 manifest.toStoredFile(entry),
-                _ -> new ReplicatedTable(
-                        entry.getRowCount(),
-                        () -> openPages(manifest, entry, new LookupBudget()).createTable()));
+                _ -> new ReplicatedTable(manifest.getTableEntry(table), createOpener(manifest.getDirectory())));
     }
 
     /**
-     * Returns the locations of the IDs with these {@code IdKeys} keys, in no particular order. An unknown ID has none. This
+     * Returns the locations of these {@code IdKeys} keys in the ID index, in no particular order. An unknown key has none. This
      * worker must hold each key's {@link ReleaseManifest#getIndexUnit}.
      */
     public List<RowLocation> findRows(ReleaseManifest manifest, String table, long[] keys) {
-        return findRows(manifest, table, keys, new LookupBudget());
+        return findRows(manifest, new TableIndex(table, 0), keys, Integer.MAX_VALUE, new LookupBudget());
     }
 
-    public List<RowLocation> findRows(ReleaseManifest manifest, String table, long[] keys, LookupBudget budget) {
+    /** Searches any index, and stops after the first key with which the result exceeds {@code locationLimit}. */
+    public List<RowLocation> findRows(
+            ReleaseManifest manifest, TableIndex tableIndex, long[] keys, int locationLimit, LookupBudget budget) {
         long[] sorted = keys.clone();
         Arrays.sort(sorted);
-        int shardCount = manifest.getTableEntry(table).getIndexShardsCount();
+        int shardCount = manifest.getShardsPerIndex(tableIndex.table());
         Map<Integer, IdIndex> shards = new HashMap<>();
         LongFunction<IdIndex> shardOpener = key -> shards.computeIfAbsent(
-                manifest.getIndexUnit(table, key),
+                manifest.getIndexUnit(tableIndex, key),
                 unit -> new IdIndex(openPages(manifest, manifest.getIndexShard(unit), budget), shardCount));
         List<RowLocation> locations = new ArrayList<>();
         for (int first = 0; first < sorted.length; first += MAXIMUM_ADVISED_KEY_COUNT) {
             int end = Math.min(sorted.length, first + MAXIMUM_ADVISED_KEY_COUNT);
-            shards.keySet().retainAll(Set.of(manifest.getIndexUnit(table, sorted[first])));
+            shards.keySet().retainAll(Set.of(manifest.getIndexUnit(tableIndex, sorted[first])));
             for (int index = first; index < end; index++) {
                 IdIndex shard = shardOpener.apply(sorted[index]);
                 if (isDiskBound()) {
@@ -111,6 +113,9 @@ public final class ChunkStore implements AutoCloseable {
             for (int index = first; index < end; index++) {
                 if (index == 0 || sorted[index] != sorted[index - 1]) {
                     shardOpener.apply(sorted[index]).collectLocations(sorted[index], locations);
+                }
+                if (locations.size() > locationLimit) {
+                    return locations;
                 }
             }
         }
@@ -131,6 +136,12 @@ public final class ChunkStore implements AutoCloseable {
     @Override
     public void close() {
         cache.close();
+    }
+
+    /** The result does not refer to a manifest, which it would keep in memory. */
+    private Function<FileEntry, FileSource> createOpener(String directory) {
+        return file -> openLookupSource(
+                ReleaseFiles.toStoredFile(directory, file).name(), file, lookupBytes::add, new LookupBudget());
     }
 
     private FileSource openPages(ReleaseManifest manifest, FileEntry entry, LookupBudget budget) {

@@ -5,6 +5,7 @@ import io.grpc.stub.StreamObserver;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
@@ -35,6 +36,7 @@ import org.skyshard.exchange.protocol.YieldResponse;
 import org.skyshard.exchange.task.ExecutionThreads;
 import org.skyshard.storage.file.LookupBudget;
 import org.skyshard.storage.release.RowLocation;
+import org.skyshard.storage.release.TableIndex;
 import org.skyshard.worker.convoy.ConvoyScheduler;
 
 /** The RPCs that only workers serve. */
@@ -66,11 +68,17 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     public void locateIds(LocateIdsRequest request, StreamObserver<ChunkRowsList> observer) {
         RpcErrors.sendResponse(observer, () -> {
             Map<Integer, ChunkRows.Builder> chunks = new TreeMap<>();
-            for (RowLocation location : storage.findRows(
+            int locationLimit = request.hasLocationLimit() ? request.getLocationLimit() : Integer.MAX_VALUE;
+            List<RowLocation> locations = storage.findRows(
                     request.getManifestHash(),
-                    request.getTable(),
+                    new TableIndex(request.getTable(), request.getIndex()),
                     Longs.toArray(request.getKeysList()),
-                    request.getBulk() ? LookupBudget.createExhausted() : new LookupBudget())) {
+                    locationLimit,
+                    request.getBulk() ? LookupBudget.createExhausted() : new LookupBudget());
+            if (locations.size() > locationLimit) {
+                return ChunkRowsList.newBuilder().setExceedsLimit(true).build();
+            }
+            for (RowLocation location : locations) {
                 ChunkRows.Builder rows = chunks.computeIfAbsent(
                                 location.chunkId(),
                                 chunk -> ChunkRows.newBuilder().setChunk(chunk))

@@ -109,8 +109,10 @@ final class LookupRunner implements ChunkTaskRunner {
             childTables.remove(stage.getSliceTable());
             task.getRequest().getChunkRowsList().forEach(rows -> rowsByChunk.put(rows.getChunk(), rows));
             for (ScanConstraint constraint : stage.getConstraintsList()) {
-                // The ID index has already turned the ID lists into rows.
-                if (!constraint.hasOwnIds() && (!constraint.hasIds() || rowsByChunk.isEmpty())) {
+                // The indexes have already turned IDs and keys into rows.
+                if (!constraint.hasKeys()
+                        && !constraint.getRouted().getRouting().hasKey()
+                        && (!constraint.hasIds() || rowsByChunk.isEmpty())) {
                     stageConstraints.add(
                             constraint.hasRouted()
                                     ? RowConstraints.readRoutedInput(constraint.getRouted(), task)
@@ -186,6 +188,9 @@ final class LookupRunner implements ChunkTaskRunner {
             if (requested != null) {
                 constraints.addFirst(
                         new RowConstraint.Rows(stage.getSliceTable(), Ints.toArray(requested.getRowsList())));
+                if (!requested.getOrphanTable().isEmpty()) {
+                    chunkRead.selectOrphans(requested.getOrphanTable(), requested.getRowsList());
+                }
             }
             List<Slice> slices = SlicePlanner.findSlices(
                     chunkRead, stage.getSliceTable(), childTables, constraints, SLICE_ROW_COUNT);

@@ -11,6 +11,7 @@ import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
@@ -18,6 +19,7 @@ import org.skyshard.exchange.protocol.LocateIdsRequest;
 import org.skyshard.exchange.task.UnindexedIds;
 import org.skyshard.ingest.partition.ReleaseRouter;
 import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.TableIndex;
 
 /** Searches the ID index on other workers, for a stage that routes rows by ID. A failure is never "no such ID". Thread-safe. */
 record PeerIdLocator(Membership membership, RpcChannels channels, WorkerReleases releases)
@@ -25,15 +27,16 @@ record PeerIdLocator(Membership membership, RpcChannels channels, WorkerReleases
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
 
     @Override
-    public Map<Integer, ChunkRows> locateKeys(ReleaseManifest manifest, String table, long[] keys) {
+    public Map<Integer, ChunkRows> locateIds(ReleaseManifest manifest, TableSchema table, long[] keys) {
+        TableIndex index = new TableIndex(table.getSliceTable(), 0);
         Map<Integer, LocateIdsRequest.Builder> requestsByShard = new HashMap<>();
         for (long key : keys) {
             requestsByShard
                     .computeIfAbsent(
-                            manifest.getIndexUnit(table, key),
+                            manifest.getIndexUnit(index, key),
                             _ -> LocateIdsRequest.newBuilder()
                                     .setManifestHash(manifest.getHash())
-                                    .setTable(table)
+                                    .setTable(index.table())
                                     .setReturnsKeys(true)
                                     .setBulk(true))
                     .addKeys(key);

@@ -28,6 +28,7 @@ import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.QueryManifests;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.RowLocation;
+import org.skyshard.storage.release.TableIndex;
 import org.skyshard.storage.scan.ScanStore;
 
 /** A worker's access to its release files. A file that fails a read is reported for repair. Thread-safe. */
@@ -104,9 +105,10 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
         return store.isDiskBound();
     }
 
-    List<RowLocation> findRows(String manifestHash, String table, long[] keys, LookupBudget budget) {
+    List<RowLocation> findRows(
+            String manifestHash, TableIndex index, long[] keys, int locationLimit, LookupBudget budget) {
         try {
-            return store.findRows(getManifest(manifestHash), table, keys, budget);
+            return store.findRows(getManifest(manifestHash), index, keys, locationLimit, budget);
         } catch (SkyshardException e) {
             reportFailure(manifestHash, e);
             throw e;

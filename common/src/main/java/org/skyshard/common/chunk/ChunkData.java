@@ -3,12 +3,13 @@ package org.skyshard.common.chunk;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One chunk read to one chunk, shared by the threads that execute its slices. */
 public interface ChunkData {
     int getChunkId();
 
-    /** Returns a partitioned table's rows in order-29 HEALPix order, or a child table's rows in parent order. */
+    /** Returns a partitioned table's rows in order-29 HEALPix order (ID order without a position), or a child table's rows in parent order. */
     TableData getTable(String table);
 
     /** Returns a partitioned table's rows that lie outside the chunk and within the overlap margin. */
@@ -31,6 +32,11 @@ public interface ChunkData {
      */
     default List<Integer> getOrderColumns(String childTable) {
         return List.of();
+    }
+
+    /** Returns the orphans that a slice with orphans reads, or null for all. */
+    default @Nullable RowRanges findSelectedOrphans(String childTable) {
+        return null;
     }
 
     /** Returns the value for the key, computed once in this chunk read: for example, a neighbor index. */

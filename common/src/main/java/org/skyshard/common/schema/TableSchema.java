@@ -1,5 +1,6 @@
 package org.skyshard.common.schema;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,6 +16,8 @@ import java.util.stream.Stream;
  * @param statistics one for each column
  * @param ownIdColumn the ID of a child table's own rows, if it has an index
  * @param orderColumns the columns that sort the rows of one parent ID in a child table, ascending with NULLs last
+ * @param secondaryIndexes the columns of each index other than that of the ID
+ * @param sentinelIds as text, the unknown parent IDs whose rows in this child table are in any chunks, as those with NULL are
  */
 public record TableSchema(
         String name,
@@ -28,16 +31,20 @@ public record TableSchema(
         long rowCount,
         List<ColumnStatistics> statistics,
         int ownIdColumn,
-        List<Integer> orderColumns) {
+        List<Integer> orderColumns,
+        List<List<Integer>> secondaryIndexes,
+        List<String> sentinelIds) {
     public static final int NO_COLUMN = -1;
 
     public TableSchema {
         columns = List.copyOf(columns);
         statistics = List.copyOf(statistics);
         orderColumns = List.copyOf(orderColumns);
+        secondaryIndexes = List.copyOf(secondaryIndexes);
+        sentinelIds = List.copyOf(sentinelIds);
     }
 
-    /** Creates a table without {@code ownIdColumn} and {@code orderColumns}. */
+    /** Creates a table without the components that follow {@code statistics}. */
     public TableSchema(
             String name,
             TableKind kind,
@@ -61,6 +68,8 @@ public record TableSchema(
                 rowCount,
                 statistics,
                 NO_COLUMN,
+                List.of(),
+                List.of(),
                 List.of());
     }
 
@@ -78,10 +87,17 @@ public record TableSchema(
                 rowCount,
                 statistics,
                 ownIdColumn,
-                orderColumns);
+                orderColumns,
+                secondaryIndexes,
+                sentinelIds);
     }
 
     public TableSchema withOrderColumns(List<Integer> newOrderColumns) {
+        return withLayout(newOrderColumns, secondaryIndexes, sentinelIds);
+    }
+
+    public TableSchema withLayout(
+            List<Integer> newOrderColumns, List<List<Integer>> newSecondaryIndexes, List<String> newSentinelIds) {
         return new TableSchema(
                 name,
                 kind,
@@ -94,11 +110,37 @@ public record TableSchema(
                 rowCount,
                 statistics,
                 ownIdColumn,
-                newOrderColumns);
+                newOrderColumns,
+                newSecondaryIndexes,
+                newSentinelIds);
     }
 
     public boolean hasIdIndex() {
         return kind == TableKind.PARTITIONED || ownIdColumn != NO_COLUMN;
+    }
+
+    /** Returns the columns of each index, by its number. The index of the ID or own ID, if any, has the number 0. */
+    public List<List<Integer>> listIndexes() {
+        List<List<Integer>> indexes = new ArrayList<>(secondaryIndexes);
+        if (hasIdIndex()) {
+            indexes.addFirst(List.of(kind == TableKind.PARTITIONED ? idColumn : ownIdColumn));
+        }
+        return indexes;
+    }
+
+    /** Estimates the rows that have one combination of values of {@code keyColumns}. */
+    public double estimateRowsPerKey(List<Integer> keyColumns) {
+        double keyCount = 1;
+        long nullCount = 0;
+        for (int column : keyColumns) {
+            keyCount *= (double) Math.max(1, statistics.get(column).distinctCount());
+            nullCount = Math.max(nullCount, statistics.get(column).nullCount());
+        }
+        return Math.max(1, (double) (rowCount - nullCount) / keyCount);
+    }
+
+    public boolean hasPosition() {
+        return raColumn != NO_COLUMN && decColumn != NO_COLUMN;
     }
 
     /** Omits the columns, since planning hashes tables that have a thousand. */
@@ -121,21 +163,22 @@ public record TableSchema(
                 / Math.max(1, rowCount);
     }
 
+    /** Returns the ID column of a partitioned or child table, and its position columns if it has any. */
+    public List<Integer> listKeyColumns() {
+        return hasPosition() ? List.of(idColumn, raColumn, decColumn) : List.of(idColumn);
+    }
+
     /** Returns a partitioned or child table with only its ID and its position, and without statistics. */
     public TableSchema selectKeyColumns() {
-        List<ColumnSchema> keys = IntStream.of(idColumn, raColumn, decColumn)
-                .filter(column -> column != NO_COLUMN)
-                .mapToObj(columns::get)
-                .toList();
-        boolean hasPosition = keys.size() > 1;
+        List<ColumnSchema> keys = listKeyColumns().stream().map(columns::get).toList();
         return new TableSchema(
                 name,
                 kind,
                 "",
                 keys,
                 0,
-                hasPosition ? 1 : NO_COLUMN,
-                hasPosition ? 2 : NO_COLUMN,
+                hasPosition() ? 1 : NO_COLUMN,
+                hasPosition() ? 2 : NO_COLUMN,
                 parent,
                 0,
                 List.of());

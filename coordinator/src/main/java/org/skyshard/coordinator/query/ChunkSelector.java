@@ -15,7 +15,6 @@ import org.skyshard.coordinator.schedule.StageChunks;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.task.RowConstraints;
 import org.skyshard.plan.ChunkRouting;
-import org.skyshard.plan.IdList;
 import org.skyshard.plan.Region;
 import org.skyshard.plan.Regions;
 import org.skyshard.plan.Scan;
@@ -57,41 +56,38 @@ final class ChunkSelector {
         PinnedRelease release = sources.getRelease(stage.getSliceTable());
         ReleaseManifest manifest = release.getManifest();
         List<ScanConstraint> constraints = new ArrayList<>();
-        ScanConstraint shortestList = null;
         for (ScanConstraint constraint : stage.getConstraintsList()) {
-            if (!constraint.hasRouted() && !constraint.hasOwnIds()) {
+            if (!constraint.hasRouted() && !constraint.hasKeys()) {
                 constraints.add(constraint);
             }
-            if ((constraint.hasIds() || constraint.hasOwnIds())
-                    && (shortestList == null
-                            || getIdList(constraint).getValuesCount()
-                                    < getIdList(shortestList).getValuesCount())) {
-                shortestList = constraint;
-            }
         }
-        if (shortestList == null) {
+        LocatedRows located = LocatedRows.locateRows(locator, sources, stage);
+        if (located == null) {
             RoaringBitmap chunks = findChunks(manifest, stage, constraints);
-            return estimateCost(manifest, stage, chunks, Map.of(), estimateParentRows(manifest, stage, chunks));
+            double parentRowCount = estimateParentRows(manifest, stage, chunks);
+            return estimateCost(
+                    manifest, stage, chunks, Map.of(), parentRowCount, isLookup(stage, chunks, parentRowCount));
         }
-        long[] keys = RowConstraints.getKeys(getIdList(shortestList));
-        Map<Integer, ChunkRows> rowsByChunk = shortestList.hasOwnIds()
-                ? locator.locateKeys(sources.getOwnIndexRelease(shortestList.getTable()), shortestList.getTable(), keys)
-                : locator.locateKeys(release, stage.getSliceTable(), keys);
+
         RoaringBitmap chunks = new RoaringBitmap();
-        rowsByChunk.keySet().forEach(chunks::add);
-        if (constraints.size() > 1) {
+        located.rowsByChunk().keySet().forEach(chunks::add);
+        if (constraints.size() > 1 || Iterables.any(constraints, ScanConstraint::hasRegions)) {
             chunks.and(findChunks(manifest, stage, constraints));
         }
-        return estimateCost(manifest, stage, chunks, rowsByChunk, keys.length);
+        return estimateCost(
+                manifest,
+                stage,
+                chunks,
+                located.rowsByChunk(),
+                located.isLookup()
+                        ? located.parentRowCount()
+                        : Math.min(located.parentRowCount(), estimateParentRows(manifest, stage, chunks)),
+                located.isLookup() && chunks.getCardinality() <= StageChunks.MAXIMUM_LOOKUP_CHUNK_COUNT);
     }
 
     private static RoaringBitmap findChunks(ReleaseManifest manifest, Stage stage, List<ScanConstraint> constraints) {
         return ChunkPruner.getInstance(manifest)
                 .findChunks(stage.getSliceTable(), List.copyOf(Lists.transform(constraints, RowConstraints::convert)));
-    }
-
-    private static IdList getIdList(ScanConstraint constraint) {
-        return constraint.hasOwnIds() ? constraint.getOwnIds() : constraint.getIds();
     }
 
     private static double estimateParentRows(ReleaseManifest manifest, Stage stage, RoaringBitmap chunks) {
@@ -133,15 +129,14 @@ final class ChunkSelector {
                         * (routing.hasCircle()
                                 ? Math.PI * Math.pow(routing.getCircle().getRadius(), 2)
                                 : SKY_SQUARE_DEGREES / Math.max(1, tableRowCount));
-            case IDS, OWN_IDS, RANGE, SAMPLE, KIND_NOT_SET -> SKY_SQUARE_DEGREES;
+            case IDS, KEYS, RANGE, SAMPLE, KIND_NOT_SET -> SKY_SQUARE_DEGREES;
         };
     }
 
-    /** Returns true if a constraint is a short list of IDs or positions that select few rows each. */
+    /** Returns true if a constraint is a short list of routed rows or positions that select few rows each. */
     private static boolean isLookup(Stage stage, RoaringBitmap chunks, double parentRowCount) {
         return Iterables.any(stage.getConstraintsList(), constraint -> {
             long targetCount = switch (constraint.getKindCase()) {
-                case IDS, OWN_IDS -> getIdList(constraint).getValuesCount();
                 case REGIONS ->
                     constraint.getRegions().getRegionsList().stream()
                             .mapToLong(region -> Math.clamp(
@@ -150,7 +145,7 @@ final class ChunkSelector {
                                     StageChunks.MAXIMUM_LOOKUP_CHUNK_COUNT))
                             .sum();
                 case ROUTED -> constraint.getRouted().getEstimatedRowCount();
-                case RANGE, SAMPLE, KIND_NOT_SET -> 0;
+                case IDS, KEYS, RANGE, SAMPLE, KIND_NOT_SET -> 0;
             };
             // The chunks of a routed input are not known yet.
             long chunkCount = constraint.hasRouted() ? targetCount : chunks.getCardinality();
@@ -180,7 +175,8 @@ final class ChunkSelector {
             Stage stage,
             RoaringBitmap chunks,
             Map<Integer, ChunkRows> rowsByChunk,
-            double parentRowCount) {
+            double parentRowCount,
+            boolean isLookup) {
         double fraction = Math.min(
                 1,
                 parentRowCount
@@ -205,11 +201,6 @@ final class ChunkSelector {
                 byteCount += table.statistics().get(column).byteCount() * scanFraction;
             }
         }
-        return new StageChunks(
-                chunks,
-                rowsByChunk,
-                Math.round(rowCount),
-                Math.round(byteCount),
-                isLookup(stage, chunks, parentRowCount));
+        return new StageChunks(chunks, rowsByChunk, Math.round(rowCount), Math.round(byteCount), isLookup);
     }
 }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,6 +27,7 @@ import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.rpc.SocketPool;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.schedule.SchedulerSettings;
 import org.skyshard.exchange.protocol.ChunkRows;
@@ -34,11 +36,15 @@ import org.skyshard.exchange.protocol.ChunkServiceGrpc;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
 import org.skyshard.exchange.task.UnindexedIds;
 import org.skyshard.storage.release.RowLocation;
+import org.skyshard.storage.release.TableIndex;
 
-/** The first hop of an ID lookup: asks the index shards' replicas, with hedging. A failure is never "no such ID". */
+/** The first hop of a lookup by ID or by key: asks the index shards' replicas, with hedging. A failure is never "no such ID". */
 final class IdLocator {
     private static final long CALL_TIMEOUT_SECONDS = 10;
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Bounds the size of a reply for several keys, and the memory of a lookup. */
+    static final int MAXIMUM_LOCATION_COUNT = 100_000;
 
     private record Reply(
             LocateIdsRequest request,
@@ -73,15 +79,24 @@ final class IdLocator {
         this.cache = new LocationCache(configuration.memoryBytes() / 50);
     }
 
-    /** Returns the rows of the keys by chunk, with the key of each row. */
-    Map<Integer, ChunkRows> locateKeys(PinnedRelease release, String table, long[] keys) throws InterruptedException {
-        return UnindexedIds.addLocations(
-                release.getManifest(), table, keys, new Lookup(release, table, keys).execute());
+    /** Returns the rows by chunk, each with its key, for IDs of a partitioned table or parent IDs of a child table. */
+    Map<Integer, ChunkRows> locateIds(PinnedRelease release, TableSchema table, long[] keys)
+            throws InterruptedException {
+        Lookup lookup = new Lookup(release, new TableIndex(table.getSliceTable(), 0), keys, Integer.MAX_VALUE);
+        return UnindexedIds.addLocations(release.getManifest(), table, keys, Objects.requireNonNull(lookup.execute()));
+    }
+
+    /** As {@link #locateIds}, for any index. Returns null if several keys have over {@link #MAXIMUM_LOCATION_COUNT} locations. */
+    @Nullable
+    Map<Integer, ChunkRows> locateKeys(PinnedRelease release, TableIndex index, long[] keys)
+            throws InterruptedException {
+        return new Lookup(release, index, keys, keys.length > 1 ? MAXIMUM_LOCATION_COUNT : Integer.MAX_VALUE).execute();
     }
 
     private final class Lookup {
         private final PinnedRelease release;
-        private final String table;
+        private final TableIndex index;
+        private final int locationLimit;
         private final Map<Integer, List<Long>> missingKeys = new TreeMap<>();
         private final SetMultimap<Integer, NodeInfo> askedWorkersByShard = HashMultimap.create();
         private final SetMultimap<NodeInfo, Integer> awaitedShardsByWorker = HashMultimap.create();
@@ -93,19 +108,22 @@ final class IdLocator {
 
         private final HedgeDelay hedgeDelay;
         private String lastError = "";
+        private long locationCount;
 
-        Lookup(PinnedRelease release, String table, long[] keys) {
+        Lookup(PinnedRelease release, TableIndex index, long[] keys, int locationLimit) {
             this.release = release;
-            this.table = table;
+            this.index = index;
+            this.locationLimit = locationLimit;
             for (long key : keys) {
                 List<RowLocation> cached = priorityClass == PriorityClass.BULK
                         ? null
-                        : cache.findLocations(release.getManifest().getHash(), table, key);
+                        : cache.findLocations(release.getManifest().getHash(), index, key);
                 if (cached == null) {
                     missingKeys
-                            .computeIfAbsent(release.getManifest().getIndexUnit(table, key), _ -> new ArrayList<>())
+                            .computeIfAbsent(release.getManifest().getIndexUnit(index, key), _ -> new ArrayList<>())
                             .add(key);
                 } else {
+                    locationCount += cached.size();
                     cached.forEach(location ->
                             getRows(location.chunkId()).addRows(location.row()).addKeys(key));
                 }
@@ -122,13 +140,14 @@ final class IdLocator {
                     chunk, _ -> ChunkRows.newBuilder().setChunk(chunk));
         }
 
+        @Nullable
         Map<Integer, ChunkRows> execute() throws InterruptedException {
             long startNanos = System.nanoTime();
             // The waits double, so a third replica is asked soon if the second is slow too.
             long waitNanos = priorityClass == PriorityClass.BULK ? RETRY_NANOS : hedgeDelay.getNanos();
             long deadlineNanos = startNanos + waitNanos;
             askReplicas(missingKeys.keySet());
-            while (!missingKeys.isEmpty()) {
+            while (!missingKeys.isEmpty() && locationCount <= locationLimit) {
                 Reply reply = replies.pollReply(deadlineNanos - System.nanoTime());
                 if (reply != null) {
                     handleReply(reply);
@@ -140,6 +159,9 @@ final class IdLocator {
                     waitNanos = Math.clamp(2 * waitNanos, 1, RETRY_NANOS);
                     deadlineNanos = System.nanoTime() + waitNanos;
                 }
+            }
+            if (locationCount > locationLimit) {
+                return null;
             }
             Map<Integer, ChunkRows> rows = new HashMap<>();
             rowsByChunk.forEach((chunk, builder) -> rows.put(chunk, builder.build()));
@@ -162,15 +184,16 @@ final class IdLocator {
             if (unreachableShards.isEmpty()) {
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE,
-                        "the ID index of " + table + " is reachable, but did not answer for index chunks "
+                        index.formatName(release.getManifest()) + " is reachable, but did not answer for index chunks "
                                 + missingKeys.keySet() + " within "
                                 + settings.unavailableGrace().toSeconds() + " s; the cluster may be overloaded"
                                 + lastError);
             }
             throw new SkyshardException(
                     ErrorCode.CHUNKS_UNAVAILABLE,
-                    "release " + release.getManifest().getName() + " has no reachable replica of the ID index of "
-                            + table + ", index chunks " + unreachableShards + lastError);
+                    "release " + release.getManifest().getName() + " has no reachable replica of "
+                            + index.formatName(release.getManifest()) + ", index chunks " + unreachableShards
+                            + lastError);
         }
 
         private boolean isAwaitedFromReachableWorker(int shard) {
@@ -208,11 +231,14 @@ final class IdLocator {
                 }
                 lastError = " (last error: " + failure.getMessage() + ")";
                 askReplicas(reply.shards());
+            } else if (reply.rows() != null && reply.rows().getExceedsLimit()) {
+                locationCount += locationLimit + 1L;
             } else if (reply.rows() != null) {
                 // Rows that a hedge reports twice are harmless, since they only prune.
-                reply.rows()
-                        .getChunksList()
-                        .forEach(rows -> getRows(rows.getChunk()).mergeFrom(rows));
+                for (ChunkRows rows : reply.rows().getChunksList()) {
+                    getRows(rows.getChunk()).mergeFrom(rows);
+                    locationCount += rows.getRowsCount();
+                }
                 if (priorityClass == PriorityClass.INTERACTIVE) {
                     cache.addReply(reply.request(), reply.rows());
                 }
@@ -246,7 +272,9 @@ final class IdLocator {
         private void sendRequest(NodeInfo worker, Set<Integer> shards) {
             LocateIdsRequest.Builder builder = LocateIdsRequest.newBuilder()
                     .setManifestHash(release.getManifest().getHash())
-                    .setTable(table)
+                    .setTable(index.table())
+                    .setIndex(index.number())
+                    .setLocationLimit(locationLimit)
                     .setReturnsKeys(true);
             shards.forEach(shard -> builder.addAllKeys(missingKeys.getOrDefault(shard, List.of())));
             LocateIdsRequest request = builder.build();

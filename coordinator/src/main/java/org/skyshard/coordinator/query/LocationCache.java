@@ -10,12 +10,13 @@ import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
 import org.skyshard.storage.release.RowLocation;
+import org.skyshard.storage.release.TableIndex;
 
 /** The locations of frequently requested IDs, absent ones included. Releases are immutable, so no entry goes stale. Thread-safe. */
 final class LocationCache {
     private static final int BYTES_PER_LOCATION = 160;
 
-    private record Key(String manifestHash, String table, long indexKey) {}
+    private record Key(String manifestHash, TableIndex index, long indexKey) {}
 
     private final Cache<Key, List<RowLocation>> locations;
 
@@ -28,8 +29,8 @@ final class LocationCache {
     }
 
     @Nullable
-    List<RowLocation> findLocations(String manifestHash, String table, long key) {
-        return locations.getIfPresent(new Key(manifestHash, table, key));
+    List<RowLocation> findLocations(String manifestHash, TableIndex index, long key) {
+        return locations.getIfPresent(new Key(manifestHash, index, key));
     }
 
     /** Stores the reply to a request, unless it lacks the keys of its rows, as that of an older worker does. */
@@ -47,7 +48,8 @@ final class LocationCache {
         }
         for (long key : request.getKeysList()) {
             locations.put(
-                    new Key(request.getManifestHash(), request.getTable(), key), List.copyOf(locationsByKey.get(key)));
+                    new Key(request.getManifestHash(), new TableIndex(request.getTable(), request.getIndex()), key),
+                    List.copyOf(locationsByKey.get(key)));
         }
     }
 }

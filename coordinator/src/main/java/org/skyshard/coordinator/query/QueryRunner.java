@@ -169,13 +169,13 @@ public final class QueryRunner {
         attachedTables.addQuery(key, query.sources().attachedTables);
         if (query.plan().getStagesList().stream()
                 .anyMatch(stage -> stage.getOutput().hasRouting())) {
+            RoutingLocator locator = new RoutingLocator(bulkLocator, query.sources());
+            if (interactive && snapshot.getStagesCount() == 0) {
+                stageChunks.replaceAll(
+                        (id, chunks) -> locator.recordRows(query.plan().getStages(id), chunks));
+            }
             attachedTables.addRouter(
-                    key,
-                    new ReleaseRouter(
-                            query.sources().getManifests(),
-                            (_, table, keys) ->
-                                    bulkLocator.locateKeys(query.sources().getRelease(table), table, keys),
-                            CONCURRENT_INDEX_REQUEST_COUNT));
+                    key, new ReleaseRouter(query.sources().getManifests(), locator, CONCURRENT_INDEX_REQUEST_COUNT));
         }
         try {
             return new Run(key, query, stageChunks, explanation, snapshot, observer, registration).execute(interactive);

@@ -128,7 +128,7 @@ public final class QuerySources implements AutoCloseable {
                 Objects.requireNonNull(catalogs.getOrDefault(manifest.getName(), release)), manifest);
     }
 
-    /** Returns the release or catalog whose units hold the index of a child table's own ID. */
+    /** Returns the release or catalog whose units hold a table's own indexes, which for a value-added table is its catalog. */
     PinnedRelease getOwnIndexRelease(String table) {
         return listReleases().stream()
                 .filter(pin -> pin.getManifest().getSchema().containsTable(table))

@@ -4,6 +4,7 @@ import com.google.common.hash.Hasher;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -19,6 +20,7 @@ import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.PhaseContext;
+import org.skyshard.ingest.proto.SentinelId;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.reader.HivePartitions;
@@ -134,7 +136,7 @@ final class FileSource implements LoadSource {
         long chunkBytes = options.getChunkBytes(
                 input.estimatePartitionedBytes(), input.getSchemas(), input::estimateRowBytes, settings);
         PhaseContext context = PhaseContext.newBuilder()
-                .addAllTables(input.getTables())
+                .addAllTables(input.planTables(chunkBytes))
                 .setOverlapDegrees(manifest.overlapDegrees())
                 .setParentHash(getParentHash())
                 .addAllChunkStarts(parentChunks == null ? List.of() : parentChunks.getStarts())
@@ -145,16 +147,7 @@ final class FileSource implements LoadSource {
 
         // The concatenated samples, and the sums of the other fields.
         UnitResult.Builder keys = UnitResult.newBuilder();
-        BiConsumer<Integer, UnitResult> mergeKeys = (_, result) -> {
-            if (result.hasDuplicate()) {
-                throw input.createDuplicateError(result.getDuplicate());
-            }
-            keys.addAllPositionSamples(result.getPositionSamplesList())
-                    .setPositionDigest(keys.getPositionDigest() + result.getPositionDigest())
-                    .setAttachedRowCount(keys.getAttachedRowCount() + result.getAttachedRowCount());
-        };
-        context = runner.runPhase(Phase.READ_KEYS, context, input.getUnits(), mergeKeys);
-        context = runner.runPhase(Phase.CHECK_IDS, context, input.createIdUnits(), mergeKeys);
+        context = checkKeys(runner, input, context, keys);
 
         ByteDistribution distribution = ByteDistribution.fromSamples(
                 IntStream.range(0, keys.getPositionSamplesCount())
@@ -179,6 +172,36 @@ final class FileSource implements LoadSource {
                 input.getReplicatedSplits(),
                 input.getRowCounts(),
                 keys.getAttachedRowCount());
+    }
+
+    /**
+     * Runs READ_KEYS and CHECK_IDS, and merges their results into {@code keys}. If they find sentinel IDs, they run again,
+     * because only then is the position of each such row sampled.
+     */
+    private static PhaseContext checkKeys(
+            PhaseRunner runner, InputPlan input, PhaseContext context, UnitResult.Builder keys) {
+        BiConsumer<Integer, UnitResult> mergeKeys = (_, result) -> {
+            if (result.hasDuplicate()) {
+                throw input.createDuplicateError(result.getDuplicate());
+            }
+            // addAllPositionSamples would copy all earlier samples for each unit.
+            result.getPositionSamplesList().forEach(keys::addPositionSamples);
+            keys.addAllSentinelIds(result.getSentinelIdsList())
+                    .setPositionDigest(keys.getPositionDigest() + result.getPositionDigest())
+                    .setAttachedRowCount(keys.getAttachedRowCount() + result.getAttachedRowCount());
+        };
+        PhaseContext next = runner.runPhase(Phase.READ_KEYS, context, input.getUnits(), mergeKeys);
+        next = runner.runPhase(Phase.CHECK_IDS, next, input.createIdUnits(), mergeKeys);
+        if (keys.getSentinelIdsCount() == 0) {
+            return next;
+        }
+        PhaseContext.Builder repeated = context.toBuilder();
+        keys.getSentinelIdsList().stream()
+                .sorted(Comparator.comparing(SentinelId::getId))
+                .forEach(sentinel -> repeated.getTablesBuilder(sentinel.getTable())
+                        .getSchemaBuilder()
+                        .addSentinelIds(sentinel.getId()));
+        return checkKeys(runner, input, repeated.build(), keys.clear());
     }
 
     private String getParentHash() {

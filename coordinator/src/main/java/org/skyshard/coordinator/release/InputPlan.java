@@ -46,6 +46,9 @@ final class InputPlan {
     /** A text file is about this many times the size of its stored values. */
     private static final int TEXT_EXPANSION = 3;
 
+    /** A bucket of a table without a position fills 1/8 to 1/4 of a chunk, so that a small table has few files. */
+    private static final int ID_BUCKETS_PER_CHUNK = 8;
+
     private final LoadSettings settings;
     private final List<TableSchema> schemas;
     private final List<InspectedTable> inputs;
@@ -84,20 +87,26 @@ final class InputPlan {
                         split -> split.getRowCount() * rowBytes,
                         unitBytes));
             }
-            if (schemas.get(table).hasIdIndex()) {
-                plan.setIndexShardCount(Math.min(
-                        LoadSource.getIndexShardCount(inputs.get(table).getRowCount(), settings),
-                        parent == null
-                                ? Integer.MAX_VALUE
-                                : parent.getMaximumShardCount(schemas.stream()
-                                        .filter(TableSchema::hasIdIndex)
-                                        .count())));
+            int indexCount = countShardedIndexes(schemas.get(table));
+            if (indexCount > 0) {
+                plan.setIndexShardCount(indexCount
+                        * Math.min(
+                                LoadSource.getIndexShardCount(inputs.get(table).getRowCount(), settings),
+                                parent == null
+                                        ? Integer.MAX_VALUE
+                                        : parent.getMaximumShardCount(schemas.stream()
+                                                .mapToInt(InputPlan::countShardedIndexes)
+                                                .sum())));
             }
             tables.add(plan.setEndUnit(units.size()).build());
         }
         if (parent != null) {
             addStoredTables(parent, workers);
         }
+    }
+
+    private static int countShardedIndexes(TableSchema table) {
+        return table.kind() == TableKind.REPLICATED ? 0 : table.listIndexes().size();
     }
 
     private void addStoredTables(ParentRelease parent, List<NodeInfo> workers) {
@@ -143,8 +152,23 @@ final class InputPlan {
         return schemas;
     }
 
-    List<TablePlan> getTables() {
-        return tables;
+    List<TablePlan> planTables(long chunkBytes) {
+        List<TablePlan> plans = new ArrayList<>(tables);
+        findTables(TableKind.PARTITIONED)
+                .filter(table -> !schemas.get(table).hasPosition())
+                .forEach(table -> {
+                    double bytes = estimateBytes(IntStream.range(0, schemas.size())
+                            .filter(other -> schemas.get(other)
+                                    .getSliceTable()
+                                    .equals(schemas.get(table).name())));
+                    plans.set(
+                            table,
+                            plans.get(table).toBuilder()
+                                    .setIdBucketCount(
+                                            Long.highestOneBit(1 + (long) (bytes * ID_BUCKETS_PER_CHUNK / chunkBytes)))
+                                    .build());
+                });
+        return plans;
     }
 
     /** Returns the units of READ_KEYS and ROUTE_ROWS. */
@@ -168,7 +192,11 @@ final class InputPlan {
     }
 
     double estimatePartitionedBytes() {
-        return IntStream.concat(findTables(TableKind.PARTITIONED), findTables(TableKind.CHILD))
+        return estimateBytes(IntStream.concat(findTables(TableKind.PARTITIONED), findTables(TableKind.CHILD)));
+    }
+
+    private double estimateBytes(IntStream tableIndexes) {
+        return tableIndexes
                 .mapToDouble(table -> (double) inputs.get(table).getRowCount() * estimateRowBytes(table))
                 .sum();
     }

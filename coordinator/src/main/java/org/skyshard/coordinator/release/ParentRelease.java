@@ -79,16 +79,17 @@ final class ParentRelease {
         return tablesByReference.values().stream().distinct().toList();
     }
 
-    /** Returns the most index shards that each of a catalog's indexed tables can have, since they share the release's units. */
-    int getMaximumShardCount(long indexedTableCount) {
+    /** Returns the most index shards that each of a catalog's indexes can have, since they share the release's units. */
+    int getMaximumShardCount(int indexCount) {
         int shardCount = manifest.getUnitCount() - manifest.getChunkCount();
-        if (indexedTableCount > shardCount) {
+        if (indexCount > shardCount) {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "a catalog with value-added tables of release " + manifest.getName() + " can have at most "
-                            + shardCount + " tables with id_column; load the others as a separate catalog");
+                            + shardCount + " indexes (id_column and indexes) on partitioned and child tables, but has "
+                            + indexCount + "; remove some, or load some tables as a separate catalog");
         }
-        return (int) (shardCount / indexedTableCount);
+        return shardCount / indexCount;
     }
 
     Placement getPlacement() {

@@ -244,10 +244,10 @@ final class PhaseRunner {
             case READ_KEYS -> "reading IDs and positions";
             case CHECK_IDS -> "checking IDs";
             case ASSIGN_CHUNKS -> "assigning chunks";
-            case GROUP_INDEX -> "partitioning the ID index";
+            case GROUP_INDEX -> "partitioning the indexes";
             case ROUTE_ROWS -> "partitioning rows";
             case WRITE_CHUNKS -> "writing chunks";
-            case WRITE_INDEX -> "writing the ID index";
+            case WRITE_INDEX -> "writing the indexes";
             case WRITE_REPLICATED -> "writing replicated tables";
             case PHASE_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("phase " + phase);
         };

@@ -72,6 +72,7 @@ final class ReleaseWriter {
                 byteCounts.add(1
                         + requireNonNull(plan.rowCounts().get(tables.get(table).name()))
                                 * INDEX_ENTRY_BYTES
+                                * tables.get(table).listIndexes().size()
                                 / shardCount);
             }
         }
@@ -138,12 +139,23 @@ final class ReleaseWriter {
                                 .toList())
                         .addAllReplicas(getReplicas(0))
                         .build())
+                .<UnitRequest>mapMulti((rows, consumer) -> {
+                    consumer.accept(rows);
+                    for (int index = 0;
+                            index < tables.get(rows.getTable()).listIndexes().size();
+                            index++) {
+                        consumer.accept(rows.toBuilder().setIndex(index).build());
+                    }
+                })
                 .toList();
-        runner.runPhase(
-                Phase.WRITE_REPLICATED,
-                plan.context(),
-                units,
-                (unit, result) -> manifest.addReplicatedTable(getTableName(units.get(unit)), result.getFile()));
+        runner.runPhase(Phase.WRITE_REPLICATED, plan.context(), units, (unit, result) -> {
+            UnitRequest request = units.get(unit);
+            if (request.hasIndex()) {
+                manifest.addIndexShard(getTableName(request), request.getIndex(), result.getFile());
+            } else {
+                manifest.addReplicatedTable(getTableName(request), result.getFile());
+            }
+        });
     }
 
     private PhaseContext writeChunks() {

@@ -3,9 +3,11 @@ package org.skyshard.coordinator.tapschema;
 import static org.skyshard.coordinator.tapschema.AdqlIdentifiers.formatIdentifier;
 import static org.skyshard.coordinator.tapschema.AdqlIdentifiers.formatTableName;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ReleaseSchema;
@@ -40,6 +42,7 @@ public record PublishedSchema(String name, String description, List<Table> table
                                 .map(table -> describeTable(
                                         formatTableName(release.name(), release.getSimpleName(table.name())),
                                         table,
+                                        isStoredByPosition(published, release, table),
                                         listKeys(published, release, table)))
                                 .toList())));
         schemas.add(TapSchemaDefinition.SCHEMA);
@@ -57,30 +60,42 @@ public record PublishedSchema(String name, String description, List<Table> table
                             "Your personal tables",
                             tables.stream()
                                     .map(table -> describeTable(
-                                            formatTableName(SchemaNames.MYDB, table.name()), table, List.of()))
+                                            formatTableName(SchemaNames.MYDB, table.name()), table, false, List.of()))
                                     .toList()));
         }
         return extended;
     }
 
-    private static Table describeTable(String name, TableSchema table, List<ForeignKey> keys) {
+    private static Table describeTable(
+            String name, TableSchema table, boolean isStoredByPosition, List<ForeignKey> keys) {
+        List<List<Integer>> indexes = table.listIndexes();
         List<Column> columns = new ArrayList<>();
         for (int index = 0; index < table.columns().size(); index++) {
             ColumnSchema column = table.columns().get(index);
-            boolean hasRole = index == table.idColumn()
-                    || index == table.ownIdColumn()
-                    || index == table.raColumn()
-                    || index == table.decColumn();
-            columns.add(new Column(
-                    formatColumnName(table, index), column, hasRole && table.kind() != TableKind.REPLICATED, false));
+            boolean isIndexed = (index == table.idColumn() && table.kind() != TableKind.REPLICATED)
+                    || Iterables.contains(Iterables.concat(indexes), index)
+                    || (isStoredByPosition && (index == table.raColumn() || index == table.decColumn()));
+            columns.add(new Column(formatColumnName(table, index), column, isIndexed, false));
         }
         return new Table(name, table.description(), table.rowCount(), columns, keys);
     }
 
-    private static List<ForeignKey> listKeys(List<ReleaseSchema> published, ReleaseSchema release, TableSchema table) {
+    private static boolean isStoredByPosition(List<ReleaseSchema> published, ReleaseSchema release, TableSchema table) {
+        return table.kind() != TableKind.REPLICATED
+                && streamParentOwners(published, release, table)
+                        .allMatch(owner -> owner.getTable(table.parent()).hasPosition());
+    }
+
+    /** Returns the release that has the table's parent, if there is a parent and it is published. */
+    private static Stream<ReleaseSchema> streamParentOwners(
+            List<ReleaseSchema> published, ReleaseSchema release, TableSchema table) {
         String ownerName = release.isValueAdded(table) ? release.parentRelease() : release.name();
         return published.stream()
-                .filter(owner -> table.kind() == TableKind.CHILD && owner.name().equals(ownerName))
+                .filter(owner -> table.kind() == TableKind.CHILD && owner.name().equals(ownerName));
+    }
+
+    private static List<ForeignKey> listKeys(List<ReleaseSchema> published, ReleaseSchema release, TableSchema table) {
+        return streamParentOwners(published, release, table)
                 .map(owner -> {
                     TableSchema parent = owner.getTable(table.parent());
                     return new ForeignKey(

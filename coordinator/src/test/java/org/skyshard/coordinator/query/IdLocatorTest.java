@@ -105,8 +105,8 @@ class IdLocatorTest {
                 new LookupLoads(() -> 1),
                 settings,
                 PriorityClass.INTERACTIVE);
-        FutureTask<Map<Integer, ChunkRows>> lookup =
-                new FutureTask<>(() -> locator.locateKeys(new IndexedRelease(manifest), "object", new long[] {1}));
+        FutureTask<Map<Integer, ChunkRows>> lookup = new FutureTask<>(() -> locator.locateIds(
+                new IndexedRelease(manifest), manifest.getSchema().getTable("object"), new long[] {1}));
         Thread.startVirtualThread(lookup);
         return lookup;
     }

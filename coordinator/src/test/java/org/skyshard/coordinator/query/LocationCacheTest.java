@@ -7,6 +7,7 @@ import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
 import org.skyshard.storage.release.RowLocation;
+import org.skyshard.storage.release.TableIndex;
 
 class LocationCacheTest {
     private final LocationCache cache = new LocationCache(1 << 20);
@@ -29,12 +30,13 @@ class LocationCacheTest {
                                 .addRows(RowLocation.ORPHANS)
                                 .addKeys(1))
                         .build());
-        assertThat(cache.findLocations("hash", "object", 1))
+        assertThat(cache.findLocations("hash", new TableIndex("object", 0), 1))
                 .containsExactly(new RowLocation(1, 7, 70), new RowLocation(1, 8, RowLocation.ORPHANS));
-        assertThat(cache.findLocations("hash", "object", 2)).isEmpty();
-        assertThat(cache.findLocations("hash", "object", 3)).isNull();
-        assertThat(cache.findLocations("other", "object", 1)).isNull();
-        assertThat(cache.findLocations("hash", "detection", 1)).isNull();
+        assertThat(cache.findLocations("hash", new TableIndex("object", 0), 2)).isEmpty();
+        assertThat(cache.findLocations("hash", new TableIndex("object", 0), 3)).isNull();
+        assertThat(cache.findLocations("other", new TableIndex("object", 0), 1)).isNull();
+        assertThat(cache.findLocations("hash", new TableIndex("detection", 0), 1))
+                .isNull();
     }
 
     @Test
@@ -44,6 +46,6 @@ class LocationCacheTest {
                 ChunkRowsList.newBuilder()
                         .addChunks(ChunkRows.newBuilder().setChunk(7).addRows(70))
                         .build());
-        assertThat(cache.findLocations("hash", "object", 1)).isNull();
+        assertThat(cache.findLocations("hash", new TableIndex("object", 0), 1)).isNull();
     }
 }

@@ -37,6 +37,7 @@ class FileSourceTest {
                         List.of(new LoadManifest.Column(name, DataType.REAL, null, null, null, null)),
                         null,
                         false,
+                        List.of(),
                         List.of())),
                 false);
         Hasher hasher = Hashing.sha256().newHasher();

@@ -174,6 +174,7 @@ final class LoadSimulation {
                 List.of(),
                 table == 1 && survey.indexesDetections() ? new ManifestValue("detection_id", "") : null,
                 false,
+                List.of(),
                 List.of());
     }
 

@@ -21,6 +21,7 @@ import org.skyshard.storage.release.IdKeys;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.RowLocation;
 import org.skyshard.storage.release.StoredFile;
+import org.skyshard.storage.release.TableIndex;
 
 /** Reads a release from the workers' disks, and checks the invariants of its layout. */
 record StoredRelease(ReleaseManifest manifest, Placement placement, Function<String, Path> fileRoots) {
@@ -52,8 +53,9 @@ record StoredRelease(ReleaseManifest manifest, Placement placement, Function<Str
 
     List<RowLocation> findId(String table, Object id) {
         long key = id instanceof String text ? IdKeys.getKey(text) : IdKeys.getKey(((Number) id).longValue());
-        Path root = fileRoots.apply(
-                placement.getReplicas(manifest.getIndexUnit(table, key)).getLast());
+        Path root = fileRoots.apply(placement
+                .getReplicas(manifest.getIndexUnit(new TableIndex(table, 0), key))
+                .getLast());
         try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS)) {
             return store.findRows(manifest, table, new long[] {key});
         }

@@ -47,7 +47,7 @@ public final class RowConstraints {
                 : new RowConstraint.Ids(routing.getTable(), keys.build().toArray());
     }
 
-    /** The constraint must not be a routed input or a list of own IDs. */
+    /** The constraint must not be a routed input or a list of index keys. */
     public static RowConstraint convert(ScanConstraint constraint) {
         String table = constraint.getTable();
         return switch (constraint.getKindCase()) {
@@ -66,7 +66,7 @@ public final class RowConstraints {
                                 constraint.getSample().getSeed(),
                                 constraint.getSample().getFraction(),
                                 constraint.getSample().getBlockRowCount()));
-            case ROUTED, OWN_IDS, KIND_NOT_SET ->
+            case ROUTED, KEYS, KIND_NOT_SET ->
                 throw new IllegalArgumentException(
                         "the constraint on " + table + " has kind " + constraint.getKindCase());
         };

@@ -1,5 +1,7 @@
 package org.skyshard.exchange.task;
 
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +13,10 @@ import org.skyshard.storage.release.IdKeys;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.RowLocation;
 
-/** Locates the rows of value-added tables whose parent ID is unknown to the release, and so absent from its ID index. */
+/**
+ * Locates the child rows whose parent IDs are absent from the ID index: sentinel IDs, and those of value-added tables that are
+ * unknown to the release.
+ */
 public final class UnindexedIds {
     private UnindexedIds() {}
 
@@ -20,12 +25,33 @@ public final class UnindexedIds {
         return IdKeys.getShard(key, chunkCount);
     }
 
-    /** Adds the orphans that may have the keys to {@code rowsByChunk}, which is the answer of the ID index of {@code table}. */
+    /** Adds the orphans of {@code table} that may have the keys to {@code rowsByChunk}, which is the answer of the ID index. */
     public static Map<Integer, ChunkRows> addLocations(
+            ReleaseManifest manifest, TableSchema table, long[] keys, Map<Integer, ChunkRows> rowsByChunk) {
+        addValueAddedLocations(manifest, table.getSliceTable(), keys, rowsByChunk);
+        List<Long> sentinelKeys = selectSentinelKeys(table, keys);
+        for (int chunk = 0; !sentinelKeys.isEmpty() && chunk < manifest.getChunkCount(); chunk++) {
+            if (hasOrphans(manifest, chunk, table.name())) {
+                addOrphans(chunk, sentinelKeys, rowsByChunk);
+            }
+        }
+        return rowsByChunk;
+    }
+
+    public static List<Long> selectSentinelKeys(TableSchema table, long[] keys) {
+        return table.sentinelIds().isEmpty()
+                ? List.of()
+                : Arrays.stream(keys)
+                        .boxed()
+                        .filter(IdKeys.getSentinelKeys(table)::contains)
+                        .toList();
+    }
+
+    private static void addValueAddedLocations(
             ReleaseManifest manifest, String table, long[] keys, Map<Integer, ChunkRows> rowsByChunk) {
         List<String> valueAddedTables = manifest.listValueAddedTables();
         if (valueAddedTables.isEmpty()) {
-            return rowsByChunk;
+            return;
         }
         TableSchema parent = manifest.getSchema().getTable(table);
         Set<Long> indexedKeys = new HashSet<>();
@@ -36,19 +62,23 @@ public final class UnindexedIds {
         for (long key : keys) {
             int chunk = getChunk(key, manifest.getChunkCount());
             if (!indexedKeys.contains(key)
-                    && valueAddedTables.stream()
-                            .anyMatch(child -> manifest.getChunkTable(manifest.getChunk(chunk), child)
-                                            .getOrphanCount()
-                                    > 0)) {
-                rowsByChunk.put(
-                        chunk,
-                        rowsByChunk.getOrDefault(chunk, ChunkRows.getDefaultInstance()).toBuilder()
-                                .setChunk(chunk)
-                                .addRows(RowLocation.ORPHANS)
-                                .addKeys(key)
-                                .build());
+                    && valueAddedTables.stream().anyMatch(child -> hasOrphans(manifest, chunk, child))) {
+                addOrphans(chunk, List.of(key), rowsByChunk);
             }
         }
-        return rowsByChunk;
+    }
+
+    private static boolean hasOrphans(ReleaseManifest manifest, int chunk, String table) {
+        return manifest.getChunkTable(manifest.getChunk(chunk), table).getOrphanCount() > 0;
+    }
+
+    private static void addOrphans(int chunk, List<Long> keys, Map<Integer, ChunkRows> rowsByChunk) {
+        rowsByChunk.put(
+                chunk,
+                rowsByChunk.getOrDefault(chunk, ChunkRows.getDefaultInstance()).toBuilder()
+                        .setChunk(chunk)
+                        .addAllRows(Collections.nCopies(keys.size(), RowLocation.ORPHANS))
+                        .addAllKeys(keys)
+                        .build());
     }
 }

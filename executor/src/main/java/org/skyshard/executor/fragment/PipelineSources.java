@@ -3,6 +3,8 @@ package org.skyshard.executor.fragment;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.MemoryTableData;
+import org.skyshard.common.chunk.RowRanges;
+import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
@@ -41,7 +43,10 @@ final class PipelineSources {
             long firstRow = context.getFirstResultRow(unit);
             for (Batch batch; !head.isSatisfied() && (batch = rows.readBatch()) != null; firstRow += batch.rowCount()) {
                 pushRanges(
-                        new TableRowBatch(new MemoryTableData(batch), TableSchema.NO_COLUMN, firstRow), context, head);
+                        new TableRowBatch(new MemoryTableData(batch), TableSchema.NO_COLUMN, firstRow),
+                        RowRanges.createRange(0, batch.rowCount()),
+                        context,
+                        head);
             }
         }
     }
@@ -51,16 +56,24 @@ final class PipelineSources {
             throw new IllegalArgumentException("a " + scan.getSource() + " scan of " + scan.getTable()
                     + " is invalid at this position of the plan");
         }
-        pushRanges(new TableRowBatch(context.getTable(scan.getTable()), TableSchema.NO_COLUMN), context, head);
+        TableData table = context.getTable(scan.getTable());
+        pushRanges(
+                new TableRowBatch(table, TableSchema.NO_COLUMN),
+                ScanKeys.findRows(scan, table, context),
+                context,
+                head);
     }
 
-    private static void pushRanges(TableRowBatch batch, FragmentContext context, Operator head) {
-        int rowCount = batch.getTableRowCount();
-        for (int firstRow = 0; firstRow < rowCount && !head.isSatisfied(); firstRow += Batch.TARGET_ROW_COUNT) {
+    private static void pushRanges(TableRowBatch batch, RowRanges rows, FragmentContext context, Operator head) {
+        rows.visitBatches(Batch.TARGET_ROW_COUNT, (firstRow, rowCount) -> {
+            if (head.isSatisfied()) {
+                return false;
+            }
             context.checkCancelled();
-            batch.setRange(firstRow, Math.min(Batch.TARGET_ROW_COUNT, rowCount - firstRow), null);
+            batch.setRange(firstRow, rowCount, null);
             head.consume(batch);
-        }
+            return true;
+        });
     }
 
     private static void pushBatches(BatchSource batches, FragmentContext context, Operator head) {

@@ -88,11 +88,17 @@ public final class RoutingOperator implements Operator {
                                 context.checkCancelled();
                             }
                             routes.add((long) chunk << Integer.SIZE | (firstRow + row));
+                            // A key can be in any number of chunks too. Only LowerChunks needs all routes of a row at
+                            // once.
+                            if (groupCount == 0
+                                    && !routing.hasCircle()
+                                    && !routing.hasChunkColumn()
+                                    && routes.size() >= MAXIMUM_ROUTE_COUNT) {
+                                flushRoutes(rows, routes);
+                            }
                         });
                 if (routes.size() >= MAXIMUM_ROUTE_COUNT || start + count == rows.rowCount()) {
-                    Arrays.sort(routes.elements(), 0, routes.size());
-                    writeRoutes(rows, routes, groupCount == 0 ? null : new LowerChunks(rows.rowCount(), routes));
-                    routes.clear();
+                    flushRoutes(rows, routes);
                 }
             }
             routedRowCount += rows.rowCount();
@@ -103,6 +109,12 @@ public final class RoutingOperator implements Operator {
     @Override
     public void close() {
         memory.close();
+    }
+
+    private void flushRoutes(Batch rows, LongArrayList routes) {
+        Arrays.sort(routes.elements(), 0, routes.size());
+        writeRoutes(rows, routes, groupCount == 0 ? null : new LowerChunks(rows.rowCount(), routes));
+        routes.clear();
     }
 
     private static void readRoutes(ChunkRouting routing, Batch rows, ChunkRouter.RouteConsumer routes) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.chunk.RowRanges;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.executor.expression.AdaptiveView;
 import org.skyshard.executor.expression.Coalescer;
@@ -260,14 +261,17 @@ final class ScanPass {
     }
 
     private void scanOrphans(SliceExecution execution, ChildCursor child, int parentRowCount) {
-        int firstOrphan = execution.chunk.getChildOffsets(child.table().name, parentRowCount, parentRowCount)[0];
-        int endRow = child.batch().getTableRowCount();
-        for (int firstRow = firstOrphan; firstRow < endRow; firstRow += child.table().batchRowCount) {
-            int rowCount = Math.min(child.table().batchRowCount, endRow - firstRow);
+        RowRanges orphans = execution.chunk.findSelectedOrphans(child.table().name);
+        if (orphans == null) {
+            int firstOrphan = execution.chunk.getChildOffsets(child.table().name, parentRowCount, parentRowCount)[0];
+            orphans = RowRanges.createRange(firstOrphan, child.batch().getTableRowCount());
+        }
+        orphans.visitBatches(child.table().batchRowCount, (firstRow, rowCount) -> {
             child.mapping().clearRuns();
             child.batch().setRange(firstRow, rowCount, null);
             pushBatch(execution, child.table(), child.batch());
-        }
+            return true;
+        });
     }
 
     private void pushBatch(SliceExecution execution, TableScan table, TableRowBatch batch) {

@@ -23,6 +23,7 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
      * @param ownIdColumn the ID of a child's own rows, which gets an index
      * @param generatesIds true if the load adds {@code idColumn} to the files' columns
      * @param orderColumns the columns that sort the child rows of one parent
+     * @param indexes the columns of each secondary index
      */
     public record Table(
             ManifestValue name,
@@ -36,7 +37,8 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
             List<Column> columns,
             @Nullable ManifestValue ownIdColumn,
             boolean generatesIds,
-            List<ManifestValue> orderColumns) {
+            List<ManifestValue> orderColumns,
+            List<List<ManifestValue>> indexes) {
         public @Nullable ManifestValue findGeneratedIdColumn() {
             return generatesIds ? idColumn : null;
         }
@@ -44,7 +46,7 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
         /** This text identifies a stored load, so it omits the components that version 0.1.0 lacks unless they are set. */
         @Override
         public String toString() {
-            return "Table[name=%s, kind=%s, description=%s, files=%s, idColumn=%s, raColumn=%s, decColumn=%s, parent=%s, columns=%s%s%s%s]"
+            return "Table[name=%s, kind=%s, description=%s, files=%s, idColumn=%s, raColumn=%s, decColumn=%s, parent=%s, columns=%s%s%s%s%s]"
                     .formatted(
                             name,
                             kind,
@@ -57,7 +59,8 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
                             columns,
                             ownIdColumn == null ? "" : ", ownIdColumn=" + ownIdColumn,
                             generatesIds ? ", generatesIds=true" : "",
-                            orderColumns.isEmpty() ? "" : ", orderColumns=" + orderColumns);
+                            orderColumns.isEmpty() ? "" : ", orderColumns=" + orderColumns,
+                            indexes.isEmpty() ? "" : ", indexes=" + indexes);
         }
     }
 

@@ -55,10 +55,13 @@ public final class ManifestFormatter {
         entry.put("ra_column", getColumnName(table, table.raColumn()));
         entry.put("dec_column", getColumnName(table, table.decColumn()));
         if (!table.orderColumns().isEmpty()) {
+            entry.put("order_by", getColumnNames(table, table.orderColumns()));
+        }
+        if (!table.secondaryIndexes().isEmpty()) {
             entry.put(
-                    "order_by",
-                    table.orderColumns().stream()
-                            .map(column -> getColumnName(table, column))
+                    "indexes",
+                    table.secondaryIndexes().stream()
+                            .map(index -> getColumnNames(table, index))
                             .toList());
         }
         entry.put(
@@ -81,6 +84,10 @@ public final class ManifestFormatter {
         entry.put("description", column.description());
         entry.values().removeIf(""::equals);
         return entry;
+    }
+
+    private static List<String> getColumnNames(TableSchema table, List<Integer> columns) {
+        return columns.stream().map(column -> getColumnName(table, column)).toList();
     }
 
     private static String getColumnName(TableSchema table, int column) {

@@ -50,6 +50,7 @@ public final class ManifestParser {
             "ra_column",
             "dec_column",
             "order_by",
+            "indexes",
             "columns");
     private static final List<String> COLUMN_KEYS = List.of("name", "type", "unit", "ucd", "description", "frame");
     private static final List<TableKind> KINDS = List.of(TableKind.PARTITIONED, TableKind.CHILD, TableKind.REPLICATED);
@@ -161,9 +162,7 @@ public final class ManifestParser {
             case CHILD -> table.getScalar("parent_id_column");
             case REPLICATED, ATTACHED, RESULT -> null;
         };
-        boolean hasPosition = kind == TableKind.PARTITIONED
-                || table.findScalar("ra_column") != null
-                || table.findScalar("dec_column") != null;
+        boolean hasPosition = table.findScalar("ra_column") != null || table.findScalar("dec_column") != null;
         return new LoadManifest.Table(
                 new ManifestValue(
                         tablePrefix + table.getScalar("name").text(),
@@ -178,7 +177,10 @@ public final class ManifestParser {
                 table.findItems("columns").stream().map(this::parseColumn).toList(),
                 kind == TableKind.CHILD ? table.findScalar("id_column") : null,
                 table.findScalar("generated_id_column") != null,
-                parseOrderColumns(table, kind));
+                parseOrderColumns(table, kind),
+                table.findItems("indexes").stream()
+                        .map(item -> table.toScalars(item, "a column of an index"))
+                        .toList());
     }
 
     private static List<ManifestValue> parseOrderColumns(YamlMapping table, TableKind kind) {

@@ -2,6 +2,7 @@ package org.skyshard.ingest.manifest;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -343,19 +344,47 @@ public final class SchemaResolver {
                 0,
                 List.of(),
                 ownIdColumn,
-                resolveOrderColumns());
+                resolveDistinctColumns(table.orderColumns(), "order_by"),
+                resolveIndexes(List.of(idColumn, ownIdColumn)),
+                List.of());
     }
 
-    private List<Integer> resolveOrderColumns() {
-        List<Integer> orderColumns = new ArrayList<>();
-        for (ManifestValue name : table.orderColumns()) {
-            int column = findColumn(name);
-            if (orderColumns.contains(column)) {
-                throw name.createError("order_by lists the column '" + name.text() + "' twice");
+    /** Omits an index on one of {@code idColumns} alone, which already has one. */
+    private List<List<Integer>> resolveIndexes(List<Integer> idColumns) {
+        List<List<Integer>> indexes = new ArrayList<>();
+        for (List<ManifestValue> columnNames : table.indexes()) {
+            List<Integer> index = resolveDistinctColumns(columnNames, "an index");
+            columnNames.forEach(this::checkIndexType);
+            if (indexes.stream().anyMatch(other -> Set.copyOf(other).equals(Set.copyOf(index)))) {
+                throw columnNames
+                        .getFirst()
+                        .createError("indexes lists the index on " + Lists.transform(index, names::get) + " twice");
             }
-            orderColumns.add(column);
+            indexes.add(index);
         }
-        return orderColumns;
+        indexes.removeIf(index -> index.size() == 1 && idColumns.containsAll(index));
+        return indexes;
+    }
+
+    private void checkIndexType(ManifestValue name) {
+        DataType type = columns.get(findColumn(name)).type();
+        if (!ID_TYPES.contains(type)) {
+            throw name.createError(
+                    "the indexed column '" + name.text() + "' is " + type
+                            + ", but must be an integer or VARCHAR; if its values are integers, declare it as BIGINT under 'columns'");
+        }
+    }
+
+    private List<Integer> resolveDistinctColumns(List<ManifestValue> columnNames, String subject) {
+        List<Integer> resolved = new ArrayList<>();
+        for (ManifestValue name : columnNames) {
+            int column = findColumn(name);
+            if (resolved.contains(column)) {
+                throw name.createError(subject + " lists the column '" + name.text() + "' twice");
+            }
+            resolved.add(column);
+        }
+        return resolved;
     }
 
     /** Clients find a table's ID and position by their UCDs. */

@@ -90,6 +90,16 @@ final class YamlMapping {
         throw new ManifestValue("", location).createError(description + " must be a single value");
     }
 
+    /** Returns the items of a list that must not be empty, or a single value as a list of one. */
+    List<ManifestValue> toScalars(Node node, String itemDescription) {
+        List<Node> items = node instanceof SequenceNode sequence ? sequence.getValue() : List.of(node);
+        if (items.isEmpty()) {
+            throw new ManifestValue("", formatLocation(fileName, node.getStartMark()))
+                    .createError("the list is empty, but needs " + itemDescription);
+        }
+        return items.stream().map(item -> toScalar(item, itemDescription)).toList();
+    }
+
     SkyshardException createError(String problem) {
         return subject.createError(problem);
     }

@@ -4,11 +4,12 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.TableKind;
@@ -26,13 +27,19 @@ import org.skyshard.storage.release.IdKeys;
 import org.skyshard.storage.release.QueryManifests;
 import org.skyshard.storage.release.ReleaseManifest;
 
-/** Routes rows to the chunks of a query's release and catalogs: positions by the chunk map, and IDs through the ID index. */
+/** Routes rows to the chunks of a query's release and catalogs: positions by the chunk map, and IDs and keys through indexes. */
 public final class ReleaseRouter implements ChunkRouter {
-    /** Searches an ID index. */
+    /** Searches indexes. Its methods return the rows of the keys by chunk, with the key of each row. */
     public interface KeyLocator {
-        /** Returns the rows of the keys by chunk, with the key of each row. */
-        Map<Integer, ChunkRows> locateKeys(ReleaseManifest manifest, String table, long[] keys)
+        /** Locates IDs of a partitioned table, or parent IDs of a child table. */
+        Map<Integer, ChunkRows> locateIds(ReleaseManifest manifest, TableSchema table, long[] keys)
                 throws InterruptedException;
+
+        /** Locates keys of the routing's index. Returns null if there are several keys, with too many locations. */
+        default @Nullable Map<Integer, ChunkRows> locateKeys(ChunkRouting routing, long[] keys)
+                throws InterruptedException {
+            throw new UnsupportedOperationException("only a coordinator routes rows by a secondary index");
+        }
     }
 
     /** Sorted keys are sent in ranges, so that each index page is read once and each request is short. */
@@ -58,7 +65,7 @@ public final class ReleaseRouter implements ChunkRouter {
         if (routing.hasCircle()) {
             routeCircles(table, routing.getCircle(), rows, routes);
         } else {
-            routeIds(table, rows.getColumn(routing.getIdColumn()), rows.rowCount(), routes);
+            routeKeys(table, routing, rows, routes);
         }
     }
 
@@ -82,14 +89,20 @@ public final class ReleaseRouter implements ChunkRouter {
         }
     }
 
-    private void routeIds(TableSchema table, ColumnVector ids, int rowCount, RouteConsumer routes) {
+    private void routeKeys(TableSchema table, ChunkRouting routing, Batch rows, RouteConsumer routes) {
+        List<ColumnVector> values = routing.hasKey()
+                ? routing.getKey().getColumnsList().stream()
+                        .map(rows::getColumn)
+                        .toList()
+                : List.of(rows.getColumn(routing.getIdColumn()));
+        int rowCount = rows.rowCount();
         // The rows of each key are a linked list that ends at -1.
         Long2IntOpenHashMap lastRows = new Long2IntOpenHashMap(rowCount);
         lastRows.defaultReturnValue(-1);
         int[] previousRows = new int[rowCount];
         for (int row = 0; row < rowCount; row++) {
-            if (!ids.isNull(row)) {
-                previousRows[row] = lastRows.put(IdKeys.getKey(ids, row), row);
+            if (IdKeys.hasKey(values, row)) {
+                previousRows[row] = lastRows.put(IdKeys.getKey(values, row), row);
             }
         }
         long[] keys = lastRows.keySet().toLongArray();
@@ -97,8 +110,8 @@ public final class ReleaseRouter implements ChunkRouter {
         IntStream.range(0, Math.ceilDiv(keys.length, KEYS_PER_REQUEST))
                 .mapToObj(range -> Arrays.copyOfRange(
                         keys, range * KEYS_PER_REQUEST, Math.min(keys.length, (range + 1) * KEYS_PER_REQUEST)))
-                .gather(Gatherers.mapConcurrent(concurrentRequestCount, range -> locateKeys(table, range)))
-                .flatMap(Collection::stream)
+                .gather(Gatherers.mapConcurrent(concurrentRequestCount, range -> locateKeys(table, routing, range)))
+                .flatMap(chunks -> chunks)
                 .forEach(located -> {
                     if (located.getKeysCount() != located.getRowsCount()) {
                         throw new SkyshardException(
@@ -108,6 +121,9 @@ public final class ReleaseRouter implements ChunkRouter {
                                         + "; a worker runs an older version");
                     }
                     for (int index = 0; index < located.getKeysCount(); index++) {
+                        if (index > 0 && located.getKeys(index) == located.getKeys(index - 1)) {
+                            continue;
+                        }
                         for (int row = lastRows.get(located.getKeys(index)); row >= 0; row = previousRows[row]) {
                             routes.addRoute(row, located.getChunk());
                         }
@@ -115,10 +131,18 @@ public final class ReleaseRouter implements ChunkRouter {
                 });
     }
 
-    private Collection<ChunkRows> locateKeys(TableSchema table, long[] keys) {
+    /** Keys with too many locations are divided, and each half is located only when the stream reaches it. */
+    private Stream<ChunkRows> locateKeys(TableSchema table, ChunkRouting routing, long[] keys) {
         try {
-            return locator.locateKeys(manifests.getManifest(table.name()), table.getSliceTable(), keys)
-                    .values();
+            Map<Integer, ChunkRows> rowsByChunk = routing.hasKey()
+                    ? locator.locateKeys(routing, keys)
+                    : locator.locateIds(manifests.getManifest(table.name()), table, keys);
+            return rowsByChunk != null
+                    ? rowsByChunk.values().stream()
+                    : Stream.of(
+                                    Arrays.copyOf(keys, keys.length / 2),
+                                    Arrays.copyOfRange(keys, keys.length / 2, keys.length))
+                            .flatMap(half -> locateKeys(table, routing, half));
         } catch (InterruptedException e) {
             throw SkyshardException.classify(e);
         }

@@ -33,7 +33,8 @@ final class ChunkAssembler {
     private int parentCount;
     private final IdTable unknownParents = new IdTable();
     private final UnitFileWriter output;
-    private final IndexEntryWriter index;
+    private final List<IndexEntryWriter> parentIndexes;
+    private int nextOrphanRow;
 
     ChunkAssembler(
             LoadPhase phase,
@@ -43,15 +44,16 @@ final class ChunkAssembler {
             UnitFileWriter output,
             ExecutionContext context) {
         this.output = output;
-        this.index = new IndexEntryWriter(output, table, chunk);
+
         this.phase = phase;
         this.chunk = chunk;
         this.table = table;
         this.writer = writer;
         this.context = context;
+        parentIndexes = createIndexWriters(table);
     }
 
-    /** Also writes the tables' ID index entries to the unit's output. */
+    /** Also writes the tables' index entries to the unit's output. */
     void writeTables() {
         TableSchema schema = phase.getTable(table);
         if (phase.isStored(table)) {
@@ -65,14 +67,23 @@ final class ChunkAssembler {
         for (int child : phase.findChildren(table)) {
             writeChildren(child);
         }
-        index.flushEntries();
+        parentIndexes.forEach(IndexEntryWriter::flushEntries);
+    }
+
+    private List<IndexEntryWriter> createIndexWriters(int indexedTable) {
+        TableSchema schema = phase.getTable(indexedTable);
+        return IntStream.range(0, schema.listIndexes().size())
+                .mapToObj(index -> new IndexEntryWriter(
+                        schema,
+                        index,
+                        chunk,
+                        entries -> output.writeRows(phase.getIndexPartition(indexedTable, index), entries)))
+                .toList();
     }
 
     private void writeParents(TableSchema schema) {
-        try (StableSorter sorter = sortByPosition(chunk)) {
-            writer.writeTable(
-                    schema.name(),
-                    sorter.finish(rows -> addParents(rows.getColumn(schema.idColumn()), rows.rowCount())));
+        try (StableSorter sorter = schema.hasPosition() ? sortByPosition(chunk) : sortById()) {
+            writer.writeTable(schema.name(), sorter.finish(rows -> addParents(rows, schema.idColumn())));
         }
         try (StableSorter sorter = sortByPosition(RowRouter.getOverlapPartition(phase.getChunks(), chunk))) {
             writer.writeOverlap(schema.name(), sorter.finish(_ -> {}));
@@ -80,14 +91,26 @@ final class ChunkAssembler {
     }
 
     /** CHECK_IDS has found the IDs distinct. Only children need them in memory. */
-    private void addParents(ColumnVector ids, int rowCount) {
-        boolean hasChildren = phase.findChildren(table).length > 0;
-        for (int row = 0; row < rowCount; row++) {
-            index.addEntry(IdKeys.getKey(ids, row), parentCount++);
-            if (hasChildren) {
-                parents.add(ids, row);
+    private void addParents(Batch rows, int idColumn) {
+        parentIndexes.forEach(index -> index.addRows(rows, row -> parentCount + row));
+        parentCount += rows.rowCount();
+        if (phase.findChildren(table).length > 0) {
+            for (int row = 0; row < rows.rowCount(); row++) {
+                parents.add(rows.getColumn(idColumn), row);
             }
         }
+    }
+
+    private StableSorter sortById() {
+        TableSchema schema = phase.getTable(table);
+        StableSorter sorter =
+                new StableSorter(schema, schema.columns().get(schema.idColumn()).type(), context);
+        phase.readTablePartition(
+                Phase.ROUTE_ROWS,
+                table,
+                chunk,
+                (unit, rows) -> sorter.add(unit, rows, rows.getColumn(schema.idColumn())));
+        return sorter;
     }
 
     private StableSorter sortByPosition(int partition) {
@@ -104,7 +127,8 @@ final class ChunkAssembler {
     private void writeChildren(int child) {
         TableSchema schema = phase.getTable(child);
         int[] offsets = new int[parents.getSize() + 1];
-        IndexEntryWriter ownIndex = new IndexEntryWriter(output, child, chunk);
+        List<IndexEntryWriter> indexes = createIndexWriters(child);
+        IdTable sentinelIds = IdTable.collectSentinelIds(schema);
         try (ChildSorter children = new ChildSorter(schema, parents.getSize(), context);
                 StableSorter orphans = new StableSorter(
                         schema, schema.columns().get(schema.idColumn()).type(), context)) {
@@ -120,57 +144,60 @@ final class ChunkAssembler {
                         offsets[parentRows[row] + 1]++;
                     }
                 }
-                if (schema.hasIdIndex()) {
-                    addOwnIds(ownIndex, rows.getColumn(schema.ownIdColumn()), parentRows);
-                }
+
                 if (!hasOrphans) {
-                    children.add(unit, rows, new IntColumn(parentRows, null));
+                    addChildren(children, indexes, unit, rows, parentRows);
                     return;
                 }
                 int[] childRows = IntStream.range(0, parentRows.length)
                         .filter(row -> parentRows[row] != IdTable.ABSENT)
                         .toArray();
-                children.add(
+                addChildren(
+                        children,
+                        indexes,
                         unit,
                         Batches.gather(rows, childRows, 0, childRows.length),
-                        new IntColumn(
-                                Arrays.stream(childRows)
-                                        .map(row -> parentRows[row])
-                                        .toArray(),
-                                null));
+                        Arrays.stream(childRows).map(row -> parentRows[row]).toArray());
                 int[] orphanRows = IntStream.range(0, parentRows.length)
                         .filter(row -> parentRows[row] == IdTable.ABSENT)
                         .toArray();
                 Batch unattached = Batches.gather(rows, orphanRows, 0, orphanRows.length);
                 orphans.add(unit, unattached, unattached.getColumn(schema.idColumn()));
-                addUnknownParents(ids, Arrays.stream(orphanRows).filter(row -> !ids.isNull(row)));
+                addUnknownParents(
+                        ids,
+                        Arrays.stream(orphanRows).filter(row -> !ids.isNull(row) && !sentinelIds.containsId(ids, row)));
             });
-            ownIndex.flushEntries();
+
             for (int parent = 0; parent < parents.getSize(); parent++) {
                 offsets[parent + 1] = Math.addExact(offsets[parent + 1], offsets[parent]);
             }
+            nextOrphanRow = offsets[parents.getSize()];
             writer.writeChildren(
-                    schema.name(), offsets, concatenate(children.finish(offsets), orphans.finish(_ -> {})));
+                    schema.name(),
+                    offsets,
+                    concatenate(children.finish(offsets), orphans.finish(rows -> indexOrphans(indexes, rows))));
         }
+        indexes.forEach(IndexEntryWriter::flushEntries);
     }
 
     private void addUnknownParents(ColumnVector ids, IntStream rows) {
         rows.forEach(row -> {
             int size = unknownParents.getSize();
             if (unknownParents.add(ids, row) == size) {
-                index.addEntry(IdKeys.getKey(ids, row), RowLocation.ORPHANS);
+                parentIndexes.getFirst().addEntry(IdKeys.getKey(ids, row), RowLocation.ORPHANS);
             }
         });
     }
 
-    private static void addOwnIds(IndexEntryWriter ownIndex, ColumnVector ids, int[] parentRows) {
-        for (int row = 0; row < parentRows.length; row++) {
-            if (!ids.isNull(row)) {
-                ownIndex.addEntry(
-                        IdKeys.getKey(ids, row),
-                        parentRows[row] == IdTable.ABSENT ? RowLocation.ORPHANS : parentRows[row]);
-            }
-        }
+    private static void addChildren(
+            ChildSorter children, List<IndexEntryWriter> indexes, int unit, Batch rows, int[] parentRows) {
+        indexes.forEach(index -> index.addRows(rows, row -> parentRows[row]));
+        children.add(unit, rows, new IntColumn(parentRows, null));
+    }
+
+    private void indexOrphans(List<IndexEntryWriter> indexes, Batch rows) {
+        indexes.forEach(index -> index.addRows(rows, row -> RowLocation.encodeOrphanBlock(nextOrphanRow + row)));
+        nextOrphanRow += rows.rowCount();
     }
 
     private static BatchSource concatenate(BatchSource first, BatchSource second) {

@@ -2,7 +2,11 @@ package org.skyshard.ingest.unit;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
@@ -19,6 +23,7 @@ import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.partition.ChunkPlanner;
 import org.skyshard.ingest.proto.DuplicateId;
 import org.skyshard.ingest.proto.Phase;
+import org.skyshard.ingest.proto.SentinelId;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
@@ -27,11 +32,14 @@ import org.skyshard.storage.release.IdKeys;
 /**
  * CHECK_IDS: joins the keys of one ID partition of a partitioned table and its children. It finds duplicate IDs, samples
  * the bytes at each position, and writes every (ID, HEALPix index). An unknown parent gets the least index among its
- * children, so they stay together and usually near their own positions.
+ * children, so they stay together and usually near their own positions. One with too many children is reported as a sentinel.
  */
 final class IdChecker {
     /** The heap for each ID, with hash table slack. */
     private static final int BYTES_PER_ID = 64;
+
+    /** An unknown parent ID is a sentinel if its rows exceed this many position samples, which is half of a chunk. */
+    private static final int MAXIMUM_UNKNOWN_PARENT_SAMPLE_COUNT = 32;
 
     private final LoadPhase phase;
     private final int table;
@@ -45,6 +53,9 @@ final class IdChecker {
     private final LongArrayList indexes = new LongArrayList();
     private final LongArrayList byteCounts = new LongArrayList();
     private final LongArrayList parentSources = new LongArrayList();
+    /** For each child table, the numbers of its IDs that have no parent row. */
+    private final Map<Integer, BitSet> orphanIdsByTable = new TreeMap<>();
+
     private long attachedRowCount;
     private @Nullable DuplicateId duplicate;
 
@@ -89,7 +100,21 @@ final class IdChecker {
         return sampler.createResult().toBuilder()
                 .setPositionDigest(digest)
                 .setAttachedRowCount(attachedRowCount)
+                .addAllSentinelIds(findSentinelIds(values))
                 .build();
+    }
+
+    private List<SentinelId> findSentinelIds(ColumnVector values) {
+        long maximumBytes =
+                (long) (MAXIMUM_UNKNOWN_PARENT_SAMPLE_COUNT * phase.getContext().getSampleBytes());
+        List<SentinelId> sentinelIds = new ArrayList<>();
+        orphanIdsByTable.forEach((child, numbers) -> numbers.stream()
+                .filter(number -> byteCounts.getLong(number) > maximumBytes)
+                .forEach(number -> sentinelIds.add(SentinelId.newBuilder()
+                        .setTable(child)
+                        .setId(String.valueOf(values.getObject(number)))
+                        .build())));
+        return sentinelIds;
     }
 
     private void addParents(Batch rows) {
@@ -116,12 +141,16 @@ final class IdChecker {
         long[] cells = ((LongColumn) rows.getColumn(1)).values();
         long[] lengths = ((LongColumn) rows.getColumn(2)).values();
         long rowBytes = phase.getContext().getTables(child).getRowBytes();
+        BitSet orphanIds = orphanIdsByTable.computeIfAbsent(child, _ -> new BitSet());
         for (int row = 0; row < rows.rowCount(); row++) {
             int number = addId(parentIds, row, Math.abs(lengths[row]) * rowBytes);
-            if (number < parentSources.size()) {
-                attachedRowCount +=
-                        parentSources.getLong(number) == StoredParents.ORPHAN_SOURCE ? 0 : Math.abs(lengths[row]);
-            } else if (cells[row] != KeyReader.NO_CHILD_CELL) {
+            boolean hasChunk = number < parentSources.size();
+            if (hasChunk && parentSources.getLong(number) != StoredParents.ORPHAN_SOURCE) {
+                attachedRowCount += Math.abs(lengths[row]);
+            } else {
+                orphanIds.set(number);
+            }
+            if (!hasChunk && cells[row] != KeyReader.NO_CHILD_CELL) {
                 indexes.set(
                         number,
                         Math.min(

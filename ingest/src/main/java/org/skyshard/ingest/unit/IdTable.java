@@ -2,6 +2,8 @@ package org.skyshard.ingest.unit;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
@@ -18,6 +20,23 @@ final class IdTable {
     IdTable() {
         integers.defaultReturnValue(ABSENT);
         strings.defaultReturnValue(ABSENT);
+    }
+
+    /** Returns a table of the sentinel IDs of a child table. */
+    static IdTable collectSentinelIds(TableSchema table) {
+        IdTable ids = new IdTable();
+        for (String id : table.sentinelIds()) {
+            if (table.columns().get(table.idColumn()).type() == DataType.VARCHAR) {
+                ids.strings.putIfAbsent(id, ids.getSize());
+            } else {
+                ids.integers.putIfAbsent(Long.parseLong(id), ids.getSize());
+            }
+        }
+        return ids;
+    }
+
+    boolean containsId(ColumnVector ids, int row) {
+        return getSize() > 0 && find(ids, row) != ABSENT;
     }
 
     int getSize() {

@@ -51,15 +51,16 @@ final class InputReader {
     }
 
     private void validateRows(Batch rows) {
-        if (table.raColumn() == TableSchema.NO_COLUMN) {
+        boolean isPartitioned = table.kind() == TableKind.PARTITIONED;
+        if (!isPartitioned && !table.hasPosition()) {
             return;
         }
-        boolean isRequired = table.kind() == TableKind.PARTITIONED;
+        boolean isRequired = isPartitioned && table.hasPosition();
         Positions positions = Positions.getPositions(table, rows);
         for (int row = 0; row < rows.rowCount(); row++) {
             double ra = positions.getRa(row);
             double dec = positions.getDec(row);
-            if (isRequired && rows.getColumn(table.idColumn()).isNull(row)) {
+            if (isPartitioned && rows.getColumn(table.idColumn()).isNull(row)) {
                 throw createError(row, table.idColumn(), "the ID is NULL");
             }
             if (Math.abs(ra) > 360 || isRequired && Double.isNaN(ra)) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.TableKind;
@@ -35,13 +36,14 @@ final class KeyReader {
     private final UnitRequest unit;
     private final TableSchema keys;
     private final PositionSampler sampler;
-    private final ParentRuns runs = new ParentRuns();
+    private final ParentRuns runs;
 
     KeyReader(LoadPhase phase, UnitRequest unit) {
         this.phase = phase;
         this.unit = unit;
         keys = phase.getTable(unit.getTable()).selectKeyColumns();
         sampler = new PositionSampler(phase);
+        runs = new ParentRuns(phase.getTable(unit.getTable()));
     }
 
     UnitResult readKeys(UnitFileWriter output, ExecutionContext context) throws IOException {
@@ -62,9 +64,9 @@ final class KeyReader {
     }
 
     private Batch createParentKeys(long firstSource, Batch rows) {
-        Positions positions = Positions.getPositions(keys, rows);
+        IntToLongFunction indexes = phase.getParentIndexes(unit.getTable(), keys, rows);
         long[] cells = new long[rows.rowCount()];
-        Arrays.setAll(cells, row -> getCell(positions.getIndex(row), ChunkPlanner.MAXIMUM_ORDER));
+        Arrays.setAll(cells, row -> getCell(indexes.applyAsLong(row), ChunkPlanner.MAXIMUM_ORDER));
         long[] sources =
                 LongStream.range(firstSource, firstSource + rows.rowCount()).toArray();
         return new Batch(
@@ -80,7 +82,7 @@ final class KeyReader {
         long[] cells = new long[rows.rowCount()];
         long[] lengths = new long[rows.rowCount()];
         runs.visitRuns(ids, rows.rowCount(), (start, end, isContinued) -> {
-            if (ids.isNull(start)) {
+            if (runs.isUnattached(ids, start)) {
                 sampler.add(firstSource + start, positions.getUnattachedIndex(firstSource, start), rowBytes);
             } else {
                 long index = isContinued ? Positions.NO_INDEX : positions.getIndex(start);

@@ -3,11 +3,13 @@ package org.skyshard.ingest.unit;
 import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.ingest.generator.CatalogGenerator;
@@ -83,6 +85,24 @@ public final class LoadPhase {
                         .count();
     }
 
+    /** Returns the order-29 HEALPix index that determines the chunk of each row of a partitioned table, or of a projection of it. */
+    IntToLongFunction getParentIndexes(int table, TableSchema projection, Batch rows) {
+        if (projection.hasPosition()) {
+            return Positions.getPositions(projection, rows)::getIndex;
+        }
+        long bucketCount = context.getTables(table).getIdBucketCount();
+        ColumnVector ids = rows.getColumn(projection.idColumn());
+        // The offset keeps the buckets of different tables apart.
+        long spacing = ChunkMap.INDEX_COUNT / bucketCount;
+        long offset = Math.floorMod(IdKeys.getKey(projection.name()), spacing);
+        return row -> Math.unsignedMultiplyHigh(IdKeys.getKey(ids, row), bucketCount) * spacing + offset;
+    }
+
+    /** Returns the partition of the output of WRITE_CHUNKS that has the entries of a table's index. */
+    int getIndexPartition(int table, int index) {
+        return index * tables.size() + table;
+    }
+
     int getIdPartition(ColumnVector ids, int row) {
         return IdKeys.getShard(IdKeys.getKey(ids, row), context.getIdPartitionCount());
     }
@@ -104,7 +124,11 @@ public final class LoadPhase {
                         .max()
                         .orElseThrow();
             case ROUTE_ROWS -> RowRouter.getOverlapPartition(chunks, chunks.getChunkCount());
-            case WRITE_CHUNKS -> tables.size();
+            case WRITE_CHUNKS ->
+                tables.size()
+                        * tables.stream()
+                                .mapToInt(table -> table.listIndexes().size())
+                                .reduce(1, Math::max);
             case GROUP_INDEX -> countShardsBefore(tables.size());
             case INSPECT, WRITE_REPLICATED, WRITE_INDEX, PHASE_UNSPECIFIED, UNRECOGNIZED -> 0;
         };

@@ -2,6 +2,7 @@ package org.skyshard.ingest.unit;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
 
@@ -12,13 +13,24 @@ final class ParentRuns {
         void visitRun(int start, int end, boolean isContinued);
     }
 
+    private final IdTable sentinelIds;
     private @Nullable Object lastId;
 
-    /** Visits the runs of the next batch. A row with a NULL ID is a run by itself. */
+    ParentRuns(TableSchema table) {
+        sentinelIds = IdTable.collectSentinelIds(table);
+    }
+
+    /** Returns true if the row's parent ID is NULL or a sentinel, so that its own position determines its chunk. */
+    boolean isUnattached(ColumnVector ids, int row) {
+        return ids.isNull(row) || sentinelIds.containsId(ids, row);
+    }
+
+    /** Visits the runs of the next batch. An unattached row is a run by itself. */
     void visitRuns(ColumnVector ids, int rowCount, RunVisitor visitor) {
         for (int start = 0, end; start < rowCount; start = end) {
             end = start + 1;
-            while (end < rowCount && hasEqualValues(ids, start, end) && !ids.isNull(start) && !ids.isNull(end)) {
+            boolean isAttached = !isUnattached(ids, start);
+            while (isAttached && end < rowCount && hasEqualValues(ids, start, end) && !ids.isNull(end)) {
                 end++;
             }
             visitor.visitRun(start, end, start == 0 && lastId != null && lastId.equals(ids.getObject(0)));

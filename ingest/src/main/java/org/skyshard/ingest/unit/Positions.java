@@ -42,7 +42,7 @@ record Positions(@Nullable ColumnVector ras, @Nullable ColumnVector decs) {
         return Double.isNaN(ra) || Double.isNaN(dec) ? NO_INDEX : Healpix.getIndex(Healpix.MAX_ORDER, ra, dec);
     }
 
-    /** Returns where a child row with a NULL parent ID is stored. */
+    /** Returns where a child row with a NULL or sentinel parent ID is stored. */
     long getUnattachedIndex(long firstSource, int row) {
         long index = getIndex(row);
         return index == NO_INDEX ? getArbitraryIndex(firstSource + row) : index;

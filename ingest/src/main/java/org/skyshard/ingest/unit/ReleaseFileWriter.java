@@ -1,6 +1,10 @@
 package org.skyshard.ingest.unit;
 
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.executor.operator.PlainRowBatch;
+import org.skyshard.executor.sort.ExternalSorter;
 import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
@@ -48,15 +52,52 @@ final class ReleaseFileWriter {
 
     UnitResult writeIndexShard() {
         int shard = request.getPartition();
-        String table = phase.getTable(request.getTable()).name();
+
         UnitResult.Builder result = UnitResult.newBuilder();
-        source.readIndexShard(
-                        request.getTable(),
-                        shard,
-                        entries -> result.setFile(ReleaseFiles.writeIndexShard(
-                                resources.getDirectory(), directory, table, shard, entries)))
+        source.readIndexShard(request.getTable(), shard, entries -> result.setFile(writeEntries(shard, entries)))
                 .forEach((sql, total) -> result.putTotals(sql, total.toString()));
         return result.build();
+    }
+
+    /** The summary of the key column gets the exact number of keys. */
+    private FileEntry writeEntries(int shard, BatchSource sortedEntries) {
+        IndexCompactor entries = new IndexCompactor(sortedEntries);
+        FileEntry.Builder file = ReleaseFiles.writeIndexShard(
+                resources.getDirectory(),
+                directory,
+                phase.getTable(request.getTable()).name(),
+                shard,
+                entries)
+                .toBuilder();
+        file.getColumnsBuilder(0).setDistinctCount(entries.getKeyCount());
+        return file.build();
+    }
+
+    UnitResult writeReplicatedIndex() {
+        try (ExternalSorter sorter =
+                new ExternalSorter(IndexCompactor.ENTRY_TYPES, IndexCompactor.ENTRY_ORDER, resources)) {
+            IndexEntryWriter writer = new IndexEntryWriter(
+                    phase.getTable(request.getTable()),
+                    request.getIndex(),
+                    0,
+                    entries -> sorter.add(new PlainRowBatch(entries)));
+            var _ = source.readReplicatedTable(request, rows -> indexRows(rows, writer));
+            writer.flushEntries();
+            return UnitResult.newBuilder()
+                    .setFile(writeEntries(request.getIndex(), sorter.finish()))
+                    .build();
+        }
+    }
+
+    /** Returns the row count. */
+    private static int indexRows(BatchSource rows, IndexEntryWriter writer) {
+        int rowCount = 0;
+        for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+            int firstRow = rowCount;
+            writer.addRows(batch, row -> firstRow + row);
+            rowCount = Math.addExact(rowCount, batch.rowCount());
+        }
+        return rowCount;
     }
 
     UnitResult writeReplicatedTable() {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
@@ -23,7 +24,7 @@ final class RowRouter {
     private final UnitRequest unit;
     private final TableSchema table;
     private final ChunkMap chunks;
-    private final ParentRuns runs = new ParentRuns();
+    private final ParentRuns runs;
     private int runChunk;
 
     RowRouter(LoadPhase phase, UnitRequest unit) {
@@ -31,6 +32,7 @@ final class RowRouter {
         this.unit = unit;
         table = phase.getTable(unit.getTable());
         chunks = phase.getChunks();
+        runs = new ParentRuns(table);
     }
 
     /** A chunk's own rows are in the partition that has its number. */
@@ -62,12 +64,13 @@ final class RowRouter {
 
     private void routeParents(Batch rows, RowPartitioner partitioner) {
         Positions positions = Positions.getPositions(table, rows);
-        double margin = phase.getContext().getOverlapDegrees();
+        IntToLongFunction indexes = phase.getParentIndexes(unit.getTable(), table, rows);
+        double margin = table.hasPosition() ? phase.getContext().getOverlapDegrees() : 0;
         IntArrayList overlapRows = new IntArrayList();
         IntArrayList overlapPartitions = new IntArrayList();
         int[] rowChunks = new int[rows.rowCount()];
         Arrays.setAll(rowChunks, row -> {
-            long index = positions.getIndex(row);
+            long index = indexes.applyAsLong(row);
             chunks.visitOverlapChunks(positions.getRa(row), positions.getDec(row), index, margin, chunk -> {
                 overlapRows.add(row);
                 overlapPartitions.add(getOverlapPartition(chunks, chunk));
@@ -86,7 +89,7 @@ final class RowRouter {
         Positions positions = Positions.getPositions(table, rows);
         int[] rowChunks = new int[rows.rowCount()];
         runs.visitRuns(ids, rows.rowCount(), (start, end, isContinued) -> {
-            if (ids.isNull(start)) {
+            if (runs.isUnattached(ids, start)) {
                 runChunk = chunks.findChunk(positions.getUnattachedIndex(firstSource, start));
             } else if (!isContinued) {
                 runChunk = parents.takeChunk(ids, start);

@@ -74,12 +74,12 @@ public record StoredParents(WorkerReleases releases, FileStore files) {
         readColumns(
                 manifest,
                 manifest.getChunkTable(manifest.getChunk(chunk), tableName).getRows(),
-                List.of(table.idColumn(), table.raColumn(), table.decColumn()),
+                table.listKeyColumns(),
                 0,
                 consumer);
     }
 
-    /** Returns the IDs of a chunk's parent rows, and then the distinct parent IDs of its orphans. */
+    /** Returns the IDs of a chunk's parent rows, and then the distinct parent IDs of its orphans, other than sentinels. */
     private ColumnBuilder readIds(ReleaseManifest manifest, String tableName, int chunk, DataType idType) {
         ColumnBuilder ids = ColumnBuilder.create(idType);
         ChunkEntry entry = manifest.getChunk(chunk);
@@ -93,23 +93,24 @@ public record StoredParents(WorkerReleases releases, FileStore files) {
         IdTable orphanIds = new IdTable();
         for (TableSchema child : manifest.getSchema().tables()) {
             if (child.parent().equals(tableName)) {
+                IdTable sentinelIds = IdTable.collectSentinelIds(child);
                 ChunkTableEntry part = manifest.getChunkTable(entry, child.name());
                 readColumns(
                         manifest,
                         part.getRows(),
                         List.of(child.idColumn()),
                         part.getRows().getRowCount() - part.getOrphanCount(),
-                        rows -> appendNewIds(rows, orphanIds, ids));
+                        rows -> appendNewIds(rows, sentinelIds, orphanIds, ids));
             }
         }
         return ids;
     }
 
-    private static void appendNewIds(Batch rows, IdTable knownIds, ColumnBuilder target) {
+    private static void appendNewIds(Batch rows, IdTable sentinelIds, IdTable knownIds, ColumnBuilder target) {
         ColumnVector ids = rows.getColumn(0);
         for (int row = 0; row < rows.rowCount(); row++) {
             int size = knownIds.getSize();
-            if (!ids.isNull(row) && knownIds.add(ids, row) == size) {
+            if (!ids.isNull(row) && !sentinelIds.containsId(ids, row) && knownIds.add(ids, row) == size) {
                 IdTable.appendId(ids, row, target);
             }
         }

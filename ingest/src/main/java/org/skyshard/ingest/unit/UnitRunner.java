@@ -158,7 +158,10 @@ public final class UnitRunner {
             case GROUP_INDEX -> new ShuffledRows(phase, resources).groupIndexEntries(request, output);
             case WRITE_CHUNKS -> new ReleaseFileWriter(phase, request, resources).writeChunk(output);
             case WRITE_INDEX -> new ReleaseFileWriter(phase, request, resources).writeIndexShard();
-            case WRITE_REPLICATED -> new ReleaseFileWriter(phase, request, resources).writeReplicatedTable();
+            case WRITE_REPLICATED ->
+                request.hasIndex()
+                        ? new ReleaseFileWriter(phase, request, resources).writeReplicatedIndex()
+                        : new ReleaseFileWriter(phase, request, resources).writeReplicatedTable();
             case PHASE_UNSPECIFIED, UNRECOGNIZED ->
                 throw new SkyshardException(
                         ErrorCode.INTERNAL,

@@ -127,6 +127,14 @@ class ManifestTest {
     }
 
     @Test
+    void resolvesIndexesOtherThanThatOfTheParentId() throws IOException {
+        assertThat(resolveSchemas(VALID + "    indexes: [NOTE, star_id, [note, star_id]]")
+                        .getLast()
+                        .secondaryIndexes())
+                .containsExactly(List.of(2), List.of(2, 0));
+    }
+
+    @Test
     void rejectsAColumnOfFractionsInOneFileAndTextInAnother() throws IOException {
         writeFile("epoch/c.csv", "x,note,flux,star_id\nunknown,,2,1\n");
         assertThatThrownBy(() -> resolveSchemas(VALID))
@@ -164,6 +172,11 @@ class ManifestTest {
                 "parent: Star | parent: Star~    order_by: [x, X] | line 8, column 19: order_by lists the column 'X' twice",
                 "parent: Star | parent: Star~    order_by: [[x]] | a column of order_by must be a single value",
                 "id_column: id, | id_column: id, order_by: ra, | order_by applies only to a table of kind child",
+                "parent: Star | parent: Star~    indexes: [visit] | line 8, column 15: epoch/a.csv has no column 'visit'",
+                "parent: Star | parent: Star~    indexes: [[star_id, x]] | line 8, column 25: the indexed column 'x' is DOUBLE",
+                "parent: Star | parent: Star~    indexes: [[note, NOTE]] | an index lists the column 'NOTE' twice",
+                "parent: Star | parent: Star~    indexes: [note, [note]] | indexes lists the index on [note] twice",
+                "parent: Star | parent: Star~    indexes: [[]] | line 8, column 15: the list is empty, but needs a column of an index",
                 "type: real | type: money | line 9, column 34: unknown type 'money'",
                 "*.csv | *.fits | line 6, column 13: no file matches 'epoch/*.fits'",
                 "[star.csv] | [star.csv, epoch/../s*.csv] | line 3, column 55: the file star.csv is listed twice",

@@ -33,6 +33,11 @@ public final class ChunkLocality {
         return origin != null && origin.isParentId();
     }
 
+    /** Returns true if {@code parentId}, which comes from {@code table}, is neither NULL nor a sentinel in any row of the relation. */
+    public static boolean determinesChunk(Relation relation, Column parentId, TableSchema table) {
+        return Nullability.isNeverNull(relation, parentId) && SentinelIds.excludesAll(relation, parentId, table);
+    }
+
     /** Returns true if the join equates the parent IDs of two chunk-local inputs. */
     public static boolean isParentKeyJoin(Relation.Join join, JoinCondition condition) {
         return condition.keys().stream().anyMatch(key -> {
@@ -42,7 +47,8 @@ public final class ChunkLocality {
                     && right != null
                     && left.isParentId()
                     && right.isParentId()
-                    && left.getTable().getSliceTable().equals(right.getTable().getSliceTable());
+                    && left.getTable().getSliceTable().equals(right.getTable().getSliceTable())
+                    && !SentinelIds.canMatch(join, key, left.getTable(), right.getTable());
         });
     }
 

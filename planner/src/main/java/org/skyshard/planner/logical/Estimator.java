@@ -92,7 +92,9 @@ public final class Estimator {
             return Math.min(
                     1, SKY_SKEW * Math.pow(Math.sin(Math.toRadians(distance.getMaximumRadius(relation)) / 2), 2));
         }
-        if (isComparisonWithDefault(relation, call) || isSelfComparison(call)) {
+        if (isComparisonWithDefault(relation, call)
+                || SentinelIds.selectsSentinel(relation, call)
+                || isSelfComparison(call)) {
             return DEFAULT_SELECTIVITY;
         }
         return switch (call.function()) {

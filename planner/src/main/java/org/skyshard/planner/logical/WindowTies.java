@@ -73,7 +73,7 @@ public final class WindowTies {
             return origin != null
                     && origin.isParentId()
                     && !Types.isFloatingPoint(column.type())
-                    && Nullability.isNeverNull(window.input(), column);
+                    && ChunkLocality.determinesChunk(window.input(), column, origin.getTable());
         });
     }
 }

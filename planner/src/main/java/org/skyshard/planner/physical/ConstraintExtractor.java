@@ -22,6 +22,7 @@ import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.JoinCondition;
 import org.skyshard.planner.logical.KnownRows;
 import org.skyshard.planner.logical.Relation;
+import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Comparisons;
 import org.skyshard.planner.scalar.Constant;
@@ -48,10 +49,17 @@ final class ConstraintExtractor {
     }
 
     List<ScanConstraint> extract(Scalar condition) {
-        return ParameterTrace.deriveReplaceable(
+        return deriveConstraints(
                 condition,
-                this::extractConstraints,
-                constraint -> List.of(constraint.getTable(), constraint.getKindCase()));
+                term -> Relations.concatenate(
+                        extractConstraints(term), new IndexKeys(chunked::findSource).extractConstraints(term)));
+    }
+
+    /** Applies {@code extraction} so that a cached plan gets the constraints of other numbers. */
+    static List<ScanConstraint> deriveConstraints(
+            Scalar condition, java.util.function.Function<Scalar, List<ScanConstraint>> extraction) {
+        return ParameterTrace.deriveReplaceable(
+                condition, extraction, constraint -> List.of(constraint.getTable(), constraint.getKindCase()));
     }
 
     private List<ScanConstraint> extractConstraints(Scalar condition) {
@@ -85,7 +93,7 @@ final class ConstraintExtractor {
         }
         for (JoinCondition.Key key : inputs.condition().keys()) {
             Distribution.StoredColumn source = chunked.findSource(key.left());
-            if (source != null && hasIndex(key.left()) && !inputs.matchesNulls(key)) {
+            if (source != null && chunked.isIndexedId(key.left()) && !inputs.matchesNulls(key)) {
                 KnownRows.find(join.right(), List.of(key.right()), maximumRows)
                         .ifPresent(rows -> constraints.add(createIds(
                                 source, rows.stream().map(List::getFirst).toList())));
@@ -93,6 +101,10 @@ final class ConstraintExtractor {
                 regions.addJoinedCells(key, join.right(), MAXIMUM_JOINED_CELLS, constraints);
             }
         }
+        new IndexKeys(chunked::findSource)
+                .findJoinedIndexes(inputs)
+                .forEach((index, values) -> KnownRows.find(join.right(), values, maximumRows)
+                        .ifPresent(keys -> constraints.add(index.createConstraint(keys))));
         DistanceCondition distance = inputs.condition().distance();
         Distribution.StoredColumn position = distance == null ? null : regions.findSlicePosition(distance.first());
         if (distance != null && position != null) {
@@ -151,7 +163,7 @@ final class ConstraintExtractor {
         }
         if (call.function() == Function.OR) {
             addUnions(call.arguments(), constraints);
-        } else if (isEqualityWithConstants(call) && hasIndex(call.getArgument(0))) {
+        } else if (isEqualityWithConstants(call) && chunked.isIndexedId(call.getArgument(0))) {
             constraints.add(createIds(
                     Objects.requireNonNull(chunked.findSource(call.getArgument(0))),
                     Lists.transform(call.arguments().subList(1, call.arguments().size()), id -> (Constant) id)));
@@ -175,7 +187,7 @@ final class ConstraintExtractor {
     private void addUnions(List<Scalar> disjuncts, List<ScanConstraint> constraints) {
         List<ScanConstraint.Builder> unions = new ArrayList<>();
         extractConstraints(disjuncts.getFirst()).stream()
-                .filter(constraint -> constraint.hasIds() || constraint.hasOwnIds() || constraint.hasRegions())
+                .filter(constraint -> constraint.hasIds() || constraint.hasRegions())
                 .forEach(constraint -> unions.add(constraint.toBuilder()));
         for (int index = 1; index < disjuncts.size() && !unions.isEmpty(); index++) {
             List<ScanConstraint> alternatives = extractConstraints(disjuncts.get(index));
@@ -248,11 +260,7 @@ final class ConstraintExtractor {
         return Region.newBuilder().setRange(region).build();
     }
 
-    private boolean hasIndex(Scalar value) {
-        return chunked.isIndexedId(value) || chunked.isIndexedOwnId(value);
-    }
-
-    private static boolean isEqualityWithConstants(Call call) {
+    static boolean isEqualityWithConstants(Call call) {
         return (call.function() == Function.EQUAL || call.function() == Function.IN)
                 && call.getArgument(1) instanceof Constant;
     }
@@ -264,10 +272,7 @@ final class ConstraintExtractor {
                 list.addValues(ExpressionCodec.encodeLiteral(id));
             }
         }
-        return (source.isOwnId()
-                        ? createConstraint(source).setOwnIds(list)
-                        : createConstraint(source).setIds(list))
-                .build();
+        return createConstraint(source).setIds(list).build();
     }
 
     private static ScanConstraint.Builder createConstraint(Distribution.StoredColumn source) {

@@ -3,9 +3,9 @@ package org.skyshard.planner.physical;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.TableSchema;
-import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.DistanceCondition;
@@ -87,23 +87,14 @@ sealed interface Distribution {
             return source != null && source.isParentId() && (value instanceof Column || Types.isInteger(value.type()));
         }
 
+        /** Returns the table of a value for which {@link #findSource} finds a column. */
+        TableSchema getTable(Scalar value) {
+            return Objects.requireNonNull(findSource(value)).table();
+        }
+
         /** Returns true if the value is the parent ID, in a type that the ID index accepts. */
         boolean isIndexedId(Scalar value) {
             return isParentId(value) && value.type() != ValueType.DECIMAL;
-        }
-
-        /** Returns true if the value is the own ID of a child row of the slice, in a type that its index accepts. */
-        boolean isIndexedOwnId(Scalar value) {
-            StoredColumn source = findSource(value);
-            return source != null
-                    && source.isOwnId()
-                    && (value.type()
-                                    == PlanTypes.toValueType(source.table()
-                                            .columns()
-                                            .get(source.index())
-                                            .type())
-                            || value.type() == ValueType.BIGINT
-                            || value.type() == ValueType.INTEGER);
         }
 
         /** Returns the ra column if the position is the stored position of one row of a table. */
@@ -134,8 +125,8 @@ sealed interface Distribution {
             return inSlice && index == table.idColumn();
         }
 
-        boolean isOwnId() {
-            return inSlice && index == table.ownIdColumn();
+        StoredColumn withIndex(int otherIndex) {
+            return new StoredColumn(scan, table, otherIndex, inSlice, displacementDegrees);
         }
 
         boolean isRa() {

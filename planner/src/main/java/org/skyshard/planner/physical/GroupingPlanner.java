@@ -15,9 +15,9 @@ import org.skyshard.plan.ValueType;
 import org.skyshard.plan.Window;
 import org.skyshard.plan.WindowCall;
 import org.skyshard.planner.logical.Aggregation;
+import org.skyshard.planner.logical.ChunkLocality;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.FunctionalDependencies;
-import org.skyshard.planner.logical.Nullability;
 import org.skyshard.planner.logical.RankLimit;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
@@ -266,7 +266,8 @@ final class GroupingPlanner {
 
     private static Optional<Column> findParentKey(Relation input, Distribution.Chunked chunked, List<Column> keys) {
         return keys.stream()
-                .filter(key -> chunked.isParentId(key) && Nullability.isNeverNull(input, key))
+                .filter(key ->
+                        chunked.isParentId(key) && ChunkLocality.determinesChunk(input, key, chunked.getTable(key)))
                 .findFirst();
     }
 

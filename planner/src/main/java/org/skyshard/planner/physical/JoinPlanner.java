@@ -56,6 +56,9 @@ final class JoinPlanner {
         if (local == null) {
             local = LocalJoins.joinThroughOverlap(written, chunkMaps, groupingKeys);
         }
+        if (local == null) {
+            local = new ReplicatedLookups(estimator, stages).planJoin(written);
+        }
         if (local != null) {
             return List.of(local);
         }

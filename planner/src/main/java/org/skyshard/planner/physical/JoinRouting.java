@@ -1,5 +1,7 @@
 package org.skyshard.planner.physical;
 
+import com.google.common.collect.Lists;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.logical.SentinelIds;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
 
@@ -40,12 +43,19 @@ final class JoinRouting {
     /** On the workers, each copy of a row lists the row's other chunks, so the bytes grow with the square of this count. */
     private static final double MAXIMUM_DISPLACED_COPIES_PER_ROW = 32;
 
-    /** {@code values} of the build side are an ID of {@code table}, or the center of a circle of {@code radius} degrees. */
-    private record Target(TableSchema table, List<Scalar> values, double radius) {
+    /** A longer list of keys takes longer to locate through one coordinator than a shared scan does. */
+    private static final int MAXIMUM_KEY_ROWS = 200_000;
+
+    /** {@code values} of the build side are a key of {@code index}, an ID of {@code table}, or the center of a circle of {@code radius} degrees. */
+    private record Target(TableSchema table, List<Scalar> values, double radius, IndexKeys.@Nullable Index index) {
         ChunkRouting createRouting(Fragment rows, Map<Scalar, Column> computed) {
             ChunkRouting.Builder routing = ChunkRouting.newBuilder().setTable(table.name());
             int firstColumn = rows.getIndex(values.getFirst(), computed);
-            if (values.size() == 1) {
+            if (index != null) {
+                routing.getKeyBuilder()
+                        .setIndex(index.getNumber())
+                        .addAllColumns(Lists.transform(values, value -> rows.getIndex(value, computed)));
+            } else if (values.size() == 1) {
                 routing.setIdColumn(firstColumn);
             } else {
                 routing.getCircleBuilder()
@@ -84,13 +94,14 @@ final class JoinRouting {
             return null;
         }
         Target target = findTarget(MAXIMUM_ADDED_COPIES, Math.max(1, MAXIMUM_ADDED_COPIES / rowCount));
+        target = target != null ? target : findIndexTarget();
         if (target == null) {
             return null;
         }
         Map<Scalar, Column> computed = new HashMap<>();
         Fragment rows = moveToCoordinator(build).compute(target.values(), computed);
         ChunkRouting routing = target.createRouting(rows, computed);
-        return createResult(stages.partitionByChunk(rows, routing), build.columns(), routing);
+        return createResult(stages.partitionByChunk(rows, routing), build.columns(), routing, target);
     }
 
     /**
@@ -110,8 +121,11 @@ final class JoinRouting {
         List<Fragment> branches =
                 StagePlanner.mapBranches(inputs.right(), branch -> branch.compute(target.values(), computed));
         ChunkRouting routing = target.createRouting(branches.getFirst(), computed);
+        // A row with a sentinel ID would be copied to every chunk, each time with a list of the others.
         if (routing.hasIdColumn()
-                && probeRowCount < rowCount * stages.getOptions().getRowsPerRoutedId()) {
+                && (probeRowCount < rowCount * stages.getOptions().getRowsPerRoutedId()
+                        || !SentinelIds.excludesAll(
+                                inputs.join().right(), target.values().getFirst(), target.table()))) {
             return null;
         }
         if (routing.hasIdColumn()
@@ -123,7 +137,8 @@ final class JoinRouting {
         return createResult(
                 stages.partitionByChunk(branches, routing, buildBytes),
                 inputs.right().getFirst().columns(),
-                routing);
+                routing,
+                target);
     }
 
     /** Returns true for a build side that {@link #routeOnWorkers} should be tried for. */
@@ -145,7 +160,7 @@ final class JoinRouting {
         for (JoinCondition.Key key : inputs.condition().keys()) {
             Distribution.StoredColumn source = probe.findSource(key.left());
             if (source != null && probe.isIndexedId(key.left()) && !inputs.matchesNulls(key)) {
-                return new Target(source.table(), List.of(key.right()), 0);
+                return new Target(source.table(), List.of(key.right()), 0, null);
             }
         }
         DistanceCondition distance = inputs.condition().distance();
@@ -162,7 +177,24 @@ final class JoinRouting {
         return new Target(
                 source.table(),
                 List.of(distance.second().ra(), distance.second().dec()),
-                radius);
+                radius,
+                null);
+    }
+
+    /** Returns the most selective index on the join keys, unless the join is expected to match a large part of its table. */
+    private @Nullable Target findIndexTarget() {
+        if (!dropsUnmatchedRows() || rowCount > MAXIMUM_KEY_ROWS) {
+            return null;
+        }
+        return new IndexKeys(probe::findSource)
+                .findJoinedIndexes(inputs).entrySet().stream()
+                        .filter(entry -> rowCount
+                                        * entry.getKey().estimateRowsPerKey()
+                                        * stages.getOptions().getRowsPerRoutedId()
+                                <= (double) entry.getKey().table().rowCount())
+                        .min(Comparator.comparingDouble(entry -> entry.getKey().estimateRowsPerKey()))
+                        .map(entry -> new Target(entry.getKey().table(), entry.getValue(), 0, entry.getKey()))
+                        .orElse(null);
     }
 
     /** The routing stage runs on the coordinator, which has no replicated table and should do no heavy work. */
@@ -172,13 +204,14 @@ final class JoinRouting {
                 : stages.materialize(build);
     }
 
-    private Result createResult(Fragment routed, List<Column> columns, ChunkRouting routing) {
+    private Result createResult(Fragment routed, List<Column> columns, ChunkRouting routing, Target target) {
         ScanConstraint.Builder constraint = ScanConstraint.newBuilder().setTable(routing.getTable());
         constraint
                 .getRoutedBuilder()
                 .setStage(routed.node().getStageInput().getStage())
                 .setRouting(routing)
-                .setEstimatedRowCount(Math.round(rowCount));
+                .setEstimatedRowCount(Math.round(
+                        rowCount * (target.index() == null ? 1 : target.index().estimateRowsPerKey())));
         return new Result(routed.select(columns), dropsUnmatchedRows() ? List.of(constraint.build()) : List.of());
     }
 

@@ -19,6 +19,7 @@ import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.logical.SentinelIds;
 import org.skyshard.planner.scalar.Column;
 
 /** The joins of two chunked inputs that need no exchange. Each method returns null if its precondition fails. */
@@ -36,8 +37,11 @@ final class LocalJoins {
             return null;
         }
         Optional<JoinCondition.Key> parentKey = inputs.condition().keys().stream()
-                .filter(key ->
-                        left.isParentId(key.left()) && right.isParentId(key.right()) && !inputs.matchesNulls(key))
+                .filter(key -> left.isParentId(key.left())
+                        && right.isParentId(key.right())
+                        && !inputs.matchesNulls(key)
+                        && !SentinelIds.canMatch(
+                                inputs.join(), key, left.getTable(key.left()), right.getTable(key.right())))
                 .findFirst();
         if (parentKey.isEmpty()) {
             return null;
@@ -122,7 +126,9 @@ final class LocalJoins {
     /** Prefers the left input that prunes chunks, and then the one whose ID a later operator groups by. */
     private static int rankOrientation(Fragment joined, Set<Column> groupingKeys) {
         Distribution.Chunked chunked = (Distribution.Chunked) joined.distribution();
-        return (chunked.constraints().stream().anyMatch(ScanConstraint::hasIds) ? 4 : 0)
+        return (chunked.constraints().stream().anyMatch(constraint -> constraint.hasIds() || constraint.hasKeys())
+                        ? 4
+                        : 0)
                 + (chunked.constraints().stream()
                                 .anyMatch(constraint -> constraint.hasRegions() || constraint.hasRouted())
                         ? 2

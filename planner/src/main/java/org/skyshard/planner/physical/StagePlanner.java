@@ -101,7 +101,9 @@ public final class StagePlanner {
                 if (limit != null) {
                     rankLimits.put(limit.window(), limit);
                 }
-                yield mapBranches(plan(filter.input(), groupingKeys), branch -> branch.filter(filter.condition()));
+                yield mapBranches(
+                        plan(filter.input(), groupingKeys),
+                        branch -> ReplicatedLookups.restrictScan(filter, branch).filter(filter.condition()));
             }
             case Relation.Project(var input, var assignments) -> {
                 Set<Column> inputKeys = new HashSet<>();

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.planner.logical.ColumnOrigin;
@@ -15,6 +16,7 @@ import org.skyshard.planner.logical.Failures;
 import org.skyshard.planner.logical.Nullability;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.logical.SentinelIds;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
@@ -110,12 +112,12 @@ final class PredicatePushdown {
         }
         if (type == JoinType.INNER || type == JoinType.SEMI) {
             left.addAll(removeOver(join, condition, leftColumns));
-            left.addAll(inferFilters(join.left(), condition));
+            left.addAll(inferFilters(join, join.left(), condition));
         }
         if (type != JoinType.FULL) {
             left.addAll(removeOver(join, above, leftColumns));
             right.addAll(removeOver(join, condition, rightColumns));
-            right.addAll(inferFilters(join.right(), condition));
+            right.addAll(inferFilters(join, join.right(), condition));
         }
         return filter(
                 Relations.join(type, push(join.left(), left), push(join.right(), right), Scalars.conjoin(condition)),
@@ -133,11 +135,11 @@ final class PredicatePushdown {
     }
 
     /** Returns the useful conditions on one input that the join condition implies. */
-    private static List<Scalar> inferFilters(Relation input, List<Scalar> condition) {
+    private static List<Scalar> inferFilters(Relation.Join join, Relation input, List<Scalar> condition) {
         List<Scalar> inferred = new ArrayList<>();
         List<Column> columns = input.getColumns();
         for (Scalar conjunct : condition) {
-            // Without NULL parent IDs, grouping by the parent ID is chunk-local.
+            // Without NULL and sentinel parent IDs, grouping by the parent ID is chunk-local.
             Call equality = Scalars.matchCall(conjunct, Function.EQUAL);
             for (Scalar operand : equality == null ? List.<Scalar>of() : equality.arguments()) {
                 ColumnOrigin origin =
@@ -145,10 +147,32 @@ final class PredicatePushdown {
                 if (origin != null && origin.isParentId() && !Nullability.isNeverNull(input, operand)) {
                     inferred.add(Scalars.createPredicate(Function.IS_NOT_NULL, Scalars.removeWideningCasts(operand)));
                 }
+                if (origin != null
+                        && origin.isParentId()
+                        && equality != null
+                        && rejectsSentinels(join, input, equality, operand, origin.getTable())) {
+                    inferred.add(SentinelIds.createExclusion(
+                            (Column) Scalars.removeWideningCasts(operand), origin.getTable()));
+                }
             }
         }
         inferred.addAll(inferEqualities(input, condition));
         return inferred;
+    }
+
+    /** Returns true if the equality's other operand is no sentinel ID, and {@code input} has an operator that this can make chunk-local. */
+    private static boolean rejectsSentinels(
+            Relation.Join join, Relation input, Call equality, Scalar operand, TableSchema table) {
+        return !SentinelIds.excludesAll(input, operand, table)
+                && Relations.contains(
+                        input,
+                        node -> node instanceof Relation.Aggregate
+                                || node instanceof Relation.Window
+                                || node instanceof Relation.Join)
+                && join.getInputs().stream()
+                        .anyMatch(other -> equality.arguments().stream()
+                                .anyMatch(argument -> Scalars.referencesOnly(argument, other.getColumns())
+                                        && SentinelIds.excludesAll(other, argument, table)));
     }
 
     /** From {@code a = x AND b = x}, where only x is outside the input, infers {@code a = b}, which may be a join key. */

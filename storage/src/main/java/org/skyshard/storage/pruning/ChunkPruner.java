@@ -38,7 +38,7 @@ public final class ChunkPruner {
         Map<String, ChunkTree.Builder> builders = new HashMap<>();
         for (TableSchema table : tables) {
             occupiedChunks.put(table.name(), new RoaringBitmap());
-            if (table.kind() != TableKind.REPLICATED && Coordinates.hasPosition(table)) {
+            if (table.kind() != TableKind.REPLICATED && table.hasPosition()) {
                 builders.put(table.name(), new ChunkTree.Builder(cells));
             }
         }

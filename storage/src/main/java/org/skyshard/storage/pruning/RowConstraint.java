@@ -18,8 +18,8 @@ public sealed interface RowConstraint {
     record Ids(String table, long[] keys) implements RowConstraint {}
 
     /**
-     * Within one chunk, the parent row is in the list, which the ID index gave and which may include {@link
-     * RowLocation#ORPHANS}. Faster than {@link Ids}, which reads the chunk's ID column.
+     * Within one chunk, the parent row is in the list, which has values of {@link RowLocation#row} from an
+     * index. Faster than {@link Ids}, which reads the chunk's ID column.
      */
     record Rows(String table, int[] rows) implements RowConstraint {}
 

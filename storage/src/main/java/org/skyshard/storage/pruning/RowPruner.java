@@ -57,7 +57,11 @@ public final class RowPruner {
         switch (constraint) {
             case RowConstraint.Rows list -> {
                 for (int row : list.rows()) {
-                    rows.set(row == RowLocation.ORPHANS ? parentRowCount : row);
+                    if (row == RowLocation.ALL_ROWS) {
+                        rows.set(0, parentRowCount + 1);
+                    } else {
+                        rows.set(row < 0 ? parentRowCount : row);
+                    }
                 }
             }
             case RowConstraint.Ids ids -> collectIdRows(ids.keys(), rows);
@@ -124,7 +128,7 @@ public final class RowPruner {
     private void collectRegionRows(RowConstraint.Regions constraint, BitSet rows) {
         TableSchema table = chunkRead.getSchema(constraint.table());
         ChunkTableEntry part = chunkRead.getPart(constraint.table());
-        if (!part.hasRows() || !Coordinates.hasPosition(table)) {
+        if (!part.hasRows() || !table.hasPosition()) {
             rows.set(0, part.hasRows() ? parentRowCount + 1 : 0);
             return;
         }
@@ -142,9 +146,10 @@ public final class RowPruner {
                 .map(region -> region.pad(part.getDisplacement()))
                 .filter(region -> region.mayIntersect(center.ra(), center.dec(), cellRadius))
                 .toList();
-        if (nearby.stream()
-                .anyMatch(each ->
-                        each.relateCircle(center.ra(), center.dec(), cellRadius) == SkyRegion.Relation.CONTAINED)) {
+        if (!parent.hasPosition()
+                || nearby.stream()
+                        .anyMatch(each -> each.relateCircle(center.ra(), center.dec(), cellRadius)
+                                == SkyRegion.Relation.CONTAINED)) {
             rows.set(0, parentRowCount);
         } else if (parentRowCount > 0) {
             collectPageRows(nearby, rows);

@@ -8,8 +8,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.chunk.ChunkData;
 import org.skyshard.common.chunk.MemoryTableData;
+import org.skyshard.common.chunk.RowRanges;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
@@ -35,6 +37,7 @@ public final class ChunkRead implements ChunkData, AutoCloseable {
     private final AtomicLong bytesRead = new AtomicLong();
     private final Map<String, OpenTable> openTables = new ConcurrentHashMap<>();
     private final Map<String, TableData> rowCopies = new ConcurrentHashMap<>();
+    private final Map<String, RowRanges> selectedOrphans = new ConcurrentHashMap<>();
     private final Map<Object, Supplier<?>> sharedValues = new ConcurrentHashMap<>();
 
     public ChunkRead(ReleaseManifest manifest, int chunkId, LongAdder storeBytesRead, SourceFactory factory) {
@@ -84,6 +87,29 @@ public final class ChunkRead implements ChunkData, AutoCloseable {
     @Override
     public List<Integer> getOrderColumns(String childTable) {
         return getSchema(childTable).orderColumns();
+    }
+
+    @Override
+    public @Nullable RowRanges findSelectedOrphans(String childTable) {
+        return selectedOrphans.get(childTable);
+    }
+
+    /** Restricts a child table's orphans to those that {@code rows}, which are values of {@link RowLocation#row}, select. */
+    public void selectOrphans(String childTable, List<Integer> rows) {
+        if (rows.contains(RowLocation.ORPHANS) || rows.contains(RowLocation.ALL_ROWS)) {
+            return;
+        }
+        ChunkTableEntry part = getPart(childTable);
+        int endRow = part.getRows().getRowCount();
+        RowRanges ranges = new RowRanges();
+        rows.stream()
+                .filter(RowLocation::isOrphanBlock)
+                .map(RowLocation::decodeOrphanBlock)
+                .sorted()
+                .forEach(firstRow -> ranges.addRange(
+                        Math.max(firstRow, endRow - part.getOrphanCount()),
+                        firstRow + Math.min(RowLocation.ORPHAN_BLOCK_ROW_COUNT, endRow - firstRow)));
+        selectedOrphans.put(childTable, ranges);
     }
 
     @Override

@@ -3,7 +3,6 @@ package org.skyshard.storage.release;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +62,7 @@ public final class ChunkWriter {
         compressesAllTables = true;
     }
 
-    /** Writes a partitioned table's rows, which are in order-29 HEALPix order. Call it before its children. */
+    /** Writes a partitioned table's rows, which are in order-29 HEALPix order if they have a position. Call it before its children. */
     public void writeTable(String table, BatchSource rows) {
         FileEntry file = writeFile(
                 table,
@@ -194,8 +193,8 @@ public final class ChunkWriter {
 
         void addRows(Batch batch) {
             ColumnVector ids = batch.getColumn(table.idColumn());
-            double[] ra = readCoordinate(batch, table.raColumn());
-            double[] dec = readCoordinate(batch, table.decColumn());
+            double[] ra = Coordinates.readCoordinate(batch, table.raColumn());
+            double[] dec = Coordinates.readCoordinate(batch, table.decColumn());
             for (int row = 0; row < batch.rowCount(); row++, rowCount++) {
                 while (parent < parents.getRowCount() && rowCount >= offsets[parent + 1]) {
                     parent++;
@@ -210,15 +209,6 @@ public final class ChunkWriter {
                 }
                 displacement = Math.max(displacement, parents.boundDistance(parent, ra[row], dec[row]));
             }
-        }
-
-        private double[] readCoordinate(Batch batch, int column) {
-            if (Coordinates.hasPosition(table)) {
-                return Coordinates.toDoubles(batch.getColumn(column), batch.rowCount());
-            }
-            double[] nulls = new double[batch.rowCount()];
-            Arrays.fill(nulls, Double.NaN);
-            return nulls;
         }
     }
 }

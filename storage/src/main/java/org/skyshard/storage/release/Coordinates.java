@@ -1,10 +1,12 @@
 package org.skyshard.storage.release;
 
+import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.schema.ColumnStatistics;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.CoordinateRange;
 import org.skyshard.common.sky.SkyRegion;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.FloatColumn;
@@ -13,8 +15,14 @@ import org.skyshard.common.vector.FloatColumn;
 public final class Coordinates {
     private Coordinates() {}
 
-    public static boolean hasPosition(TableSchema table) {
-        return table.raColumn() != TableSchema.NO_COLUMN && table.decColumn() != TableSchema.NO_COLUMN;
+    /** Returns NaN for NULL, and for every row if {@code column} is {@link TableSchema#NO_COLUMN}. */
+    static double[] readCoordinate(Batch batch, int column) {
+        if (column != TableSchema.NO_COLUMN) {
+            return toDoubles(batch.getColumn(column), batch.rowCount());
+        }
+        double[] nulls = new double[batch.rowCount()];
+        Arrays.fill(nulls, Double.NaN);
+        return nulls;
     }
 
     /** Returns a numeric column's values, with NaN for NULL. The array may be the column's own. */

@@ -78,7 +78,7 @@ public final class ManifestBuilder {
                         compact.build().toByteString()));
     }
 
-    /** Every shard from 0 to the last must be added, even an empty one. */
+    /** Every shard from 0 to the last must be added, even an empty one. The numbers continue through the table's indexes. */
     public void addIndexShard(String table, int shard, FileEntry file) {
         getAccumulator(table).addIndexShard(shard, file);
     }
@@ -104,12 +104,18 @@ public final class ManifestBuilder {
             TableEntry table = accumulators.get(index).buildEntry(chunks.size());
             TableKind kind = tables.get(index).kind();
             checkState(
-                    !tables.get(index).hasIdIndex() || table.getIndexShardsCount() > 0,
-                    "table %s has no ID index",
+                    table.getIndexShardsCount() + table.getReplicatedIndexesCount()
+                            >= tables.get(index).listIndexes().size(),
+                    "table %s lacks an index",
                     table.getName());
             checkState(
                     kind != TableKind.REPLICATED || table.hasReplicatedFile(), "table %s has no file", table.getName());
             manifest.addTables(table);
+            if (table.getSecondaryIndexesCount() > 0
+                    || table.getSentinelIdsCount() > 0
+                    || (kind == TableKind.PARTITIONED && !tables.get(index).hasPosition())) {
+                manifest.setFormatVersion(ReleaseManifest.LATEST_FORMAT_VERSION);
+            }
         }
         return ReleaseManifest.parse(manifest.build().toByteArray());
     }

@@ -37,11 +37,11 @@ final class ParentRows {
             decs = Arrays.copyOf(decs, capacity);
             decCosines = Arrays.copyOf(decCosines, capacity);
         }
-        double[] ra = Coordinates.toDoubles(batch.getColumn(table.raColumn()), batch.rowCount());
-        double[] dec = Coordinates.toDoubles(batch.getColumn(table.decColumn()), batch.rowCount());
+        double[] ra = Coordinates.readCoordinate(batch, table.raColumn());
+        double[] dec = Coordinates.readCoordinate(batch, table.decColumn());
         for (int row = 0; row < batch.rowCount(); row++, rowCount++) {
             checkArgument(
-                    center.getDistance(ra[row], dec[row]) <= cellRadius,
+                    !table.hasPosition() || center.getDistance(ra[row], dec[row]) <= cellRadius,
                     "row %s of table %s is outside its chunk",
                     rowCount,
                     table.name());
@@ -66,6 +66,7 @@ final class ParentRows {
     /**
      * Returns an upper bound on a position's distance from a row: the path along the row's parallel and then along a
      * meridian. A NULL coordinate counts as the row's own, because a range of the other coordinate can still match.
+     * The bound is 180 if the table has no position.
      */
     double boundDistance(int row, double ra, double dec) {
         double raDifference = Double.isNaN(ra) ? 0 : Math.abs(ra - ras[row]);

@@ -64,10 +64,10 @@ public final class ReleaseFiles {
     }
 
     /**
-     * Writes one shard of a table's ID index. A shard of a few million entries keeps its page directory small.
+     * Writes one shard of a table's index. A shard of a few million entries keeps its page directory small.
      *
      * @param keys ascending, and all in this shard ({@link IdKeys#getShard})
-     * @param rows the parent row in the chunk, or {@link RowLocation#ORPHANS}
+     * @param rows see {@link RowLocation#row}
      */
     public static FileEntry writeIndexShard(
             Path root, String directory, String table, int shard, long[] keys, int[] chunkIds, int[] rows, int count) {

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -23,13 +24,16 @@ import org.skyshard.storage.proto.TableEntry;
 
 /**
  * The immutable description of a release. Chunk IDs are dense and in HEALPix order. A <em>placement unit</em> is a set
- * of files that are stored together: unit i is chunk i, and the ID index shards follow the chunks.
+ * of files that are stored together: unit i is chunk i, and the index shards follow the chunks.
  */
 public final class ReleaseManifest {
     public static final int FORMAT_VERSION = 1;
 
     /** A reader of version 1 would mistake an external catalog for a release. */
     static final int EXTERNAL_FORMAT_VERSION = 2;
+
+    /** For releases and catalogs with secondary indexes, sentinel IDs or a partitioned table without a position. */
+    static final int LATEST_FORMAT_VERSION = 3;
 
     private static final int MAXIMUM_CACHED_COMBINATION_COUNT = 16;
 
@@ -78,11 +82,11 @@ public final class ReleaseManifest {
             throw new SkyshardException(ErrorCode.CORRUPT_DATA, "invalid release manifest: " + e.getMessage(), e);
         }
         int expectedVersion = entry.getExternal() ? EXTERNAL_FORMAT_VERSION : FORMAT_VERSION;
-        if (entry.getFormatVersion() != expectedVersion) {
+        if (entry.getFormatVersion() != expectedVersion && entry.getFormatVersion() != LATEST_FORMAT_VERSION) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,
-                    "release manifest has format_version=" + entry.getFormatVersion() + ", expected="
-                            + expectedVersion);
+                    "release manifest has format_version=" + entry.getFormatVersion() + ", expected=" + expectedVersion
+                            + " or " + LATEST_FORMAT_VERSION);
         }
         return new ReleaseManifest(entry, Hashing.sha256().hashBytes(bytes).toString(), null, List.of());
     }
@@ -209,14 +213,21 @@ public final class ReleaseManifest {
         return entry.hasParent() ? entry.getParent().getUnitCount() : firstIndexUnits[entry.getTablesCount()];
     }
 
-    /** Returns the unit that holds a key ({@link IdKeys}) of a partitioned table's ID index. */
-    public int getIndexUnit(String table, long key) {
+    /** Returns the unit that holds a key ({@link IdKeys}) of an index of a partitioned or child table. */
+    public int getIndexUnit(TableIndex index, long key) {
+        int shardCount = getShardsPerIndex(index.table());
+        return firstIndexUnits[getTableIndex(index.table())]
+                + index.number() * shardCount
+                + IdKeys.getShard(key, shardCount);
+    }
+
+    public int getShardsPerIndex(String table) {
         int tableIndex = getTableIndex(table);
         int shardCount = entry.getTables(tableIndex).getIndexShardsCount();
         if (shardCount == 0) {
-            throw new IllegalArgumentException("table " + table + " has no ID index");
+            throw new IllegalArgumentException("table " + table + " has no index shards");
         }
-        return firstIndexUnits[tableIndex] + IdKeys.getShard(key, shardCount);
+        return shardCount / schema.tables().get(tableIndex).listIndexes().size();
     }
 
     /** An empty chunk has no files. */
@@ -238,7 +249,9 @@ public final class ReleaseManifest {
     public List<StoredFile> getReplicatedFiles() {
         return entry.getTablesList().stream()
                 .filter(TableEntry::hasReplicatedFile)
-                .map(table -> toStoredFile(table.getReplicatedFile()))
+                .flatMap(table ->
+                        Stream.concat(Stream.of(table.getReplicatedFile()), table.getReplicatedIndexesList().stream()))
+                .map(this::toStoredFile)
                 .toList();
     }
 

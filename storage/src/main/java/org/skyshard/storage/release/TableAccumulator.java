@@ -28,6 +28,7 @@ final class TableAccumulator {
     private final TableSchema schema;
     private final TableEntry.Builder table;
     private final TreeMap<Integer, FileEntry> indexShards = new TreeMap<>();
+    private final TreeMap<Integer, Long> shardKeyCounts = new TreeMap<>();
     /** For each chunk with rows: minimum, maximum, minimum, ... of each column. */
     private final Map<Integer, float[]> chunkRanges = new HashMap<>();
 
@@ -64,14 +65,25 @@ final class TableAccumulator {
 
     void addIndexShard(int shard, FileEntry file) {
         indexShards.put(shard, file.toBuilder().clearColumns().build());
+        shardKeyCounts.put(
+                shard,
+                file.getColumnsList().stream()
+                        .limit(1)
+                        .mapToLong(ColumnSummary::getDistinctCount)
+                        .sum());
     }
 
     TableEntry buildEntry(int chunkCount) {
         checkState(
                 indexShards.isEmpty() || indexShards.lastKey() == indexShards.size() - 1,
-                "an ID index shard of table %s is missing",
+                "an index shard of table %s is missing",
                 schema.name());
-        TableEntry.Builder entry = table.build().toBuilder().addAllIndexShards(indexShards.values());
+        TableEntry.Builder entry = table.build().toBuilder();
+        if (schema.kind() == TableKind.REPLICATED) {
+            entry.addAllReplicatedIndexes(indexShards.values());
+        } else {
+            entry.addAllIndexShards(indexShards.values());
+        }
         List<Integer> rangedColumns = selectRangedColumns();
         for (int column = 0; column < entry.getColumnsCount(); column++) {
             ColumnEntry.Builder target = entry.getColumnsBuilder(column);
@@ -103,6 +115,9 @@ final class TableAccumulator {
 
     /** Files share their values unless the column is an ID or correlates with position. */
     private long estimateDistinctCount(int column) {
+        if (schema.secondaryIndexes().contains(List.of(column))) {
+            return countKeys(schema.listIndexes().indexOf(List.of(column)));
+        }
         ColumnSummary summary = table.getColumns(column).getSummary();
         boolean counted = countedRowCounts[column] > table.getRowCount() / 2;
         boolean disjoint = column == schema.idColumn() || getRangeFraction(column) < MAX_RANGE_FRACTION;
@@ -115,6 +130,13 @@ final class TableAccumulator {
         // Beyond 2^53 the rounded bounds understate the width.
         boolean exactWidth = integral && width >= 0 && Math.abs(summary.getMaximum()) < 0x1p53;
         return exactWidth ? (long) Math.min((double) estimate, width + 1) : estimate;
+    }
+
+    private long countKeys(int index) {
+        int shardCount = indexShards.size() / schema.listIndexes().size();
+        return shardKeyCounts.subMap(index * shardCount, (index + 1) * shardCount).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     private List<Integer> selectRangedColumns() {

@@ -1,5 +1,6 @@
 package org.skyshard.storage.release;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import org.skyshard.common.DataType;
@@ -27,6 +28,7 @@ public final class TableEntries {
                 .setDecColumn(table.decColumn())
                 .setParent(table.parent())
                 .addAllOrderColumns(table.orderColumns())
+                .addAllSentinelIds(table.sentinelIds())
                 .setRowCount(table.rowCount());
         for (ColumnSchema column : table.columns()) {
             entry.addColumns(ColumnEntry.newBuilder()
@@ -40,6 +42,8 @@ public final class TableEntries {
         if (table.ownIdColumn() != TableSchema.NO_COLUMN) {
             entry.setOwnIdColumn(table.ownIdColumn());
         }
+        table.secondaryIndexes()
+                .forEach(columns -> entry.addSecondaryIndexesBuilder().addAllColumns(columns));
         return entry.build();
     }
 
@@ -75,6 +79,8 @@ public final class TableEntries {
                 table.getRowCount(),
                 statistics,
                 table.hasOwnIdColumn() ? table.getOwnIdColumn() : TableSchema.NO_COLUMN,
-                table.getOrderColumnsList());
+                table.getOrderColumnsList(),
+                Lists.transform(table.getSecondaryIndexesList(), index -> List.copyOf(index.getColumnsList())),
+                table.getSentinelIdsList());
     }
 }

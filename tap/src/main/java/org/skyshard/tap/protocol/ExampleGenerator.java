@@ -58,7 +58,7 @@ public final class ExampleGenerator {
 
     static Optional<TableSchema> findLargestTable(ReleaseSchema release) {
         return release.tables().stream()
-                .filter(table -> table.kind() == TableKind.PARTITIONED && table.rowCount() > 0)
+                .filter(table -> table.kind() == TableKind.PARTITIONED && table.hasPosition() && table.rowCount() > 0)
                 .max(Comparator.comparingLong(TableSchema::rowCount));
     }
 

@@ -15,7 +15,6 @@ import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.node.Ports;
 import org.skyshard.common.client.TapQuery;
-import org.skyshard.common.schema.TableKind;
 import org.skyshard.testing.ProcessCluster;
 
 /** A cluster of real processes that is loaded with {@code skyshard release load} and queried through TAP. */
@@ -108,7 +107,8 @@ final class ClusterEngine implements FuzzEngine {
             };
             List<String> orderColumns = catalog.getOrderColumns(table);
             role += orderColumns.isEmpty() ? "" : ", order_by: " + orderColumns;
-            boolean hasPosition = table.findColumn("ra") >= 0 && table.kind() != TableKind.REPLICATED;
+            role += ", indexes: " + catalog.listIndexes(table);
+            boolean hasPosition = catalog.declaresPosition(table);
             manifest.append("  - {name: %1$s, files: [%1$s.parquet], %2$s%3$s}\n"
                     .formatted(table.name(), role, hasPosition ? ", ra_column: ra, dec_column: dec" : ""));
         }

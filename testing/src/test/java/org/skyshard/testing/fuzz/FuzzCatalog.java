@@ -75,7 +75,15 @@ public final class FuzzCatalog {
             "",
             "band mjd detection_id");
     private static final List<String> SPECTRUM_ORDERS = List.of("", "color ratio", "object_class visit_id");
+    private static final Map<String, List<String>> KEYS_BY_TABLE = Map.of(
+            "object", List.of("name", "tract detector", "healpix", "object_class flags"),
+            "detection", List.of("detection_id", "visit_id detector", "band", "object_id visit_id", "healpix"),
+            "visit", List.of("visit_id", "band", "band visit_id"),
+            "source", List.of("object_id", "name", "band tract", "healpix"),
+            "spectrum", List.of("spectrum_id", "visit_id", "object_class visit_id"),
+            "target", List.of("object_id", "name", "tract name"));
     private static final int DEEP_VISIT_COUNT = 350;
+    private static final long SENTINEL_ID = -99;
 
     private final long seed;
     private final Random random;
@@ -145,6 +153,27 @@ public final class FuzzCatalog {
         List<String> orders = table.name().equals("detection") ? DETECTION_ORDERS : SPECTRUM_ORDERS;
         String order = orders.get(Math.floorMod(seed, orders.size()));
         return table.kind() != TableKind.CHILD || order.isEmpty() ? List.of() : List.of(order.split(" "));
+    }
+
+    /** Returns the column names of each key that the table has an index on in some rounds. */
+    List<List<String>> listKeys(Table table) {
+        return KEYS_BY_TABLE.get(table.name()).stream()
+                .map(key -> List.of(key.split(" ")))
+                .toList();
+    }
+
+    /** Returns the table's {@code indexes}. */
+    List<List<String>> listIndexes(Table table) {
+        SplittableRandom draws = new SplittableRandom(31 * seed + table.name().hashCode());
+        return listKeys(table).stream().filter(_ -> draws.nextInt(3) > 0).toList();
+    }
+
+    /** Returns true if the table's manifest names its position. One round in three omits that of a partitioned table. */
+    boolean declaresPosition(Table table) {
+        String omittedTable = seed % 6 == 3 ? "object" : seed % 6 == 4 ? "source" : "";
+        return table.findColumn("ra") >= 0
+                && table.kind() != TableKind.REPLICATED
+                && !table.name().equals(omittedTable);
     }
 
     public double getOverlapArcsec() {
@@ -353,7 +382,7 @@ public final class FuzzCatalog {
                 Healpix.getIndex(HEALPIX_ORDER, position.ra(), position.dec())));
     }
 
-    /** Returns a row near an object, chosen with a heavy tail, and with that object's ID, an unknown ID or NULL. */
+    /** Returns a row near an object, chosen with a heavy tail, and with that object's ID, an unknown ID, NULL or, in half of the rounds, a sentinel. */
     private Map<String, Object> createRelatedRow(String idColumn, Table objects) {
         List<Object> parent = objects.rows().get((int) (objects.rows().size() * Math.pow(random.nextDouble(), 3)));
         SkyPosition position = createNearbyPosition(parent);
@@ -363,6 +392,7 @@ public final class FuzzCatalog {
                 switch (random.nextInt(25)) {
                     case 0 -> null;
                     case 1 -> convertObjectId((1L << 53) - 1 - random.nextInt(12));
+                    case 2, 3, 4, 5 -> seed % 4 >= 2 ? convertObjectId(SENTINEL_ID) : parent.getFirst();
                     default -> parent.getFirst();
                 });
         return row;
@@ -373,6 +403,15 @@ public final class FuzzCatalog {
                 Math.pow(10, random.nextInt(30) == 0 ? random.nextDouble(-2, 1.5) : random.nextDouble(-7, -3));
         return movePosition(
                 new SkyPosition((double) parent.get(1), (double) parent.get(2)), distance, random.nextDouble(360));
+    }
+
+    /** Returns the frequent and an infrequent unknown parent ID, if the round has the former. */
+    List<String> listSentinelIds(Table table) {
+        return table.kind() == TableKind.CHILD && seed % 4 >= 2
+                ? List.of(
+                        convertObjectId(SENTINEL_ID).toString(),
+                        convertObjectId((1L << 53) - 1).toString())
+                : List.of();
     }
 
     private Object convertObjectId(long id) {

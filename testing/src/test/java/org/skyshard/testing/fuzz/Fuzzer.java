@@ -36,6 +36,9 @@ final class Fuzzer {
     private static final int MAXIMUM_ROW_COUNT = 100_000;
     private static final int MAXIMUM_MINIMIZATION_STEPS = 400;
 
+    /** The indexes of key queries start at this multiple of a round's query count, above those of all others. */
+    private static final int KEY_QUERY_FACTOR = 100;
+
     enum Outcome {
         /** The answer is right and has rows. */
         PASSED,
@@ -140,6 +143,11 @@ final class Fuzzer {
         return Math.ceilDiv(options.queriesPerRound(), 4);
     }
 
+    /** Returns the number of queries of {@link KeyQueryGenerator} in each round. */
+    private int getKeyQueryCount() {
+        return Math.ceilDiv(options.queriesPerRound(), 3);
+    }
+
     private final class Round {
         private final long seed;
         private final boolean hasLightCurves;
@@ -173,7 +181,9 @@ final class Fuzzer {
                                 IntStream.range(0, getExtendedQueryCount())
                                         .map(index -> 4 * options.queriesPerRound() + index),
                                 IntStream.range(0, getGroupingQueryCount())
-                                        .map(index -> 6 * options.queriesPerRound() + index))
+                                        .map(index -> 6 * options.queriesPerRound() + index),
+                                IntStream.range(0, getKeyQueryCount())
+                                        .map(index -> KEY_QUERY_FACTOR * options.queriesPerRound() + index))
                         .filter(index -> !hasLightCurves || index < options.queriesPerRound())
                         .mapToObj(index -> Executors.callable(() -> runQuery(index)))
                         .toList();
@@ -224,6 +234,9 @@ final class Fuzzer {
             if (hasLightCurves) {
                 Choices structure = new Choices(~(seed << 32 | index / VARIANT_COUNT), simplifiedIds, visitedIds);
                 return LightCurveGenerator.generateQuery(catalog, structure, choices);
+            }
+            if (index >= KEY_QUERY_FACTOR * options.queriesPerRound()) {
+                return KeyQueryGenerator.generateQuery(catalog, choices);
             }
             if (index >= 6 * options.queriesPerRound()) {
                 return GroupingSetsGenerator.generate(catalog, choices);

@@ -1,5 +1,6 @@
 package org.skyshard.testing.fuzz;
 
+import com.google.common.collect.Lists;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,7 +31,7 @@ final class InProcessEngine implements FuzzEngine {
         this.features = features;
         uploadsTargets = seed % 3 == 0;
         List<InMemoryRelease.Table> tables = catalog.getTables().stream()
-                .map(table -> convertTable(table, catalog.getOrderColumns(table)))
+                .map(table -> convertTable(catalog, table))
                 .toList();
         release = new InMemoryRelease("dr1", tables, catalog.getOverlapArcsec() / 3600, Math.floorMod(seed, 5) / 2);
     }
@@ -72,7 +73,7 @@ final class InProcessEngine implements FuzzEngine {
         return cache.planQuery(statement, context).plan();
     }
 
-    private InMemoryRelease.Table convertTable(FuzzCatalog.Table table, List<String> orderColumns) {
+    private InMemoryRelease.Table convertTable(FuzzCatalog catalog, FuzzCatalog.Table table) {
         boolean uploaded = uploadsTargets && table.name().equals("target");
         TableSchema schema = new TableSchema(
                 uploaded ? "TAP_UPLOAD.target" : table.name(),
@@ -80,8 +81,8 @@ final class InProcessEngine implements FuzzEngine {
                 "",
                 table.columns(),
                 table.getIdColumn(),
-                table.kind() == TableKind.REPLICATED ? TableSchema.NO_COLUMN : table.findColumn("ra"),
-                table.kind() == TableKind.REPLICATED ? TableSchema.NO_COLUMN : table.findColumn("dec"),
+                !catalog.declaresPosition(table) ? TableSchema.NO_COLUMN : table.findColumn("ra"),
+                !catalog.declaresPosition(table) ? TableSchema.NO_COLUMN : table.findColumn("dec"),
                 table.kind() == TableKind.CHILD ? "object" : "",
                 0,
                 List.of());
@@ -93,8 +94,14 @@ final class InProcessEngine implements FuzzEngine {
                         .toList())
                 .toList();
         return new InMemoryRelease.Table(
-                schema.withOrderColumns(
-                        orderColumns.stream().map(table::findColumn).toList()),
+                schema.withLayout(
+                        Lists.transform(catalog.getOrderColumns(table), table::findColumn),
+                        uploaded
+                                ? List.of()
+                                : Lists.transform(
+                                        catalog.listIndexes(table),
+                                        index -> List.copyOf(Lists.transform(index, table::findColumn))),
+                        catalog.listSentinelIds(table)),
                 rows);
     }
 }

@@ -8,6 +8,7 @@ import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.QueryPlan;
+import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.Stages;
 import org.skyshard.plan.WindowCall;
 
@@ -31,6 +32,10 @@ final class PlanFeatures {
             "range accumulation",
             node -> node.getWindow().getCallsList().stream()
                     .anyMatch(call -> call.getAggregate().hasStateColumn()),
+            "replicated lookup",
+            node -> node.getScan().hasKeyConstraint(),
+            "lookup join",
+            node -> node.getScan().hasJoinKeys(),
             "rank filter",
             PlanNode::hasRankFilter,
             "unaggregated exchange",
@@ -43,6 +48,18 @@ final class PlanFeatures {
                 .flatMap(stage -> Stages.streamNodes(stage.getRoot()))
                 .toList();
         FEATURES.forEach((name, test) -> counts.merge(name, nodes.stream().anyMatch(test) ? 1 : 0, Integer::sum));
+        List<ScanConstraint> constraints = plan.getStagesList().stream()
+                .flatMap(stage -> stage.getConstraintsList().stream())
+                .toList();
+        counts.merge("index lookup", constraints.stream().anyMatch(ScanConstraint::hasKeys) ? 1 : 0, Integer::sum);
+        counts.merge(
+                "index routing",
+                constraints.stream()
+                                .anyMatch(constraint ->
+                                        constraint.getRouted().getRouting().hasKey())
+                        ? 1
+                        : 0,
+                Integer::sum);
     }
 
     Map<String, Integer> getCounts() {

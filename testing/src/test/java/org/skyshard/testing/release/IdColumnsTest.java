@@ -2,6 +2,7 @@ package org.skyshard.testing.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Joiner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,12 +12,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.testing.ProcessCluster;
 
-/** Generated IDs, and lookups by the ID of a child table's own rows. */
+/** Generated IDs, indexes, tables without a position and sentinel parent IDs. */
 class IdColumnsTest {
     private static final int STAR_COUNT = 3000;
     private static final int EPOCH_COUNT = 40_000;
@@ -28,6 +31,144 @@ class IdColumnsTest {
       - {name: epoch, kind: child, files: [epoch.csv], parent: star, parent_id_column: star_id, id_column: epoch_id}
       - {name: note, kind: child, files: [epoch.csv], parent: star, parent_id_column: star_id, id_column: label}
     """;
+
+    private static final int SIGHTING_COUNT = 120_000;
+    private static final int ORBIT_COUNT = 2000;
+    private static final String INDEXED_MANIFEST = """
+    release: indexed
+    tables:
+      - {name: orbit, kind: partitioned, files: [orbit.csv], id_column: orbit_id, indexes: [name]}
+      - {name: sighting, kind: child, files: [sighting.csv], parent: orbit, parent_id_column: orbit_id, ra_column: ra, dec_column: dec,
+         indexes: [sighting_id, [visit, detector], parity]}
+      - {name: image, kind: replicated, files: [image.csv], indexes: [[detector, visit], label]}
+    """;
+    private static final String VALUE_ADDED_MANIFEST = """
+    catalog: extra
+    tables:
+      - {name: fit, kind: child, files: [sighting.csv], parent: indexed.orbit, parent_id_column: orbit_id, indexes: [visit]}
+      - {name: remark, kind: child, files: [remark.csv], parent: indexed.orbit, parent_id_column: orbit_id}
+    """;
+
+    private static ProcessCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 1, 1, 2, Map.of());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void servesIndexesAndSentinelIdsAlsoAfterAnExport(@TempDir Path directory) throws Exception {
+        writeRows(
+                directory.resolve("orbit.csv"),
+                "orbit_id,name",
+                IntStream.rangeClosed(1, ORBIT_COUNT).mapToObj(row -> row + ",K" + row));
+        writeRows(
+                directory.resolve("sighting.csv"),
+                "sighting_id,orbit_id,ra,dec,visit,detector,parity",
+                IntStream.range(0, SIGHTING_COUNT)
+                        .mapToObj(row -> Joiner.on(',')
+                                .join(
+                                        row,
+                                        row % 2 * (row % ORBIT_COUNT),
+                                        row * 37 % 360,
+                                        row * 11 % 179 - 89,
+                                        row / 200,
+                                        row % 100,
+                                        row % 2)));
+        writeRows(
+                directory.resolve("image.csv"),
+                "visit,detector,label",
+                IntStream.range(0, SIGHTING_COUNT / 2).mapToObj(row -> row % 600 + "," + row / 600 + ",I" + row));
+        writeRows(directory.resolve("remark.csv"), "orbit_id,score", Stream.of("0,1", "0,2", "3,4"));
+        try (TapClient client = new TapClient(cluster.getUrl(0))) {
+            loadRelease(client, Files.writeString(directory.resolve("release.yaml"), INDEXED_MANIFEST));
+            verifyIndexes(client);
+            verifySentinelId(client, "sighting");
+            assertThat(client.fetchRows("SELECT COUNT(*) FROM sighting WHERE DISTANCE(ra, dec, 0, 90) < 1.5"))
+                    .hasToString(
+                            "[[%d]]",
+                            IntStream.range(0, SIGHTING_COUNT)
+                                    .filter(row -> row * 11 % 179 == 178)
+                                    .count());
+            assertThat(
+                            client.fetchRows(
+                                    "SELECT column_name FROM TAP_SCHEMA.columns WHERE table_name LIKE 'indexed.%' AND indexed = 0 ORDER BY 1"))
+                    .hasToString("[[dec], [ra]]");
+
+            loadRelease(client, Files.writeString(directory.resolve("extra.yaml"), VALUE_ADDED_MANIFEST));
+            verifySentinelId(client, "extra.fit");
+            verifyLookup(client, "SELECT COUNT(*) FROM extra.fit WHERE visit = 3", "[[200]]", "index on (visit)");
+            assertThat(client.fetchRows(
+                            "SELECT COUNT(*) FROM extra.remark r JOIN sighting s ON r.orbit_id = s.orbit_id"))
+                    .hasToString("[[120060]]");
+            assertThat(client.fetchRows("SELECT SUM(score) FROM extra.remark WHERE orbit_id = 0"))
+                    .hasToString("[[3]]");
+
+            Path exported = directory.resolve("export/release.yaml");
+            ReleaseCommandTest.runRelease(
+                    client, "export", "indexed", exported.getParent().toString());
+            loadRelease(
+                    client,
+                    Files.writeString(
+                            exported, Files.readString(exported).replace("release: indexed", "release: copy")));
+            verifyIndexes(client);
+        }
+    }
+
+    private static void loadRelease(TapClient client, Path manifest) throws IOException {
+        ReleaseCommandTest.runRelease(client, "load", manifest.toString(), "--chunk-size", "1MB", "--publish");
+    }
+
+    private static void verifyIndexes(TapClient client) throws IOException {
+        verifyLookup(client, "SELECT name FROM orbit WHERE orbit_id = 77", "[[K77]]", "chunks=1 of");
+        verifyLookup(client, "SELECT orbit_id FROM orbit WHERE name IN ('K77', 'none')", "[[77]]", "chunks=1 of");
+        verifyLookup(client, "SELECT orbit_id FROM sighting WHERE sighting_id = 90000", "[[0]]", "chunks=1 of");
+        verifyLookup(
+                client,
+                "SELECT sighting_id FROM sighting WHERE (visit, detector) IN ((2, 4), (3, 5)) ORDER BY 1",
+                "[[404], [504], [605], [705]]",
+                "2 key(s) of the index on (visit, detector)");
+        verifyLookup(client, "SELECT visit, detector FROM image WHERE label = 'I1205'", "[[5, 2]]", "index on (label)");
+        verifyLookup(
+                client,
+                "SELECT label FROM sighting LEFT JOIN image USING (visit, detector) WHERE sighting_id = 1002",
+                "[[I1205]]",
+                "by the rows of stage 0");
+        verifyLookup(
+                client,
+                "SELECT sighting_id FROM sighting JOIN image USING (visit, detector) WHERE label = 'I1205' ORDER BY 1",
+                "[[1002], [1102]]",
+                "by index key");
+        assertThat(client.fetchRows("SELECT COUNT(*) FROM sighting WHERE parity = 1"))
+                .hasToString("[[60000]]");
+    }
+
+    private static void verifySentinelId(TapClient client, String table) throws IOException {
+        assertThat(client.fetchRows("SELECT COUNT(*) FROM " + table + " WHERE orbit_id IN (0, 1)"))
+                .hasToString("[[60060]]");
+        assertThat(client.fetchRows("EXPLAIN SELECT * FROM " + table + " WHERE orbit_id = 0")
+                        .toString())
+                .doesNotContain("chunks=1 of");
+        assertThat(client.fetchRows("SELECT orbit_id, COUNT(*) FROM " + table + " GROUP BY 1 HAVING COUNT(*) <> 60"))
+                .hasToString("[[0, 60000]]");
+        // The first two make the plan cache hold a chunk-local plan.
+        for (int orbitId : new int[] {3, 5, 0}) {
+            assertThat(client.fetchRows("SELECT DISTINCT COUNT(*) OVER (PARTITION BY orbit_id) FROM " + table
+                            + " WHERE orbit_id = " + orbitId))
+                    .hasToString(orbitId == 0 ? "[[60000]]" : "[[60]]");
+        }
+    }
+
+    private static void verifyLookup(TapClient client, String sql, String expectedRows, String expectedPlan)
+            throws IOException {
+        assertThat(client.fetchRows(sql)).hasToString(expectedRows);
+        assertThat(client.fetchRows("EXPLAIN " + sql).toString()).contains("interactive", expectedPlan);
+    }
 
     @Test
     void numbersRowsAndLocatesChildrenAlsoAfterAnExport(@TempDir Path directory) throws Exception {
@@ -45,8 +186,7 @@ class IdColumnsTest {
                 IntStream.range(0, EPOCH_COUNT)
                         .mapToObj(row -> Objects.toString(findParentId(row), "") + "," + row + ","
                                 + (row % 10 == 0 ? "" : "L" + row % (EPOCH_COUNT / 2))));
-        try (ProcessCluster cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 1, 1, 2, Map.of());
-                TapClient client = new TapClient(cluster.getUrl(0))) {
+        try (TapClient client = new TapClient(cluster.getUrl(0))) {
             loadAndVerify(client, Files.writeString(directory.resolve("release.yaml"), MANIFEST));
             Path exported = directory.resolve("export/release.yaml");
             ReleaseCommandTest.runRelease(

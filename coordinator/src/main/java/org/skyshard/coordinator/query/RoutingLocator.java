@@ -1,0 +1,87 @@
+package org.skyshard.coordinator.query;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.coordinator.schedule.StageChunks;
+import org.skyshard.exchange.protocol.ChunkRows;
+import org.skyshard.ingest.partition.ReleaseRouter;
+import org.skyshard.plan.ChunkRouting;
+import org.skyshard.plan.RoutedInput;
+import org.skyshard.plan.Stage;
+import org.skyshard.plan.Stages;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.RowLocation;
+import org.skyshard.storage.release.TableIndex;
+
+/** Searches indexes for the routing stages of one query. Thread-safe. */
+final class RoutingLocator implements ReleaseRouter.KeyLocator {
+    private record Target(ChunkRouting routing, String orphanTable, Map<Integer, ChunkRows> rowsByChunk) {}
+
+    private final IdLocator locator;
+    private final QuerySources sources;
+    private final List<Target> targets = new CopyOnWriteArrayList<>();
+    private final AtomicLong recordedRowCount = new AtomicLong();
+
+    RoutingLocator(IdLocator locator, QuerySources sources) {
+        this.locator = locator;
+        this.sources = sources;
+    }
+
+    /**
+     * If an input is routed to the stage by an index key, returns chunks whose {@code rowsByChunk} is complete once that input
+     * is, so that a lookup need not read whole chunks. No routing stage of the query may have run before.
+     */
+    StageChunks recordRows(Stage stage, StageChunks chunks) {
+        for (RoutedInput input : Stages.getRoutedInputs(stage)) {
+            ChunkRouting routing = input.getRouting();
+            if (routing.hasKey() && chunks.rowsByChunk().isEmpty()) {
+                Target target = new Target(
+                        routing, LocatedRows.findOrphanTable(stage, routing.getTable()), new ConcurrentHashMap<>());
+                targets.add(target);
+                return new StageChunks(
+                        chunks.chunks(),
+                        target.rowsByChunk(),
+                        chunks.estimatedRowCount(),
+                        chunks.estimatedByteCount(),
+                        chunks.isLookup());
+            }
+        }
+        return chunks;
+    }
+
+    @Override
+    public Map<Integer, ChunkRows> locateIds(ReleaseManifest manifest, TableSchema table, long[] keys)
+            throws InterruptedException {
+        return locator.locateIds(sources.getRelease(table.name()), table, keys);
+    }
+
+    @Override
+    public @Nullable Map<Integer, ChunkRows> locateKeys(ChunkRouting routing, long[] keys) throws InterruptedException {
+        Map<Integer, ChunkRows> rowsByChunk = locator.locateKeys(
+                sources.getOwnIndexRelease(routing.getTable()),
+                new TableIndex(routing.getTable(), routing.getKey().getIndex()),
+                keys);
+        for (Target target : targets) {
+            if (rowsByChunk != null && target.routing().equals(routing)) {
+                rowsByChunk.values().forEach(rows -> addRows(target, rows));
+            }
+        }
+        return rowsByChunk;
+    }
+
+    private void addRows(Target target, ChunkRows rows) {
+        boolean exceedsLimit = recordedRowCount.addAndGet(rows.getRowsCount()) > IdLocator.MAXIMUM_LOCATION_COUNT;
+        target.rowsByChunk().compute(rows.getChunk(), (chunk, previous) -> {
+            ChunkRows.Builder merged = previous == null || exceedsLimit ? ChunkRows.newBuilder() : previous.toBuilder();
+            return merged.setChunk(chunk)
+                    .setOrphanTable(target.orphanTable())
+                    .addAllRows(exceedsLimit ? List.of(RowLocation.ALL_ROWS) : rows.getRowsList())
+                    .build();
+        });
+    }
+}
