@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
@@ -198,16 +199,22 @@ final class FakeJobService implements JobService {
 
     @Override
     public StoredJobTotals sumJobs(String user) {
-        return listJobs(user, Integer.MAX_VALUE).stream()
-                .map(job -> StoredJobTotals.describeJob(job.phase(), job.rowCount(), job.byteCount()))
-                .reduce(StoredJobTotals.ZERO, StoredJobTotals::addTotals);
+        List<JobStatus> userJobs = listJobs(user, _ -> true, Instant.MIN, Integer.MAX_VALUE);
+        return new StoredJobTotals(
+                userJobs.size(),
+                userJobs.stream().filter(job -> !job.phase().isFinal()).count(),
+                userJobs.stream().mapToLong(JobStatus::rowCount).sum(),
+                userJobs.stream().mapToLong(JobStatus::byteCount).sum());
     }
 
     @Override
-    public synchronized List<JobStatus> listJobs(String user, int limit) {
+    public synchronized List<JobStatus> listJobs(
+            String user, Predicate<JobPhase> acceptsPhase, Instant after, int limit) {
         return jobs.reversed().keySet().stream()
                 .map(this::getJob)
-                .filter(job -> job.user().equals(user))
+                .filter(job -> job.user().equals(user)
+                        && acceptsPhase.test(job.phase())
+                        && job.creationTime().isAfter(after))
                 .limit(limit)
                 .toList();
     }

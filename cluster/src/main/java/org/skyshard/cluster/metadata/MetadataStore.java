@@ -1,6 +1,9 @@
 package org.skyshard.cluster.metadata;
 
+import com.google.common.collect.Lists;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -46,6 +49,21 @@ public interface MetadataStore {
 
     /** Returns the sorted names of the children, or an empty list if {@code path} does not exist. */
     List<String> listChildren(String path);
+
+    /** Returns the data of the children of {@code path}, each of which must be under 1 kB. */
+    default List<byte[]> readChildren(String path) {
+        return Lists.partition(listChildren(path), 500).stream()
+                .flatMap(names -> readValues(Lists.transform(names, name -> path + "/" + name)).values().stream())
+                .map(VersionedValue::data)
+                .toList();
+    }
+
+    /** Returns the data of those of {@code paths} that exist, in their order, with one request. */
+    default Map<String, VersionedValue> readValues(List<String> paths) {
+        Map<String, VersionedValue> values = new LinkedHashMap<>();
+        paths.forEach(path -> getValue(path).ifPresent(value -> values.put(path, value)));
+        return values;
+    }
 
     /**
      * Applies all operations or none. A commit is never resent, so a conflict is never caused by its own first attempt.

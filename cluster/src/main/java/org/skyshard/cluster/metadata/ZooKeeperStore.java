@@ -3,8 +3,10 @@ package org.skyshard.cluster.metadata;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -40,7 +42,6 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperStore.class);
     static final String BARRIER_PATH = "/barrier";
     private static final int OPERATION_OVERHEAD_BYTES = 64;
-    private static final int READ_BATCH_SIZE = 500;
     private static final byte[] NO_DATA = {};
 
     private final ZooKeeperSession session;
@@ -115,16 +116,20 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
         });
     }
 
-    /** Returns the data of the children of {@code path}, each of which must be under 1 kB, with few requests. */
-    public List<byte[]> readChildren(String path) {
-        List<Op> reads = listChildren(path).stream()
-                .map(name -> Op.getData(path + "/" + name))
-                .toList();
-        return Lists.partition(reads, READ_BATCH_SIZE).stream()
-                .flatMap(batch -> session.sendIdempotent(client -> client.multi(batch)).stream())
-                .filter(OpResult.GetDataResult.class::isInstance)
-                .map(result -> ((OpResult.GetDataResult) result).getData())
-                .toList();
+    @Override
+    public Map<String, VersionedValue> readValues(List<String> paths) {
+        List<OpResult> results = session.sendIdempotent(client -> client.multi(Lists.transform(paths, Op::getData)));
+        Map<String, VersionedValue> values = new LinkedHashMap<>();
+        for (int index = 0; index < paths.size(); index++) {
+            if (results.get(index) instanceof OpResult.GetDataResult result) {
+                values.put(
+                        paths.get(index),
+                        new VersionedValue(
+                                result.getData() == null ? NO_DATA : result.getData(),
+                                result.getStat().getVersion()));
+            }
+        }
+        return values;
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.TableSchema;
@@ -52,17 +53,16 @@ public interface JobService {
      */
     JobStatus waitForPhaseChange(String jobId, @Nullable JobPhase phase, Duration timeout);
 
-    /** Returns at most {@code limit} of the user's jobs, newest first. */
-    List<JobStatus> listJobs(String user, int limit);
+    /** Returns at most {@code limit} of the user's jobs with an accepted phase and a creation time later than {@code after}, newest first. */
+    List<JobStatus> listJobs(String user, Predicate<JobPhase> acceptsPhase, Instant after, int limit);
 
-    /** Includes every change that was acknowledged before this call. The cost of a repeated call does not grow with the retained jobs. */
+    /** Includes every change that was acknowledged before this call. The cost does not grow with the retained jobs. */
     StoredJobTotals sumJobs(String user);
 
     /** Returns the user's QUEUED and EXECUTING jobs, newest first. The cost need not grow with the retained jobs. */
     default List<JobStatus> listActiveJobs(String user) {
-        return listJobs(user, Integer.MAX_VALUE).stream()
-                .filter(job -> job.phase() == JobPhase.QUEUED || job.phase() == JobPhase.EXECUTING)
-                .toList();
+        return listJobs(
+                user, phase -> phase == JobPhase.QUEUED || phase == JobPhase.EXECUTING, Instant.MIN, Integer.MAX_VALUE);
     }
 
     /** Returns the user's personal tables, with unqualified names. */

@@ -1,7 +1,8 @@
 package org.skyshard.coordinator.job;
 
+import com.google.common.collect.ComparisonChain;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -13,15 +14,15 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobLease;
-import org.skyshard.coordinator.job.store.UsageIndex;
+import org.skyshard.coordinator.job.store.UsageLedger;
 import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.protocol.JobUsageMessage;
+import org.skyshard.coordinator.protocol.UserUsage;
 import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.protocol.Partial;
 
 /** The limits on the bytes of each user's results, in one replica. Thread-safe. */
 final class ByteQuotas {
-    private static final Comparator<JobRecord> CREATION_ORDER =
-            Comparator.comparingLong(JobRecord::getCreationTime).thenComparing(JobRecord::getId);
     private static final Duration USAGE_REFRESH_INTERVAL = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -31,11 +32,11 @@ final class ByteQuotas {
     /** The bytes of a user's other jobs: of all, and of those that are newer and still active. */
     private record OtherUsage(long totalBytes, long newerActiveBytes) {}
 
-    private final UsageIndex usageIndex;
+    private final UsageLedger usageLedger;
     private volatile Function<String, OptionalLong> limitsByUser = _ -> OptionalLong.empty();
 
-    ByteQuotas(UsageIndex usageIndex) {
-        this.usageIndex = usageIndex;
+    ByteQuotas(UsageLedger usageLedger) {
+        this.usageLedger = usageLedger;
     }
 
     void setLimits(Function<String, OptionalLong> limits) {
@@ -108,13 +109,18 @@ final class ByteQuotas {
         private OtherUsage exchangeUsage(long jobBytes) {
             JobRecord ownRecord =
                     lease.updateRecord(record -> record.setByteCount(Math.max(record.getByteCount(), jobBytes)));
-            UsageIndex.Usage usage = usageIndex.computeUsage(user);
-            long totalBytes = usage.totals().byteCount();
+            UserUsage usage = usageLedger.readUsage(user);
+            long totalBytes = usage.getByteCount();
             long newerActiveBytes = 0;
-            for (JobRecord record : usage.activeJobs()) {
-                int order = CREATION_ORDER.compare(record, ownRecord);
-                totalBytes -= order == 0 ? record.getByteCount() : 0;
-                newerActiveBytes += order > 0 ? record.getByteCount() : 0;
+            for (Map.Entry<String, JobUsageMessage> entry :
+                    usage.getActiveJobsMap().entrySet()) {
+                JobUsageMessage job = entry.getValue();
+                int order = ComparisonChain.start()
+                        .compare(job.getCreationTime(), ownRecord.getCreationTime())
+                        .compare(entry.getKey(), ownRecord.getId())
+                        .result();
+                totalBytes -= order == 0 ? job.getByteCount() : 0;
+                newerActiveBytes += order > 0 ? job.getByteCount() : 0;
             }
             return new OtherUsage(totalBytes, newerActiveBytes);
         }

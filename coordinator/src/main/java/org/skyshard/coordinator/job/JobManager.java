@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
@@ -28,7 +29,7 @@ import org.skyshard.coordinator.job.store.JobLister;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.JobViews;
 import org.skyshard.coordinator.job.store.PhaseWaiter;
-import org.skyshard.coordinator.job.store.UsageIndex;
+import org.skyshard.coordinator.job.store.UsageLedger;
 import org.skyshard.coordinator.job.table.PersonalTables;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.Payload;
@@ -40,7 +41,7 @@ record JobManager(
         JobFiles files,
         JobViews views,
         JobLister lister,
-        UsageIndex usageIndex,
+        UsageLedger usageLedger,
         PhaseWaiter phaseWaiter,
         ProgressReader progressReader,
         JobSubmitter submitter,
@@ -96,13 +97,15 @@ record JobManager(
     }
 
     @Override
-    public List<JobStatus> listJobs(String user, int limit) {
-        return lister.listJobs(user, limit).stream().map(views::createStatus).toList();
+    public List<JobStatus> listJobs(String user, Predicate<JobPhase> acceptsPhase, Instant after, int limit) {
+        return lister.listJobs(user, acceptsPhase, after, limit).stream()
+                .map(views::createStatus)
+                .toList();
     }
 
     @Override
     public StoredJobTotals sumJobs(String user) {
-        return usageIndex.computeUsage(user).totals();
+        return usageLedger.readTotals(user);
     }
 
     @Override

@@ -233,10 +233,14 @@ final class JobSweeper {
                 throw e;
             }
         }
-        for (int count = 0; count < LOADED_DIRECTORIES_PER_SWEEP && !unloadedDirectories.isEmpty(); count++) {
-            listOrDeleteDirectory(unloadedDirectories.element()).forEach(path -> loadJob(JobIds.getId(path)));
-            unloadedDirectories.remove();
-        }
+        List<String> paths =
+                unloadedDirectories.stream().limit(LOADED_DIRECTORIES_PER_SWEEP).toList();
+        paths.stream()
+                .gather(Gatherers.mapConcurrent(CONCURRENT_JOB_COUNT, directory -> {
+                    listOrDeleteDirectory(directory).forEach(path -> loadJob(JobIds.getId(path)));
+                    return directory;
+                }))
+                .forEachOrdered(_ -> unloadedDirectories.remove());
     }
 
     /** Returns the paths of a directory's records, and deletes the directory if it has none. */

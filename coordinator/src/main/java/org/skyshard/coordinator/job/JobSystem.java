@@ -14,6 +14,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcServer;
@@ -31,7 +32,7 @@ import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.JobViews;
 import org.skyshard.coordinator.job.store.PhaseWaiter;
 import org.skyshard.coordinator.job.store.TableDirectory;
-import org.skyshard.coordinator.job.store.UsageIndex;
+import org.skyshard.coordinator.job.store.UsageLedger;
 import org.skyshard.coordinator.job.table.PersonalTables;
 import org.skyshard.coordinator.node.ClusterClock;
 import org.skyshard.coordinator.query.PartialLeases;
@@ -42,6 +43,7 @@ import org.skyshard.exchange.partial.PartialFetcher;
 
 /** Assembles the job components of a coordinator, and starts and stops their background tasks. */
 public final class JobSystem implements AutoCloseable {
+    private static final Duration USAGE_MERGE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MINIMUM_SCRUB_INTERVAL = Duration.ofMillis(100);
 
     private final NodeInfo localNode;
@@ -56,7 +58,7 @@ public final class JobSystem implements AutoCloseable {
     private final ResultScrubber scrubber;
     private final BackgroundTask scrubbing;
     private final PhaseWaiter phaseWaiter;
-    private final UsageIndex usageIndex;
+    private final BackgroundTask usageMerging;
     private final SynchronousJobs synchronousJobs;
     private final JobService service;
     private volatile JobPolicy policy = JobPolicy.UNRESTRICTED;
@@ -89,8 +91,12 @@ public final class JobSystem implements AutoCloseable {
         this.membership = membership;
         this.server = server;
         this.metadataStore = metadataStore;
-        this.usageIndex = new UsageIndex(lister, configuration.memoryBytes() / 32);
-        ByteQuotas byteQuotas = new ByteQuotas(usageIndex);
+        UsageLedger usageLedger = new UsageLedger(
+                metadataStore,
+                store,
+                () -> membership.listOutdatedNodes().stream().anyMatch(node -> node.role() == NodeRole.COORDINATOR));
+        this.usageMerging = new BackgroundTask("usage merge", USAGE_MERGE_INTERVAL, usageLedger::mergeChanges);
+        ByteQuotas byteQuotas = new ByteQuotas(usageLedger);
         PersonalTables tables = new PersonalTables(
                 configuration, membership, metadataStore, store, files, directory, this::runStatement);
         JobStorage storage = new JobStorage(membership, metadataStore, catalog, store, files, clock);
@@ -142,7 +148,7 @@ public final class JobSystem implements AutoCloseable {
                 files,
                 new JobViews(files),
                 lister,
-                usageIndex,
+                usageLedger,
                 phaseWaiter,
                 progressReader,
                 submitter,
@@ -169,12 +175,13 @@ public final class JobSystem implements AutoCloseable {
         counters.registerGauge("active_jobs", supervisor::getRunningCount);
         supervisor.start();
         server.addService(new DrainReporter(localNode, sweeper, sweeping::requestRun));
-        watches = List.of(sweeper.watchJobs(), watchCoordinators(), metadataStore.watchSubtree(JobIds.ROOT, path -> {
-            phaseWaiter.handleChange(path);
-            usageIndex.handleChange(path);
-        }));
+        watches = List.of(
+                sweeper.watchJobs(),
+                watchCoordinators(),
+                metadataStore.watchSubtree(JobIds.ROOT, phaseWaiter::handleChange));
         sweeping.startWithRun();
         scrubbing.start();
+        usageMerging.start();
     }
 
     /** A coordinator that leaves may have tracked jobs with missing replicas, which a sweep of the new shares finds. */
@@ -190,6 +197,7 @@ public final class JobSystem implements AutoCloseable {
 
     @Override
     public void close() {
+        usageMerging.close();
         scrubbing.close();
         scrubber.close();
         sweeping.close();

@@ -7,18 +7,14 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.skyshard.cluster.concurrent.Concurrency;
-import org.skyshard.cluster.concurrent.Subscription;
-import org.skyshard.coordinator.api.StoredJobTotals;
 import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.JobLease;
-import org.skyshard.coordinator.job.store.JobLister;
 import org.skyshard.coordinator.job.store.JobStore;
-import org.skyshard.coordinator.job.store.UsageIndex;
+import org.skyshard.coordinator.job.store.UsageLedger;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRecord.Phase;
 import org.skyshard.exchange.protocol.QueryKey;
@@ -38,8 +34,7 @@ class ByteQuotasTest {
     });
 
     private final JobStore store = new JobStore(metadata, null, null);
-    private final UsageIndex usageIndex = new UsageIndex(new JobLister(metadata, store), 1 << 20);
-    private final Subscription watch = metadata.watchSubtree(JobIds.ROOT, usageIndex::handleChange);
+    private final UsageLedger usageLedger = new UsageLedger(metadata, store, () -> false);
     private final JobLease olderJob = createJob(1);
     private final JobLease newerJob = createJob(2);
 
@@ -64,32 +59,8 @@ class ByteQuotasTest {
         }
     }
 
-    @Test
-    void readsOnlyTheChangedRecordsOfAUser() {
-        LongStream.range(3, 201).forEach(this::createJob);
-        assertThat(usageIndex.computeUsage("user").totals())
-                .isEqualTo(new StoredJobTotals(200, 200, 0, 200 * JOB_BYTES));
-        olderJob.updateRecord(record -> record.setPhase(Phase.COMPLETED).setRowCount(7));
-        newerJob.updateRecord(record -> record.setDeleted(true));
-        createJob(201);
-        metadata.readCount = 0;
-        assertThat(usageIndex.computeUsage("user").totals())
-                .isEqualTo(new StoredJobTotals(200, 199, 7, 200 * JOB_BYTES));
-        assertThat(metadata.readCount).isEqualTo(3);
-    }
-
-    @Test
-    void readsAllRecordsAgainAfterTheWatchHasMissedChanges() {
-        assertThat(usageIndex.computeUsage("user").totals().jobCount()).isEqualTo(2);
-        watch.close();
-        createJob(3);
-        metadata.watchSubtree(JobIds.ROOT, usageIndex::handleChange);
-        usageIndex.handleChange(JobIds.ROOT);
-        assertThat(usageIndex.computeUsage("user").totals().jobCount()).isEqualTo(3);
-    }
-
     private void checkResult(JobLease lease) {
-        ByteQuotas quotas = new ByteQuotas(usageIndex);
+        ByteQuotas quotas = new ByteQuotas(usageLedger);
         quotas.setLimits(_ -> OptionalLong.of(100));
         quotas.new JobUsage(lease, "user", Long.MAX_VALUE, null).checkResult(JOB_BYTES);
     }

@@ -15,9 +15,10 @@ import org.skyshard.cluster.metadata.VersionedValue;
 /** A metadata store that loses a fifth of its commits' requests or replies. */
 final class SimulatedMetadataStore implements MetadataStore {
     int readCount;
+    Consumer<String> readListener = _ -> {};
     private Consumer<String> watchListener = _ -> {};
     private final Random random;
-    private TreeMap<String, VersionedValue> values = new TreeMap<>();
+    private volatile TreeMap<String, VersionedValue> values = new TreeMap<>();
 
     SimulatedMetadataStore(Random random) {
         this.random = random;
@@ -26,6 +27,7 @@ final class SimulatedMetadataStore implements MetadataStore {
     @Override
     public Optional<VersionedValue> getValue(String path) {
         readCount++;
+        readListener.accept(path);
         return Optional.ofNullable(values.get(path));
     }
 

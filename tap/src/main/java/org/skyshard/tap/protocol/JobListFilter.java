@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Set;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.TapParameters;
@@ -13,7 +14,7 @@ import org.skyshard.tap.http.RequestParameters;
 
 /** The UWS filters PHASE, AFTER and LAST of a job list. An empty list of phases accepts all. */
 record JobListFilter(List<String> phases, Instant after, int limit) {
-    /** The newest jobs of one user that a list or a quota check considers. */
+    /** The length of the longest list. */
     static final int MAX_JOB_COUNT = 100_000;
 
     private static final Set<String> UWS_PHASES = Set.of(
@@ -45,14 +46,18 @@ record JobListFilter(List<String> phases, Instant after, int limit) {
                         : Math.clamp(TapParameters.parseInteger("LAST", last, 1), 1, MAX_JOB_COUNT));
     }
 
+    private boolean acceptsPhase(JobPhase phase) {
+        return phases.isEmpty() || phases.contains(phase.name());
+    }
+
     /** Returns the user's matching jobs, newest first. */
     List<JobStatus> listJobs(JobService jobService, String user) {
         List<JobStatus> jobs =
                 !phases.isEmpty() && Set.of("QUEUED", "EXECUTING").containsAll(phases)
                         ? jobService.listActiveJobs(user)
-                        : jobService.listJobs(user, phases.isEmpty() ? limit : MAX_JOB_COUNT);
+                        : jobService.listJobs(user, this::acceptsPhase, after, limit);
         return jobs.stream()
-                .filter(job -> phases.isEmpty() || phases.contains(job.phase().name()))
+                .filter(job -> acceptsPhase(job.phase()))
                 .filter(job -> job.creationTime().isAfter(after))
                 .limit(limit)
                 .toList();

@@ -21,7 +21,7 @@ import org.skyshard.ingest.generator.HollisSchema;
 
 /** Writes the records of completed jobs directly to the metadata store, many in each commit. */
 final class RetainedJobs {
-    private static final int USER_COUNT = 1000;
+    private static final int USER_COUNT = 10_000;
     private static final int OPERATIONS_PER_COMMIT = 1000;
     private static final Duration MAXIMUM_AGE = Duration.ofDays(7);
     /** Keeps the records out of the directories that running coordinators create. */

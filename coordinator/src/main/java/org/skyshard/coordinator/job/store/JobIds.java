@@ -3,6 +3,8 @@ package org.skyshard.coordinator.job.store;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -52,6 +54,12 @@ public final class JobIds {
 
     public static String getDirectoryPath(String id) {
         return getRecordPath(id.substring(0, id.lastIndexOf('-')));
+    }
+
+    /** Returns the time before which all jobs in the directory {@code directoryPath} were created. */
+    static Instant getDirectoryEndTime(String directoryPath) {
+        return Instant.EPOCH.plus(Duration.ofMinutes(
+                1 + HexFormat.fromHexDigitsToLong(directoryPath.substring(directoryPath.lastIndexOf('/') + 1))));
     }
 
     /** The inverse of {@link #getRecordPath}. */

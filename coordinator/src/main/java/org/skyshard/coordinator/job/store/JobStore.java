@@ -1,10 +1,13 @@
 package org.skyshard.coordinator.job.store;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -13,16 +16,18 @@ import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.UnknownCommitOutcomeException;
+import org.skyshard.cluster.metadata.VersionedValue;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.protocol.JobUsageChange;
 
 /**
  * Job records in the metadata store. Each change is a compare-and-set that updates, in the same commit, the two things
  * that exist exactly while a job is active: its entry in its owner's directory, and its pins. The same commit lists or
- * removes the job's personal table and its idempotency key.
+ * removes the job's personal table and its idempotency key, and adds to the {@link UsageLedger}.
  */
 public final class JobStore {
     public static final int FORMAT_VERSION = 1;
@@ -43,6 +48,7 @@ public final class JobStore {
     private final RecordQuotas quotas;
     private final IdempotencyKeys keys;
     private final StoreGeneration generation;
+    private final Set<String> usersWithUsageChanges = ConcurrentHashMap.newKeySet();
     private final WrittenRecords writtenRecords = new WrittenRecords();
     private final List<Consumer<JobRecord>> endListeners = new CopyOnWriteArrayList<>();
 
@@ -54,6 +60,11 @@ public final class JobStore {
         this.quotas = new RecordQuotas(metadata);
         this.keys = new IdempotencyKeys(metadata, this::findRecord);
         this.generation = new StoreGeneration(metadata);
+    }
+
+    /** The caller removes each user before it merges that user's changes. */
+    Set<String> getUsersWithUsageChanges() {
+        return usersWithUsageChanges;
     }
 
     public StoreGeneration getGeneration() {
@@ -105,7 +116,7 @@ public final class JobStore {
         }
         quotas.recordGrowth(record.getUser(), record.getSerializedSize() + MetadataStore.ENTRY_OVERHEAD_BYTES);
         for (int attempt = 1; ; attempt++) {
-            List<MetadataOperation> operations = getDerivedOperations(JobRecord.getDefaultInstance(), record, false);
+            List<MetadataOperation> operations = getDerivedOperations(JobRecord.getDefaultInstance(), record, 0, false);
             operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), record.toByteArray()));
             try {
                 commitRecord(new VersionedRecord(record, 0), operations);
@@ -123,11 +134,15 @@ public final class JobStore {
     }
 
     private void commitRecord(VersionedRecord value, List<MetadataOperation> operations) {
-        writtenRecords.runCommit(
-                JobIds.getRecordPath(value.record().getId()),
-                value,
-                barrier.getSequence(),
-                () -> barrier.runWrite(() -> metadata.commit(operations)));
+        try {
+            writtenRecords.runCommit(
+                    JobIds.getRecordPath(value.record().getId()),
+                    value,
+                    barrier.getSequence(),
+                    () -> barrier.runWrite(() -> metadata.commit(operations)));
+        } finally {
+            usersWithUsageChanges.add(value.record().getUser());
+        }
     }
 
     /** Receives the events of a watch on {@link JobIds#ROOT}. */
@@ -138,6 +153,15 @@ public final class JobStore {
     /** May miss the latest changes made through other coordinators. Includes tombstones. */
     public Optional<JobRecord> findRecord(String id) {
         return findVersionedRecord(id).map(VersionedRecord::record);
+    }
+
+    /** Like {@link #findRecord} for each of {@code ids}, with one request. */
+    List<JobRecord> findRecords(List<String> ids) {
+        Map<String, VersionedValue> values = metadata.readValues(Lists.transform(ids, JobIds::getRecordPath));
+        return ids.stream()
+                .flatMap(id -> parseRead(id, Optional.ofNullable(values.get(JobIds.getRecordPath(id)))).stream())
+                .map(VersionedRecord::record)
+                .toList();
     }
 
     /** Returns the job or the outcome record that has a key, with every change that was acknowledged before this call. */
@@ -244,7 +268,8 @@ public final class JobStore {
                 .setDeleted(true)
                 .setDestructionTime(destructionMillis)
                 .build();
-        List<MetadataOperation> operations = getDerivedOperations(current.record(), tombstone, false);
+        List<MetadataOperation> operations =
+                getDerivedOperations(current.record(), tombstone, current.version() + 1, false);
         operations.add(
                 new MetadataOperation.Update(JobIds.getRecordPath(id), tombstone.toByteArray(), current.version()));
         return operations;
@@ -270,7 +295,8 @@ public final class JobStore {
                 return current.record();
             }
             JobRecord updated = builder.setWriteId(writeId).build();
-            List<MetadataOperation> operations = getDerivedOperations(current.record(), updated, attempt > 0);
+            List<MetadataOperation> operations =
+                    getDerivedOperations(current.record(), updated, current.version() + 1, attempt > 0);
             operations.addAll(otherOperations.get());
             operations.add(
                     new MetadataOperation.Update(JobIds.getRecordPath(id), updated.toByteArray(), current.version()));
@@ -325,7 +351,8 @@ public final class JobStore {
     }
 
     /** A pin almost always exists, so only a retry spends a read on checking that. */
-    private List<MetadataOperation> getDerivedOperations(JobRecord before, JobRecord after, boolean isRetry) {
+    private List<MetadataOperation> getDerivedOperations(
+            JobRecord before, JobRecord after, int newVersion, boolean isRetry) {
         List<MetadataOperation> operations = new ArrayList<>(keys.createOperations(before, after));
         String id = after.getId();
         String ownerBefore = isActive(before) ? before.getOwner() : "";
@@ -346,6 +373,11 @@ public final class JobStore {
         }
         if (TableDirectory.holdsTable(before) != TableDirectory.holdsTable(after)) {
             operations.add(tables.createUpdate(after));
+        }
+        JobUsageChange usage = UsageChanges.describeChange(before, after, newVersion);
+        if (usage.hasBefore() != usage.hasAfter() || !usage.getBefore().equals(usage.getAfter())) {
+            operations.add(new MetadataOperation.Create(
+                    UsageChanges.getChangePath(after.getUser(), usage), usage.toByteArray()));
         }
         return operations;
     }
@@ -384,10 +416,13 @@ public final class JobStore {
         if (!JobIds.isValid(id)) {
             return Optional.empty();
         }
-        String path = JobIds.getRecordPath(id);
-        Optional<VersionedRecord> found = metadata.getValue(path)
-                .map(value -> new VersionedRecord(parseRecord(id, value.data()), value.version()));
-        writtenRecords.handleRead(path, found);
+        return parseRead(id, metadata.getValue(JobIds.getRecordPath(id)));
+    }
+
+    private Optional<VersionedRecord> parseRead(String id, Optional<VersionedValue> stored) {
+        Optional<VersionedRecord> found =
+                stored.map(value -> new VersionedRecord(parseRecord(id, value.data()), value.version()));
+        writtenRecords.handleRead(JobIds.getRecordPath(id), found);
         return found;
     }
 

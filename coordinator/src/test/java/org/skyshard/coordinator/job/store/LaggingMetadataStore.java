@@ -1,6 +1,5 @@
 package org.skyshard.coordinator.job.store;
 
-import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,10 +29,10 @@ final class LaggingMetadataStore implements MetadataStore {
         return value;
     }
 
-    /** Supports the commits of jobs that are not active, which have one operation. */
+    /** Applies only the last operation, which is that of the job's record. */
     @Override
     public void commit(List<MetadataOperation> operations) {
-        MetadataOperation operation = Iterables.getOnlyElement(operations);
+        MetadataOperation operation = operations.getLast();
         if (operation instanceof MetadataOperation.Update update) {
             if (committedValues.get(update.path()).version() != update.expectedVersion()) {
                 throw new CommitConflictException(0, update.path());
