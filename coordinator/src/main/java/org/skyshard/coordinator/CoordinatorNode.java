@@ -25,6 +25,7 @@ import org.skyshard.coordinator.query.SynchronousQueries;
 import org.skyshard.coordinator.release.LoadStatusRouter;
 import org.skyshard.coordinator.release.ReleaseService;
 import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.memory.CoordinatorMemory;
 import org.skyshard.exchange.task.TaskExecutor;
 import org.skyshard.exchange.task.TaskService;
 
@@ -33,6 +34,7 @@ public final class CoordinatorNode implements AutoCloseable {
     private final ClusterRuntime runtime;
     private final TaskExecutor localExecutor;
     private final TaskService taskService;
+    private final CoordinatorMemory memory;
     private final QueryPreparer preparer;
 
     private final QueryRouter router;
@@ -45,6 +47,10 @@ public final class CoordinatorNode implements AutoCloseable {
 
     public CoordinatorNode(ClusterRuntime runtime) {
         this.runtime = runtime;
+        this.memory = new CoordinatorMemory(
+                runtime.getConfiguration().memoryBytes(),
+                runtime.getConfiguration().settings());
+        memory.tree.registerGauges(runtime.getCounters());
         NodeHealth health = new NodeHealth(
                 runtime.getConfiguration(),
                 runtime.getLocalNode(),
@@ -64,6 +70,7 @@ public final class CoordinatorNode implements AutoCloseable {
         AdmissionQueue admission = createAdmissionQueue(runtime);
         this.localExecutor = new TaskExecutor(
                 runtime.getConfiguration(),
+                memory.tasks,
                 runtime.getLocalNode(),
                 runtime.getCounters(),
                 runtime.getMembership(),
@@ -77,11 +84,13 @@ public final class CoordinatorNode implements AutoCloseable {
         this.taskService = new TaskService(localExecutor);
         this.preparer = new QueryPreparer(
                 runtime.getConfiguration(),
+                memory.planCache,
                 runtime.getCounters(),
                 runtime.getMembership(),
                 runtime.getReleaseCatalog());
         QueryRunner runner = new QueryRunner(
                 runtime.getConfiguration(),
+                memory,
                 runtime.getCounters(),
                 runtime.getMembership(),
                 runtime.getChannels(),
@@ -92,6 +101,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 admission);
         SynchronousQueries queries = new SynchronousQueries(
                 runtime.getConfiguration(),
+                memory,
                 runtime.getLocalNode(),
                 runtime.getCounters(),
                 runtime.getMembership(),
@@ -108,9 +118,10 @@ public final class CoordinatorNode implements AutoCloseable {
                 runtime.getReleaseCatalog(),
                 health,
                 queries,
-                runtime.getConfiguration().memoryBytes());
+                memory.sentQueries);
         this.jobs = new JobSystem(
                 runtime.getConfiguration(),
+                memory,
                 runtime.getLocalNode(),
                 runtime.getCounters(),
                 runtime.getMembership(),
@@ -136,7 +147,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 router,
                 queries,
                 jobs.getService()::openResult,
-                runtime.getConfiguration().memoryBytes());
+                memory.receivedQueries);
         this.runningQueries = new ClusterQueries(runtime.getMembership(), runtime.getChannels(), runner.getRegistry());
         this.releases = new ReleaseService(
                 runtime.getConfiguration(),
@@ -175,6 +186,10 @@ public final class CoordinatorNode implements AutoCloseable {
         runtime.getCounters().registerGauge("running_scans", admission::getRunningCount);
         runtime.getCounters().registerGauge("queued_scans", admission::getWaitingCount);
         return admission;
+    }
+
+    public CoordinatorMemory getMemory() {
+        return memory;
     }
 
     public void start() {

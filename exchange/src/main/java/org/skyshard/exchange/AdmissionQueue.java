@@ -13,6 +13,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.exchange.memory.MemoryPool;
+import org.skyshard.exchange.memory.MemoryPriority;
+import org.skyshard.exchange.memory.SlotMemory;
 
 /**
  * Bounds the requests that run at once, and shares the slots fairly: a free slot goes to the waiting user who has the
@@ -26,6 +30,8 @@ public final class AdmissionQueue {
     private final IntSupplier slotCount;
     private final int maximumUserSlotCount;
     private boolean keepsHeadroom;
+    private @Nullable SlotMemory memory;
+    private final Runnable memoryListener = this::admitRequests;
     private final Map<String, UserRequests> users = new HashMap<>();
     private final LongSupplier nanoClock;
 
@@ -147,12 +153,24 @@ public final class AdmissionQueue {
         this.maximumUserSlotCount = maximumUserSlotCount;
     }
 
+    /** Returns a queue that divides the maximum of {@code pool} into slots, and admits a request once it has their memory. */
+    public static AdmissionQueue createForMemory(MemoryPool pool, long slotBytes) {
+        return createForMemory(pool, slotBytes, Integer.MAX_VALUE);
+    }
+
+    public static AdmissionQueue createForMemory(MemoryPool pool, long slotBytes, int maximumUserSlotCount) {
+        SlotMemory memory = new SlotMemory(pool, slotBytes);
+        AdmissionQueue queue = new AdmissionQueue(memory::getSlotCount, maximumUserSlotCount);
+        queue.memory = memory;
+        return queue;
+    }
+
     /**
      * Returns a queue in which a user's further requests leave a quarter of what all others leave, so that even several
      * users who hold their slots for hours leave room for a newcomer.
      */
-    public static AdmissionQueue createWithHeadroom(int slotCount) {
-        AdmissionQueue queue = new AdmissionQueue(() -> slotCount, Integer.MAX_VALUE);
+    public static AdmissionQueue createWithHeadroom(MemoryPool pool, long slotBytes) {
+        AdmissionQueue queue = createForMemory(pool, slotBytes);
         queue.keepsHeadroom = true;
         return queue;
     }
@@ -169,6 +187,23 @@ public final class AdmissionQueue {
     /** Requests {@code weight} slots at once. A request for more than all slots waits until it runs alone. */
     public Ticket enqueueWeighted(String user, int weight) {
         return enqueue(user, weight, false, _ -> {});
+    }
+
+    /** As {@link #enqueueWeighted}, but blocks until the request is admitted. */
+    public Ticket acquireSlots(String user, int weight) throws InterruptedException {
+        Ticket ticket = enqueueWeighted(user, weight);
+        try {
+            ticket.awaitAdmission();
+        } catch (InterruptedException interruption) {
+            ticket.close();
+            throw interruption;
+        }
+        return ticket;
+    }
+
+    /** As {@link #acquireSlots}, for work that has no user: requests are admitted in the order of their arrival. */
+    public Ticket acquireSlotsInOrder(int weight) throws InterruptedException {
+        return acquireSlots("thread " + Thread.currentThread().threadId(), weight);
     }
 
     /** Requests a slot ahead of the ordinary requests, for work that has been admitted before. The limits apply as usual. */
@@ -196,6 +231,9 @@ public final class AdmissionQueue {
     }
 
     public synchronized void admitRequests() {
+        if (memory != null) {
+            memory.shrinkTo(usedSlotCount);
+        }
         int slots = slotCount.getAsInt();
         int userSlots = Math.min(maximumUserSlotCount, slots - slots / 4);
         while (usedSlotCount < slots && waitingCount > 0) {
@@ -209,7 +247,9 @@ public final class AdmissionQueue {
                 }
             }
             // Lighter requests do not overtake the next one, which would then never fit.
-            if (next == null || usedSlotCount + Math.min(slots, next.waiting.element().weight) > slots) {
+            if (next == null
+                    || usedSlotCount + Math.min(slots, next.waiting.element().weight) > slots
+                    || !tryReserveMemory(next)) {
                 return;
             }
             waitingCount--;
@@ -221,6 +261,14 @@ public final class AdmissionQueue {
             ticket.admission.countDown();
             ticket.admissionListener.accept(ticket);
         }
+    }
+
+    private boolean tryReserveMemory(UserRequests requests) {
+        return memory == null
+                || memory.tryGrowTo(
+                        (long) usedSlotCount + requests.waiting.element().weight,
+                        requests.usedSlotCount == 0 ? MemoryPriority.HIGH : MemoryPriority.NORMAL,
+                        memoryListener);
     }
 
     private boolean leavesHeadroom(UserRequests requests, int slots) {

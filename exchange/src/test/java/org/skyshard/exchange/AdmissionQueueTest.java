@@ -1,5 +1,6 @@
 package org.skyshard.exchange;
 
+import org.skyshard.exchange.memory.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -96,7 +97,7 @@ class AdmissionQueueTest {
 
     @Test
     void keepsHeadroomForANewcomerBesideSeveralUsers() {
-        AdmissionQueue shared = AdmissionQueue.createWithHeadroom(400);
+        AdmissionQueue shared = AdmissionQueue.createWithHeadroom(MemoryPool.createStandalone(400), 1);
         List<Long> admittedCounts = Stream.of("alice", "carol", "dave")
                 .map(user -> Stream.generate(() -> shared.enqueue(user))
                         .limit(1000)

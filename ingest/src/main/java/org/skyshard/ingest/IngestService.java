@@ -27,6 +27,7 @@ import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.memory.WorkerMemory;
 import org.skyshard.exchange.task.ExecutionThreads;
 import org.skyshard.ingest.partition.UnitMemory;
 import org.skyshard.ingest.proto.Acknowledgment;
@@ -52,9 +53,6 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     private static final int MAXIMUM_CONTEXTS_PER_RELEASE = 4;
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(2);
 
-    /** The share of the heap in which all running units together sort. */
-    private static final double SORT_MEMORY_FRACTION = 0.3;
-
     private final NodeInfo localNode;
     private final Membership membership;
     private final RpcChannels channels;
@@ -78,6 +76,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     /** {@code hasIdlePriority} must be true if it is for scans, which a load would otherwise starve. */
     public IngestService(
             NodeConfiguration configuration,
+            WorkerMemory memory,
             NodeInfo localNode,
             Counters counters,
             Membership membership,
@@ -90,11 +89,18 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
         this.localNode = localNode;
         this.membership = membership;
         this.channels = channels;
-        long memoryBytes = configuration.memoryBytes();
-        int threadCount = UnitMemory.getConcurrentUnitCount(memoryBytes, configuration.coreCount());
+
+        int threadCount = UnitMemory.getConcurrentUnitCount(configuration.memoryBytes(), configuration.coreCount());
         store = new UnitStore(fileStore);
-        runner = new UnitRunner(localNode, counters, fileStore, remoteFiles, store, threadCount, (long)
-                (SORT_MEMORY_FRACTION * memoryBytes / threadCount));
+        runner = new UnitRunner(
+                localNode,
+                counters,
+                fileStore,
+                remoteFiles,
+                store,
+                threadCount,
+                memory.loadSorts.getMaximumBytes() / threadCount);
+        ParquetFormat.setDecoderMemory(memory.parquetDecoders);
         Function<String, ThreadFactory> createFactory =
                 hasIdlePriority ? ExecutionThreads::createIdleFactory : ExecutionThreads::createBulkFactory;
         ParquetFormat.setDecoderThreadFactory(createFactory.apply("parquet-decoder"));

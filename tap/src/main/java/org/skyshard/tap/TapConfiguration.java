@@ -86,11 +86,6 @@ public record TapConfiguration(
         return Objects.requireNonNullElse(maxUploadRows, 5_000_000L);
     }
 
-    public long getDownloadMemoryLimit() {
-        return Objects.requireNonNullElse(
-                downloadMemoryBytes, Runtime.getRuntime().maxMemory() / 4);
-    }
-
     /** Returns 0 for no limit. The default suits a link of 1 Gbit/s, unless all clients are on this machine. */
     public long getDownloadRateLimit(boolean listensOnLoopback) {
         return Objects.requireNonNullElse(

@@ -19,6 +19,8 @@ import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.CoordinatorNode;
+import org.skyshard.exchange.memory.CoordinatorMemory;
+import org.skyshard.ingest.reader.ParquetFormat;
 import org.skyshard.tap.admin.QueryRoutes;
 import org.skyshard.tap.admin.ReleaseRoutes;
 import org.skyshard.tap.backend.ClusterBackend;
@@ -58,7 +60,7 @@ public final class TapServer implements AutoCloseable {
     private final String url;
 
     /** Starts listening. */
-    public TapServer(TapOptions options, TapBackend backend, List<Routes> additionalRoutes) {
+    public TapServer(TapOptions options, TapBackend backend, CoordinatorMemory memory, List<Routes> additionalRoutes) {
         TapConfiguration configuration = options.configurationFile() == null
                 ? TapConfiguration.DEFAULT
                 : TapConfiguration.readFile(options.configurationFile());
@@ -66,11 +68,16 @@ public final class TapServer implements AutoCloseable {
             Authenticator authenticator = addResource(
                     new Authenticator(configuration.users(), configuration.oidc(), configuration.allowAnonymous()));
             HttpListener.checkAddress(options.host(), configuration, authenticator.hasCredentials());
+            if (configuration.downloadMemoryBytes() != null) {
+                memory.setDownloadBytes(configuration.downloadMemoryBytes());
+            }
+            ParquetFormat.setDecoderMemory(memory.parquetDecoders);
             streamer = addResource(new ResultStreamer(
                     Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
-                    new BufferBudget(configuration.getDownloadMemoryLimit()),
+                    new BufferBudget(memory.downloads),
+                    memory.interactiveResults,
                     configuration.getStallTimeout()));
-            Router router = createRouter(options, configuration, authenticator, backend);
+            Router router = createRouter(options, configuration, authenticator, backend, memory);
             additionalRoutes.forEach(routes -> routes.addRoutes(router));
             HttpListener listener = addResource(new HttpListener(options, configuration, router));
             warmUp = addResource(new LookupWarmUp(backend, streamer, listener::requestOwnHealth));
@@ -101,6 +108,7 @@ public final class TapServer implements AutoCloseable {
                         runtime.getReleaseCatalog(),
                         coordinator.getQueryService(),
                         coordinator.getJobService()),
+                coordinator.getMemory(),
                 List.of(
                         new QueryRoutes(coordinator.getRunningQueryService(), coordinator.getJobService()),
                         new ProgressRoutes(coordinator.getRunningQueryService()),
@@ -112,7 +120,11 @@ public final class TapServer implements AutoCloseable {
     }
 
     private Router createRouter(
-            TapOptions options, TapConfiguration configuration, Authenticator authenticator, TapBackend backend)
+            TapOptions options,
+            TapConfiguration configuration,
+            Authenticator authenticator,
+            TapBackend backend,
+            CoordinatorMemory memory)
             throws IOException {
         Path uploadDirectory = Files.createDirectories(options.directory().resolve("uploads"));
         // Jetty names the file of a part with this prefix.
@@ -128,7 +140,7 @@ public final class TapServer implements AutoCloseable {
         DisconnectMonitor disconnectMonitor = addResource(new DisconnectMonitor());
         ProtocolContext context = new ProtocolContext(
                 addResource(new UploadReader(
-                        new BufferBudget(Runtime.getRuntime().maxMemory() / 4),
+                        new BufferBudget(memory.uploads),
                         disconnectMonitor,
                         maxUploadBytes,
                         configuration.getUploadRowLimit())),
@@ -136,7 +148,8 @@ public final class TapServer implements AutoCloseable {
                         streamer,
                         DownloadPacer.createPacer(configuration.getDownloadRateLimit(
                                 InetAddress.getByName(options.host()).isLoopbackAddress())),
-                        backend.getJobService()),
+                        backend.getJobService(),
+                        memory.resultLayouts),
                 new QuotaEnforcer(configuration::getQuota, authenticator::limitRole, backend.getJobService()),
                 new QueryRecorder(
                         registry, addResource(new QueryLog(options.directory().resolve("queries.log")))));
@@ -148,21 +161,20 @@ public final class TapServer implements AutoCloseable {
                 new RequestSettings(
                         configuration.publicUrl(),
                         uploadDirectory,
-                        new BufferBudget(Runtime.getRuntime().maxMemory() / 16),
-                        new BufferBudget(Runtime.getRuntime().maxMemory() / 8, 2),
+                        new BufferBudget(memory.multipartBodies),
+                        new BufferBudget(memory.forms, 2),
                         maxUploadBytes,
                         configuration.getStallTimeout()),
                 new ErrorDocuments(),
                 context.recorder()::countResponse);
         List.of(
-                        new SyncRoutes(backend.getQueryService(), disconnectMonitor, context),
+                        new SyncRoutes(backend.getQueryService(), disconnectMonitor, context, memory.synchronousTexts),
                         new JobReadRoutes(
                                 backend.getJobService(),
                                 new DocumentStreamer(
-                                        new BufferBudget(Runtime.getRuntime().maxMemory() / 8),
-                                        configuration.getStallTimeout())),
+                                        new BufferBudget(memory.jobDocuments), configuration.getStallTimeout())),
                         new ResultRoutes(backend, context),
-                        new JobWriteRoutes(backend.getJobService(), context),
+                        new JobWriteRoutes(backend.getJobService(), context, memory),
                         new VosiRoutes(
                                 backend,
                                 new CapabilitiesDocument(listSecurityMethods(authenticator), maxUploadBytes),

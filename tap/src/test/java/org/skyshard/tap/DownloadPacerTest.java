@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.skyshard.common.DataType;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.tap.format.DownloadPacer;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.format.ResultStreamer;
@@ -55,7 +56,11 @@ class DownloadPacerTest extends ServerFixture {
     void pacesEveryByteOfALargeResultAndNoneOfASmallOne() throws IOException {
         AtomicLong pacedBytes = new AtomicLong();
         DownloadPacer pacer = new DownloadPacer(pacedBytes::addAndGet);
-        try (ResultStreamer streamer = new ResultStreamer(1, new BufferBudget(256 << 20), TIMEOUT)) {
+        try (ResultStreamer streamer = new ResultStreamer(
+                1,
+                new BufferBudget(MemoryPool.createStandalone(288 << 20)),
+                MemoryPool.createStandalone(192 << 20),
+                TIMEOUT)) {
             var _ = sendResult(streamer, pacer, createResult(500), (_, _) -> {});
             assertThat(pacedBytes).hasValue(0);
             assertThat(sendResult(streamer, pacer, LARGE_RESULT, (_, _) -> {})).isEqualTo(pacedBytes.get());
@@ -73,7 +78,11 @@ class DownloadPacerTest extends ServerFixture {
                 interrupted.set(Thread.interrupted());
             }
         });
-        try (ResultStreamer streamer = new ResultStreamer(1, new BufferBudget(16 << 20), Duration.ofMillis(20));
+        try (ResultStreamer streamer = new ResultStreamer(
+                        1,
+                        new BufferBudget(MemoryPool.createStandalone(18 << 20)),
+                        MemoryPool.createStandalone(12 << 20),
+                        Duration.ofMillis(20));
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             Future<?> stalled = executor.submit(() -> sendResult(streamer, pacer, LARGE_RESULT, (_, _) -> stall()));
             await().atMost(TIMEOUT).untilTrue(waiting);

@@ -14,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.skyshard.common.DataType;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.format.ResultStreamer;
 import org.skyshard.tap.http.BufferBudget;
@@ -28,7 +29,11 @@ class ResultStreamerTest {
         AtomicInteger writingCount = new AtomicInteger();
         FakeResult megabyteResult = createResult(60);
         List<Future<?>> transfers = new ArrayList<>();
-        try (ResultStreamer streamer = new ResultStreamer(1, new BufferBudget(256 << 20), Duration.ofDays(1));
+        try (ResultStreamer streamer = new ResultStreamer(
+                        1,
+                        new BufferBudget(MemoryPool.createStandalone(288 << 20)),
+                        MemoryPool.createStandalone(192 << 20),
+                        Duration.ofDays(1));
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
                 while (transfers.size() < STALLED_COUNT) {

@@ -16,12 +16,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.xpath.XPathFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.client.Credentials;
 import org.skyshard.common.client.TapClient;
+import org.skyshard.exchange.memory.CoordinatorMemory;
 import org.xml.sax.InputSource;
 
 /** A server on a free loopback port, over a fake backend. */
@@ -38,7 +41,11 @@ abstract class ServerFixture {
 
     void startServer(String configuration) throws IOException {
         Path file = configuration == null ? null : Files.writeString(directory.resolve("http.yaml"), configuration);
-        server = new TapServer(new TapOptions("127.0.0.1", 0, directory, file), backend, List.of());
+        server = new TapServer(
+                new TapOptions("127.0.0.1", 0, directory, file),
+                backend,
+                new CoordinatorMemory(Runtime.getRuntime().maxMemory(), new Settings(Map.of())),
+                List.of());
         client = createClient(Credentials.NONE);
     }
 

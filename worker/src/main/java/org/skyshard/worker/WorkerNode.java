@@ -7,6 +7,7 @@ import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.setting.NodeSettings;
+import org.skyshard.exchange.memory.WorkerMemory;
 import org.skyshard.exchange.partial.RowGroupMeasurer;
 import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.exchange.task.TaskExecutor;
@@ -27,6 +28,7 @@ public final class WorkerNode implements AutoCloseable {
     private static final Duration DELIVERY_DELAY = Duration.ofMillis(100);
 
     private final ClusterRuntime runtime;
+    private final WorkerMemory memory;
     private final WorkerStorage storage;
     private final ConvoyScheduler convoys;
 
@@ -40,8 +42,11 @@ public final class WorkerNode implements AutoCloseable {
     public WorkerNode(ClusterRuntime runtime) {
         NodeConfiguration configuration = runtime.getConfiguration();
         this.runtime = runtime;
+        this.memory = new WorkerMemory(configuration);
+        memory.tree.registerGauges(runtime.getCounters());
         this.storage = new WorkerStorage(
                 runtime.getConfiguration(),
+                memory.directoryCache,
                 runtime.getCounters(),
                 runtime.getMembership(),
                 runtime.getChannels(),
@@ -72,6 +77,7 @@ public final class WorkerNode implements AutoCloseable {
         this.lookups = new LookupRunner(storage);
         this.executor = new TaskExecutor(
                 runtime.getConfiguration(),
+                memory.tasks,
                 runtime.getLocalNode(),
                 runtime.getCounters(),
                 runtime.getMembership(),
@@ -83,6 +89,7 @@ public final class WorkerNode implements AutoCloseable {
         this.taskService = new TaskService(executor);
         this.ingest = new IngestService(
                 runtime.getConfiguration(),
+                memory,
                 runtime.getLocalNode(),
                 runtime.getCounters(),
                 runtime.getMembership(),
@@ -119,10 +126,7 @@ public final class WorkerNode implements AutoCloseable {
                         convoys,
                         executor.getScopes(),
                         runtime.getFileStore(),
-                        new RowGroupMeasurer(
-                                executor.getFetcher(),
-                                runtime.getConfiguration().memoryBytes() / 8,
-                                runtime.getCounters())));
+                        new RowGroupMeasurer(executor.getFetcher(), memory.rowGroups, runtime.getCounters())));
     }
 
     /** Delivers the unsealed work of all scans. Call it before the node leaves the membership. */

@@ -16,6 +16,7 @@ import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.TableData;
+import org.skyshard.exchange.memory.CachePool;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.task.TableProvider;
 import org.skyshard.executor.api.ChunkRouter;
@@ -44,6 +45,7 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
 
     WorkerStorage(
             NodeConfiguration configuration,
+            CachePool directoryCache,
             Counters counters,
             Membership membership,
             RpcChannels channels,
@@ -51,7 +53,7 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
             WorkerReleases releases) {
         this.locator = new PeerIdLocator(membership, channels, releases);
         this.releases = releases;
-        this.store = new ChunkStore(fileStore::resolvePath, readOptions(configuration));
+        this.store = new ChunkStore(fileStore::resolvePath, readOptions(configuration, directoryCache));
         this.invalidation = releases.addInvalidationListener(store::evictFiles);
         this.bufferRelease =
                 new BackgroundTask("scan-buffers", Duration.ofSeconds(20), store.getScanStore()::freeIdleBuffers);
@@ -61,13 +63,13 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
         counters.registerGauge("lookup_bytes_read", store::getLookupBytesRead);
     }
 
-    private static StorageOptions readOptions(NodeConfiguration configuration) {
+    private static StorageOptions readOptions(NodeConfiguration configuration, CachePool directoryCache) {
         Settings settings = configuration.settings();
         StorageOptions.ScanMode mode = StorageOptions.ScanMode.valueOf(
                 settings.getValue(NodeSettings.SCAN_MODE).toUpperCase(Locale.ROOT));
         return new StorageOptions(
                 mode,
-                settings.findValue(NodeSettings.STORAGE_DIRECTORY_CACHE).orElse(configuration.memoryBytes() / 10),
+                directoryCache.getMaximumBytes() / 2,
                 settings.findValue(NodeSettings.SCAN_BYTES_PER_SECOND).orElse(0L),
                 settings.findValue(NodeSettings.SCAN_READS_PER_SECOND).orElse(0),
                 settings.findValue(NodeSettings.SCAN_PAGE_CACHE).orElse(-1L));

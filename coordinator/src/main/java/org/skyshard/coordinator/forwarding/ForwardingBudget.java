@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.coordinator.query.QueryMemoryBudget;
 import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.memory.MemoryPool;
 
 /**
  * Bounds the copies of forwarded texts and uploads, which the HTTP layer has not reserved. A peer receives a message before it can
@@ -15,8 +16,8 @@ final class ForwardingBudget {
 
     private final QueryMemoryBudget budget;
 
-    ForwardingBudget(long heapBytes) {
-        budget = new QueryMemoryBudget(heapBytes / 8, AdmissionQueue::createWithHeadroom);
+    ForwardingBudget(MemoryPool pool) {
+        budget = new QueryMemoryBudget(pool, AdmissionQueue::createWithHeadroom);
     }
 
     /** Blocks until {@code byteCount} fits. Returns null for a size that needs no reservation. */

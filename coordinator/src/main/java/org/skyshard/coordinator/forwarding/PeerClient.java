@@ -31,6 +31,7 @@ import org.skyshard.coordinator.protocol.ResultFrame;
 import org.skyshard.coordinator.protocol.ResultHeader;
 import org.skyshard.coordinator.query.StreamedResult;
 import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.executor.api.FrameCodec;
 
 /** Obtains results from a {@link PeerService}. A wait fails with UNAVAILABLE when the peer answers no probe. Thread-safe. */
@@ -42,8 +43,8 @@ final class PeerClient {
     private final NodeHealth health;
     private final ForwardingBudget budget;
 
-    PeerClient(Counters counters, RpcChannels channels, NodeHealth health, long heapBytes) {
-        budget = new ForwardingBudget(heapBytes);
+    PeerClient(Counters counters, RpcChannels channels, NodeHealth health, MemoryPool forwardingMemory) {
+        budget = new ForwardingBudget(forwardingMemory);
         this.counters = counters;
         this.channels = channels;
         this.health = health;

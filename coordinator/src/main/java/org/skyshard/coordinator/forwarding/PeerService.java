@@ -40,6 +40,7 @@ import org.skyshard.coordinator.protocol.ResultFrame;
 import org.skyshard.coordinator.protocol.ResultHandle;
 import org.skyshard.coordinator.protocol.ResultHeader;
 import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.protocol.LeaseRequest;
 import org.skyshard.exchange.protocol.LeaseResponse;
 import org.skyshard.executor.api.FrameCodec;
@@ -79,8 +80,8 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
             QueryRouter router,
             QueryService localQueries,
             Function<String, QueryResult> localJobResults,
-            long heapBytes) {
-        budget = new ForwardingBudget(heapBytes);
+            MemoryPool forwardingMemory) {
+        budget = new ForwardingBudget(forwardingMemory);
         this.catalog = catalog;
         this.health = health;
         this.router = router;

@@ -19,6 +19,7 @@ import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.RedirectException;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.query.TableChanges;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,11 +51,11 @@ public final class QueryRouter implements QueryService, AutoCloseable {
             ReleaseCatalog catalog,
             NodeHealth health,
             QueryService localQueries,
-            long heapBytes) {
+            MemoryPool forwardingMemory) {
         this.counters = counters;
         this.localQueries = localQueries;
         selector = new RouteSelector(localNode, membership, channels, catalog, health);
-        peerClient = new PeerClient(counters, channels, health, heapBytes);
+        peerClient = new PeerClient(counters, channels, health, forwardingMemory);
     }
 
     public void start() {

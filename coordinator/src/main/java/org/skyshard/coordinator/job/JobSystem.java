@@ -39,6 +39,7 @@ import org.skyshard.coordinator.query.PartialLeases;
 import org.skyshard.coordinator.query.QueryMemoryBudget;
 import org.skyshard.coordinator.query.QueryPreparer;
 import org.skyshard.coordinator.query.QueryRunner;
+import org.skyshard.exchange.memory.CoordinatorMemory;
 import org.skyshard.exchange.partial.PartialFetcher;
 
 /** Assembles the job components of a coordinator, and starts and stops their background tasks. */
@@ -66,6 +67,7 @@ public final class JobSystem implements AutoCloseable {
 
     public JobSystem(
             NodeConfiguration configuration,
+            CoordinatorMemory memory,
             NodeInfo localNode,
             Counters counters,
             Membership membership,
@@ -98,7 +100,7 @@ public final class JobSystem implements AutoCloseable {
         this.usageMerging = new BackgroundTask("usage merge", USAGE_MERGE_INTERVAL, usageLedger::mergeChanges);
         ByteQuotas byteQuotas = new ByteQuotas(usageLedger);
         PersonalTables tables = new PersonalTables(
-                configuration, membership, metadataStore, store, files, directory, this::runStatement);
+                memory, membership, metadataStore, store, files, directory, this::runStatement);
         JobStorage storage = new JobStorage(membership, metadataStore, catalog, store, files, clock);
         ExecutionServices execution = new ExecutionServices(
                 localNode,
@@ -106,11 +108,11 @@ public final class JobSystem implements AutoCloseable {
                 runner,
                 leases,
                 new Semaphore(Checkpointer.CONCURRENT_WRITE_COUNT, true),
-                new QueryMemoryBudget(configuration.memoryBytes() / 3),
-                new QueryMemoryBudget(configuration.memoryBytes() / 8),
+                new QueryMemoryBudget(memory.jobScans),
+                new QueryMemoryBudget(memory.jobPlanning),
                 () -> policy);
-        OutputServices outputServices = new OutputServices(
-                channels, fetcher, new PartPacker(configuration.memoryBytes() / 4), byteQuotas, tables);
+        OutputServices outputServices =
+                new OutputServices(channels, fetcher, new PartPacker(memory.resultPacking), byteQuotas, tables);
         preparer.setUserTables(tables);
         JobRetention retention = new JobRetention(clock, settings.getValue(NodeSettings.JOB_RETENTION));
         this.supervisor = new JobSupervisor(storage, execution, outputServices, counters);
@@ -141,7 +143,7 @@ public final class JobSystem implements AutoCloseable {
                 sweeper,
                 submitter,
                 progressReader,
-                configuration.memoryBytes() / 4);
+                memory.getUploadByteLimit());
         this.synchronousJobs = new SynchronousJobs(submitter, updater, phaseWaiter);
         this.service = new JobManager(
                 store,

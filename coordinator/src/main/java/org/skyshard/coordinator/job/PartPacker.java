@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.executor.api.FrameCodec;
 
 /**
@@ -30,10 +31,9 @@ final class PartPacker {
     private final AdmissionQueue readers;
     private final AdmissionQueue parts;
 
-    PartPacker(long limitBytes) {
-        int slotCount = Math.clamp(limitBytes / 2 / SLOT_BYTES, 1, Integer.MAX_VALUE / 2);
-        readers = new AdmissionQueue(() -> slotCount, Integer.MAX_VALUE);
-        parts = new AdmissionQueue(() -> slotCount, Integer.MAX_VALUE);
+    PartPacker(MemoryPool pool) {
+        readers = AdmissionQueue.createForMemory(pool.createPartition(pool.getMaximumBytes() / 2), SLOT_BYTES);
+        parts = AdmissionQueue.createForMemory(pool.createPartition(pool.getMaximumBytes() / 2), SLOT_BYTES);
     }
 
     /** Returns the started writes in the order of the rows. {@code inputBytes} is the stored size of the rows. */
@@ -83,13 +83,6 @@ final class PartPacker {
         if (byteCount < SLOT_BYTES) {
             return () -> {};
         }
-        AdmissionQueue.Ticket ticket = queue.enqueueWeighted(user, (int) Math.ceilDiv(byteCount, SLOT_BYTES));
-        try {
-            ticket.awaitAdmission();
-        } catch (InterruptedException interruption) {
-            ticket.close();
-            throw interruption;
-        }
-        return ticket::close;
+        return queue.acquireSlots(user, (int) Math.ceilDiv(byteCount, SLOT_BYTES))::close;
     }
 }

@@ -19,7 +19,6 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
@@ -64,7 +63,7 @@ final class IdLocator {
 
     /** A locator in the BULK priority class serves long key lists: it hedges late, and caches nothing. */
     IdLocator(
-            NodeConfiguration configuration,
+            LocationCache cache,
             RpcChannels channels,
             NodeHealth health,
             LookupLoads loads,
@@ -76,7 +75,7 @@ final class IdLocator {
         this.loads = loads;
         this.settings = settings;
         this.hedgeDelays = new HedgeDelay.ByCost(settings.hedgeDelay());
-        this.cache = new LocationCache(configuration.memoryBytes() / 50);
+        this.cache = cache;
     }
 
     /** Returns the rows by chunk, each with its key, for IDs of a partitioned table or parent IDs of a child table. */

@@ -1,8 +1,9 @@
 package org.skyshard.coordinator.query;
 
 import com.google.common.primitives.Ints;
-import java.util.function.IntFunction;
+import java.util.function.BiFunction;
 import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.memory.MemoryPool;
 
 /**
  * Bounds the memory of the texts, plans and uploads that queries hold from planning to their end. That can take hours, so small,
@@ -17,17 +18,18 @@ public final class QueryMemoryBudget {
     private final AdmissionQueue mediumQueries;
     private final AdmissionQueue largeQueries;
 
-    public QueryMemoryBudget(long limitBytes) {
-        this(limitBytes, slotCount -> new AdmissionQueue(() -> slotCount, Integer.MAX_VALUE));
+    public QueryMemoryBudget(MemoryPool pool) {
+        this(pool, AdmissionQueue::createForMemory);
     }
 
-    /** {@code queueFactory} receives a number of slots. */
-    public QueryMemoryBudget(long limitBytes, IntFunction<AdmissionQueue> queueFactory) {
+    /** {@code queueFactory} receives a partition of {@code pool} and the bytes of a slot. */
+    public QueryMemoryBudget(MemoryPool pool, BiFunction<MemoryPool, Integer, AdmissionQueue> queueFactory) {
+        long limitBytes = pool.getMaximumBytes();
         maximumSmallBytes = limitBytes / 1024;
         maximumMediumBytes = limitBytes / 32;
-        smallQueries = queueFactory.apply(countSlots(limitBytes / 4));
-        mediumQueries = queueFactory.apply(countSlots(limitBytes / 4));
-        largeQueries = queueFactory.apply(countSlots(limitBytes / 2));
+        smallQueries = queueFactory.apply(pool.createPartition(limitBytes / 4), SLOT_BYTES);
+        mediumQueries = queueFactory.apply(pool.createPartition(limitBytes / 4), SLOT_BYTES);
+        largeQueries = queueFactory.apply(pool.createPartition(limitBytes / 2), SLOT_BYTES);
     }
 
     private static int countSlots(long limitBytes) {

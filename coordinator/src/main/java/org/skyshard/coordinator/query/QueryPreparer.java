@@ -17,6 +17,7 @@ import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.api.QueryRequest;
+import org.skyshard.exchange.memory.CachePool;
 import org.skyshard.exchange.task.StartLimiter;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Stage;
@@ -51,7 +52,11 @@ public final class QueryPreparer {
     private volatile @Nullable UserTables userTables;
 
     public QueryPreparer(
-            NodeConfiguration configuration, Counters counters, Membership membership, ReleaseCatalog catalog) {
+            NodeConfiguration configuration,
+            CachePool planMemory,
+            Counters counters,
+            Membership membership,
+            ReleaseCatalog catalog) {
         this.membership = membership;
         this.catalog = catalog;
         planningThreads = new PlanningThreads(Math.clamp(
@@ -63,7 +68,8 @@ public final class QueryPreparer {
         tapSchema = new TapSchemaCache(catalog);
         planner = new Planner(
                 PlannerOptions.scaleTo(configuration.settings().getValue(NodeSettings.PLANNER_EXCHANGE_BYTES)));
-        planCache = new PlanCache(planner, configuration.memoryBytes() / 32, counters.getCounter("plan_cache_hits"));
+        planCache = new PlanCache(planner, planMemory.getMaximumBytes(), counters.getCounter("plan_cache_hits"));
+        planCache.listCaches().forEach(planMemory::addCache);
     }
 
     /** Call this before the first query. The tables are results of jobs, which in turn need this preparer. */

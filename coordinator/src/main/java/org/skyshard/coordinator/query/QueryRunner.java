@@ -29,6 +29,7 @@ import org.skyshard.coordinator.schedule.SchedulerSettings;
 import org.skyshard.coordinator.schedule.StageChunks;
 import org.skyshard.coordinator.schedule.WorkerLoads;
 import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.memory.CoordinatorMemory;
 import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.TaskEvent;
@@ -78,6 +79,7 @@ public final class QueryRunner {
 
     public QueryRunner(
             NodeConfiguration configuration,
+            CoordinatorMemory memory,
             Counters counters,
             Membership membership,
             RpcChannels channels,
@@ -101,17 +103,18 @@ public final class QueryRunner {
                         INTERACTIVE_JOBS_PER_WORKER * membership.getWorkers().size()),
                 Integer.MAX_VALUE);
         this.registry = new QueryRegistry(configuration.settings());
-        this.inlineBudget = new InlineBudget(configuration.memoryBytes() / 8);
+        this.inlineBudget = new InlineBudget(memory.inlinePartials);
         counters.registerGauge("inline_partial_bytes", inlineBudget::getReservedBytes);
         this.scanStepPermits = new Semaphore(Math.max(2, configuration.coreCount() / 3), true);
         this.settings = SchedulerSettings.readSettings(configuration.settings());
         IntSupplier workerCount = () -> membership.getWorkers().size();
         this.lookupLoads = new LookupLoads(workerCount);
+        LocationCache locations = new LocationCache(memory.locationCache.getMaximumBytes());
         this.chunkSelector = new ChunkSelector(
-                new IdLocator(configuration, channels, health, lookupLoads, settings, PriorityClass.INTERACTIVE));
+                new IdLocator(locations, channels, health, lookupLoads, settings, PriorityClass.INTERACTIVE));
         this.hedgeDelays = new HedgeDelay.ByCost(settings.hedgeDelay());
-        this.bulkLocator = new IdLocator(
-                configuration, channels, health, new LookupLoads(workerCount), settings, PriorityClass.BULK);
+        this.bulkLocator =
+                new IdLocator(locations, channels, health, new LookupLoads(workerCount), settings, PriorityClass.BULK);
         this.interactiveCount = counters.getCounter("interactive_queries");
         this.scanCount = counters.getCounter("scan_queries");
     }

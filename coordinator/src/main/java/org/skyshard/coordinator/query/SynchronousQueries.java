@@ -26,6 +26,7 @@ import org.skyshard.coordinator.api.QueryTrace;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
 import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.memory.CoordinatorMemory;
 import org.skyshard.exchange.partial.PartialFetcher;
 import org.skyshard.exchange.partial.PartialReader;
 import org.skyshard.exchange.protocol.QueryKey;
@@ -57,6 +58,7 @@ public final class SynchronousQueries implements QueryService {
 
     public SynchronousQueries(
             NodeConfiguration configuration,
+            CoordinatorMemory memory,
             NodeInfo localNode,
             Counters counters,
             Membership membership,
@@ -72,8 +74,8 @@ public final class SynchronousQueries implements QueryService {
         this.runner = runner;
         this.leases = leases;
         this.fetcher = fetcher;
-        this.memoryBudget = new QueryMemoryBudget(configuration.memoryBytes() / 6);
-        this.planningBudget = new QueryMemoryBudget(configuration.memoryBytes() / 8);
+        this.memoryBudget = new QueryMemoryBudget(memory.synchronousScans);
+        this.planningBudget = new QueryMemoryBudget(memory.synchronousPlanning);
         this.gate = new QueryGate(configuration.coreCount(), counters.getCounter("refused_queries"));
     }
 

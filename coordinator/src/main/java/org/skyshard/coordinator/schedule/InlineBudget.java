@@ -1,6 +1,7 @@
 package org.skyshard.coordinator.schedule;
 
-import java.util.concurrent.atomic.AtomicLong;
+import org.skyshard.exchange.memory.MemoryPool;
+import org.skyshard.exchange.memory.MemoryPriority;
 
 /**
  * The memory in which a coordinator holds the inline partials of all its scans. Each request gets a fraction of what is
@@ -9,24 +10,23 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class InlineBudget {
     private static final int FREE_BYTES_PER_GRANTED_BYTE = 32;
 
-    private final long limitBytes;
-    private final AtomicLong reservedBytes = new AtomicLong();
+    private final MemoryPool pool;
 
-    public InlineBudget(long limitBytes) {
-        this.limitBytes = limitBytes;
+    public InlineBudget(MemoryPool pool) {
+        this.pool = pool;
     }
 
     /** Returns the most that the tasks of one stage should reserve now. */
     long computeGrantBytes() {
-        return Math.max(0, limitBytes - reservedBytes.get()) / FREE_BYTES_PER_GRANTED_BYTE;
+        return pool.getAvailableBytes(MemoryPriority.LOW) / FREE_BYTES_PER_GRANTED_BYTE;
     }
 
     /** {@code bytes} is negative for a release. */
     void reserveBytes(long bytes) {
-        reservedBytes.addAndGet(bytes);
+        pool.forceReserve(bytes);
     }
 
     public long getReservedBytes() {
-        return reservedBytes.get();
+        return pool.getReservedBytes();
     }
 }

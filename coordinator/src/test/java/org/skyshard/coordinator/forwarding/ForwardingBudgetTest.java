@@ -8,13 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.skyshard.exchange.memory.MemoryPool;
 
 class ForwardingBudgetTest {
     private static final int QUERY_BYTES = 200_000;
 
     @Test
     void leavesRoomForAThirdUser() {
-        ForwardingBudget budget = new ForwardingBudget(640 << 20);
+        ForwardingBudget budget = new ForwardingBudget(MemoryPool.createStandalone(80 << 20));
         List<Thread> threads = new ArrayList<>();
         for (int index = 0; index < 400; index++) {
             String user = "user-" + index % 2;

@@ -26,6 +26,7 @@ import org.skyshard.coordinator.protocol.ForwardedQuery;
 import org.skyshard.coordinator.protocol.ForwardedRequest;
 import org.skyshard.coordinator.protocol.ResultHeader;
 import org.skyshard.coordinator.query.StreamedResult;
+import org.skyshard.exchange.memory.MemoryPool;
 
 class PeerServiceTest {
     private static QueryResult createWideResult(int rowCount) {
@@ -52,7 +53,7 @@ class PeerServiceTest {
     @Test
     void queuesLargeQueriesBeyondTheBudgetButNoLookup() {
         BlockedQueries queries = new BlockedQueries();
-        PeerService service = new PeerService(null, null, null, queries, null, 16 << 20);
+        PeerService service = new PeerService(null, null, null, queries, null, MemoryPool.createStandalone(2 << 20));
         try {
             for (String user : List.of("first", "second", "lookup")) {
                 ForwardedQuery.Builder query = ForwardedQuery.newBuilder()

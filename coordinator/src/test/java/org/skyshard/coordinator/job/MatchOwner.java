@@ -33,6 +33,7 @@ import org.skyshard.coordinator.schedule.StageChunks;
 import org.skyshard.coordinator.schedule.StageSource;
 import org.skyshard.coordinator.schedule.Task;
 import org.skyshard.coordinator.schedule.WorkerLoads;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.exchange.protocol.TaskRequest;
@@ -80,7 +81,7 @@ final class MatchOwner implements SchedulerEnvironment {
     private final JobLease lease;
     private final String name;
     private final WorkerLoads workerLoads = new WorkerLoads();
-    private final InlineBudget inlineBudget = new InlineBudget(1 << 30);
+    private final InlineBudget inlineBudget = new InlineBudget(MemoryPool.createStandalone(1 << 30));
     private PreparedQuery query;
     private QueryExecution execution;
     private Checkpointer.SavedState suspendedState;

@@ -16,13 +16,14 @@ import org.junit.jupiter.api.Test;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.exchange.memory.MemoryPool;
 
 class PartPackerTest {
     private static final long LIMIT_BYTES = 200 << 20;
     private static final int BATCH_ROW_COUNT = 4096;
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-    private final PartPacker packer = new PartPacker(LIMIT_BYTES);
+    private final PartPacker packer = new PartPacker(MemoryPool.createStandalone(LIMIT_BYTES));
     private final CompletableFuture<Boolean> diskResponse = new CompletableFuture<>();
     private final AtomicLong writtenBytes = new AtomicLong();
     private final AtomicInteger readerCount = new AtomicInteger();

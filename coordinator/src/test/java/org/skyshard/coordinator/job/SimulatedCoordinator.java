@@ -21,6 +21,7 @@ import org.skyshard.coordinator.schedule.SchedulerSettings;
 import org.skyshard.coordinator.schedule.Task;
 import org.skyshard.coordinator.schedule.WorkerLoads;
 import org.skyshard.exchange.Failures;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.StreamEvent;
 import org.skyshard.exchange.protocol.TaskEvent;
@@ -46,7 +47,7 @@ final class SimulatedCoordinator implements SchedulerEnvironment {
             15);
 
     private final WorkerLoads workerLoads = new WorkerLoads();
-    final InlineBudget inlineBudget = new InlineBudget(1 << 30);
+    final InlineBudget inlineBudget = new InlineBudget(MemoryPool.createStandalone(1 << 30));
     private final Simulation simulation;
     private final JobLease lease;
     private final SimulatedWorker localExecutor;

@@ -99,7 +99,7 @@ class IdLocatorTest {
                 Duration.ofMillis(40),
                 0);
         IdLocator locator = new IdLocator(
-                nodes.configuration,
+                new LocationCache(1 << 20),
                 nodes.channels,
                 nodes.health,
                 new LookupLoads(() -> 1),

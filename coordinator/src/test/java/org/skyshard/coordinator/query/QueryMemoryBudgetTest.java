@@ -10,11 +10,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.exchange.AdmissionQueue.Ticket;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Stage;
 
 class QueryMemoryBudgetTest {
-    private final QueryMemoryBudget budget = new QueryMemoryBudget(256 << 20);
+    private final QueryMemoryBudget budget = new QueryMemoryBudget(MemoryPool.createStandalone(256 << 20));
 
     @Test
     void delaysALargeUploadButNoSmallOne() {
@@ -40,7 +41,8 @@ class QueryMemoryBudgetTest {
     @ParameterizedTest
     @CsvSource({"true, UNPLANNED", "true, QUEUED_SCAN", "false, UNPLANNED"})
     void chargesAShortScanForItsLargePlan(boolean reservesForPlanning, QueryMemory.Progress progress) {
-        QueryMemoryBudget planningBudget = reservesForPlanning ? new QueryMemoryBudget(1 << 30) : null;
+        QueryMemoryBudget planningBudget =
+                reservesForPlanning ? new QueryMemoryBudget(MemoryPool.createStandalone(1 << 30)) : null;
         QueryPlan plan = QueryPlan.newBuilder()
                 .addAllStages(Collections.nCopies(50_000, Stage.getDefaultInstance()))
                 .build();
@@ -60,7 +62,7 @@ class QueryMemoryBudgetTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 50_000})
     void keepsScanMemoryForAResumedJobWhileItIsPlanned(int stageCount) {
-        QueryMemoryBudget planningBudget = new QueryMemoryBudget(1 << 30);
+        QueryMemoryBudget planningBudget = new QueryMemoryBudget(MemoryPool.createStandalone(1 << 30));
         QueryMemory resumed = createUploadMemory(planningBudget, QueryMemory.Progress.EXECUTING);
         List<QueryMemory> queued = createQueuedScans(planningBudget);
         assertThat(resumed.tryBeginScan(QueryPlan.newBuilder()
@@ -74,7 +76,7 @@ class QueryMemoryBudgetTest {
 
     @Test
     void givesReleasedScanMemoryToAResumedJobFirst() {
-        QueryMemoryBudget planningBudget = new QueryMemoryBudget(1 << 30);
+        QueryMemoryBudget planningBudget = new QueryMemoryBudget(MemoryPool.createStandalone(1 << 30));
         List<QueryMemory> queued = createQueuedScans(planningBudget);
         QueryMemory resumed = createUploadMemory(planningBudget, QueryMemory.Progress.EXECUTING);
         // An interactive job needs no more than this.
@@ -86,7 +88,7 @@ class QueryMemoryBudgetTest {
 
     @Test
     void releasesTheScanMemoryOfAResumedInteractiveJob() {
-        createUploadMemory(new QueryMemoryBudget(1 << 30), QueryMemory.Progress.EXECUTING)
+        createUploadMemory(new QueryMemoryBudget(MemoryPool.createStandalone(1 << 30)), QueryMemory.Progress.EXECUTING)
                 .close();
         assertThat(budget.requestMemory("user", 1000L << 20).isAdmitted()).isTrue();
     }

@@ -32,6 +32,7 @@ import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseStatus;
 import org.skyshard.cluster.setting.Settings;
+import org.skyshard.exchange.memory.WorkerMemory;
 import org.skyshard.ingest.IngestService;
 import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.PhaseContext;
@@ -86,6 +87,7 @@ final class LoadCluster implements AutoCloseable {
         ClusterRuntime runtime = createRuntime(id, NodeRole.WORKER);
         IngestService service = new IngestService(
                 runtime.getConfiguration(),
+                new WorkerMemory(runtime.getConfiguration()),
                 runtime.getLocalNode(),
                 runtime.getCounters(),
                 runtime.getMembership(),

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.exchange.protocol.YieldRequest;
@@ -69,7 +70,7 @@ final class LongJobSimulation {
     private final Map<String, RoaringBitmap> chunksByWorker = new HashMap<>();
     private final Queue<Runnable> messages = new ArrayDeque<>();
     private final WorkerLoads workerLoads = new WorkerLoads();
-    private final InlineBudget inlineBudget = new InlineBudget(1 << 30);
+    private final InlineBudget inlineBudget = new InlineBudget(MemoryPool.createStandalone(1 << 30));
     private int maximumRequestBytes;
 
     LongJobSimulation(long seed, int workerCount) {

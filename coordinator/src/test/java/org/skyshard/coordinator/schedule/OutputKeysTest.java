@@ -8,14 +8,18 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Stage;
 
 class OutputKeysTest {
     private final List<StageExecution> stages = IntStream.range(0, 3)
-            .mapToObj(id ->
-                    new StageExecution(id, Stage.getDefaultInstance(), RoaringBitmap.bitmapOf(0), new InlineBudget(0)))
+            .mapToObj(id -> new StageExecution(
+                    id,
+                    Stage.getDefaultInstance(),
+                    RoaringBitmap.bitmapOf(0),
+                    new InlineBudget(MemoryPool.createStandalone(0))))
             .toList();
 
     private ByteString computeKey(String jobId, long epoch, long resultLimit, int stageId) {

@@ -23,6 +23,9 @@ import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.memory.MemoryPool;
+import org.skyshard.exchange.memory.MemoryPriority;
+import org.skyshard.exchange.memory.TaskMemory;
 import org.skyshard.exchange.protocol.JobIdList;
 import org.skyshard.exchange.protocol.JobStateServiceGrpc;
 import org.skyshard.exchange.protocol.QueryKey;
@@ -48,17 +51,18 @@ public final class QueryScopes {
     final long diskQuotaBytes;
     final Cache<Path, PartialFile> openFiles;
     private final Duration leaseDuration;
-    private final MemoryBudget scanMemory;
-    private final MemoryBudget interactiveMemory;
+    private final MemoryPool scanMemory;
+    private final MemoryPool interactiveMemory;
 
     /** The buffers of {@link PartialWriter}s of scans. */
-    private final MemoryBudget outputMemory;
+    private final MemoryPool outputMemory;
 
     private final AtomicLong seriesCount = new AtomicLong();
     private final Map<String, QueryScope> scopes = new HashMap<>();
 
     public QueryScopes(
             NodeConfiguration configuration,
+            TaskMemory memory,
             NodeInfo localNode,
             Membership membership,
             RpcChannels channels,
@@ -70,20 +74,16 @@ public final class QueryScopes {
         this.leaseDuration = configuration.settings().getValue(NodeSettings.QUERY_PARTIAL_LEASE);
         this.fileStore = fileStore;
         this.diskQuotaBytes = configuration.settings().getValue(NodeSettings.QUERY_DISK_QUOTA);
-        this.scanMemory = new MemoryBudget(
-                configuration
-                        .settings()
-                        .findValue(NodeSettings.QUERY_SCAN_MEMORY)
-                        .orElse(configuration.memoryBytes() * 2 / 5),
-                null);
-        this.interactiveMemory = new MemoryBudget(configuration.memoryBytes() / 10, null);
-        this.outputMemory = new MemoryBudget(configuration.memoryBytes() / 16, null);
+        this.scanMemory = memory.scanOperators();
+        this.interactiveMemory = memory.interactiveOperators();
+        this.outputMemory = memory.scanOutput();
         this.openFiles = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .expireAfterAccess(leaseDuration)
-                .maximumWeight(configuration.memoryBytes() / 64)
+                .maximumWeight(memory.partialIndexes().getMaximumBytes())
                 .<Path, PartialFile>weigher((_, file) -> file.estimateHeapBytes())
                 .build();
+        memory.partialIndexes().addCache(openFiles);
         restoreScopes(true);
         restoreScopes(false);
     }
@@ -114,18 +114,16 @@ public final class QueryScopes {
 
     private QueryScope createScope(String queryId, boolean isJob, boolean interactive) {
         QueryScope scope = new QueryScope(
-                this,
-                queryId,
-                isJob,
-                createShare(interactive ? interactiveMemory : scanMemory),
-                createShare(interactive ? interactiveMemory : outputMemory));
+                this, queryId, isJob, createShare(interactive, scanMemory), createShare(interactive, outputMemory));
         scopes.put(queryId, scope);
         return scope;
     }
 
     /** No query can take all the memory. */
-    private static MemoryBudget createShare(MemoryBudget memory) {
-        return new MemoryBudget(memory.getLimitBytes() * 2 / 3, memory);
+    private MemoryBudget createShare(boolean interactive, MemoryPool scanPool) {
+        MemoryPool pool = interactive ? interactiveMemory : scanPool;
+        return pool.createBudget(
+                pool.getMaximumBytes() * 2 / 3, interactive ? MemoryPriority.HIGH : MemoryPriority.LOW);
     }
 
     /** Adds a task, identified by the action that cancels it, and cancels the tasks of older epochs. */

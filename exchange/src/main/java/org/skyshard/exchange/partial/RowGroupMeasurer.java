@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -17,6 +16,8 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
+import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.protocol.MeasureRowGroupsRequest;
 import org.skyshard.exchange.protocol.MeasureRowGroupsResponse;
 import org.skyshard.storage.parquet.ParquetAssembler;
@@ -30,15 +31,15 @@ public final class RowGroupMeasurer {
 
     private final PartialFetcher fetcher;
     private final int memoryMebibytes;
-    private final Semaphore memory;
+    private final AdmissionQueue memory;
     private final LongAdder sectionCount;
 
-    /** {@code memoryBytes} bounds the rows of all requests together. */
-    public RowGroupMeasurer(PartialFetcher fetcher, long memoryBytes, Counters counters) {
+    /** {@code pool} bounds the rows of all requests together. */
+    public RowGroupMeasurer(PartialFetcher fetcher, MemoryPool pool, Counters counters) {
         sectionCount = counters.getCounter("measured_sections");
         this.fetcher = fetcher;
-        memoryMebibytes = Math.toIntExact(memoryBytes >> 20);
-        memory = new Semaphore(memoryMebibytes, true);
+        memoryMebibytes = Math.toIntExact(pool.getMaximumBytes() >> 20);
+        memory = AdmissionQueue.createForMemory(pool, 1 << 20);
     }
 
     public MeasureRowGroupsResponse measureRowGroups(MeasureRowGroupsRequest request)
@@ -58,8 +59,8 @@ public final class RowGroupMeasurer {
                     ErrorCode.RESOURCE_EXHAUSTED,
                     "a row group needs " + mebibytes + " MiB, but the limit is " + memoryMebibytes);
         }
-        memory.acquire(mebibytes);
-        try (BatchSource rows = fetcher.openStoredRows(request.getRows())) {
+        try (var _ = memory.acquireSlotsInOrder(mebibytes);
+                BatchSource rows = fetcher.openStoredRows(request.getRows())) {
             List<ColumnSchema> columns = Streams.zip(
                             request.getColumnNamesList().stream(),
                             request.getColumnTypesList().stream(),
@@ -71,8 +72,6 @@ public final class RowGroupMeasurer {
                             rows, 0, request.getRows().getRowCount(), request.getSegmentBytes(), Long.MAX_VALUE));
             sectionCount.increment();
             return response;
-        } finally {
-            memory.release(mebibytes);
         }
     }
 

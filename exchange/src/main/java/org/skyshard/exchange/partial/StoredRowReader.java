@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.FileInfo;
@@ -22,6 +21,8 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.RowRangeSource;
+import org.skyshard.exchange.memory.MemoryPool;
+import org.skyshard.exchange.memory.MemoryPriority;
 import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.executor.api.FrameCodec;
 
@@ -31,11 +32,10 @@ public final class StoredRowReader implements BatchSource {
     private static final int OPENED_AHEAD_COUNT = 4;
 
     /**
-     * A block is opened early only while these permits last, since each open stream fills a window of up to 8 MiB of network buffers.
+     * A block is opened early only while this memory lasts, since each open stream fills a window of up to 8 MiB of network buffers.
      * It is then received whole, because one connection is often slower than a client's link.
      */
-    private static final Semaphore BUFFER_MEBIBYTES =
-            new Semaphore(Math.toIntExact(Runtime.getRuntime().maxMemory() / 16 >> 20));
+    private static volatile MemoryPool bufferMemory = MemoryPool.createStandalone(0);
 
     private static final int MAXIMUM_BUFFERED_MEBIBYTES = 16;
     private static final int BUFFER_PIECE_BYTES = 256 << 10;
@@ -46,21 +46,26 @@ public final class StoredRowReader implements BatchSource {
     }
 
     private final RangeOpener files;
-    private final Semaphore permits;
+    private final MemoryPool memory;
     private final Queue<StoredRows.Block> unopenedBlocks;
     private final Queue<CompletableFuture<InputStream>> openedBlocks = new ArrayDeque<>();
     private final FrameCodec.Reader decoder = new FrameCodec.Reader();
     private InputStream input = InputStream.nullInputStream();
 
-    StoredRowReader(List<StoredRows.Block> blocks, RangeOpener files, Semaphore permits) {
-        this.permits = permits;
+    StoredRowReader(List<StoredRows.Block> blocks, RangeOpener files, MemoryPool memory) {
+        this.memory = memory;
         this.files = files;
         this.unopenedBlocks = new ArrayDeque<>(blocks);
     }
 
+    /** Sets the pool of all readers that this process opens afterwards. */
+    public static void setBufferMemory(MemoryPool pool) {
+        bufferMemory = pool;
+    }
+
     public static BatchSource openRows(StoredRows rows, RangeOpener files) {
         return new RowRangeSource(
-                new StoredRowReader(rows.getBlocksList(), files, BUFFER_MEBIBYTES),
+                new StoredRowReader(rows.getBlocksList(), files, bufferMemory),
                 rows.getSkippedRowCount(),
                 rows.getRowCount());
     }
@@ -72,7 +77,7 @@ public final class StoredRowReader implements BatchSource {
             closeStream(input);
             while (!unopenedBlocks.isEmpty() && openedBlocks.size() <= OPENED_AHEAD_COUNT) {
                 int permitCount = countPermits(unopenedBlocks.element());
-                boolean hasPermits = permits.tryAcquire(permitCount);
+                boolean hasPermits = memory.tryReserve((long) permitCount << 20, MemoryPriority.LOW);
                 if (!hasPermits && !openedBlocks.isEmpty()) {
                     break;
                 }
@@ -111,12 +116,12 @@ public final class StoredRowReader implements BatchSource {
                             : awaitFirstByte(source)) {
                 @Override
                 public void close() throws IOException {
-                    permits.release(heldPermitCount.getAndSet(0));
+                    memory.releaseBytes((long) heldPermitCount.getAndSet(0) << 20);
                     super.close();
                 }
             };
         } catch (IOException | RuntimeException | Error e) {
-            permits.release(permitCount);
+            memory.releaseBytes((long) permitCount << 20);
             throw SkyshardException.classify(e);
         }
     }

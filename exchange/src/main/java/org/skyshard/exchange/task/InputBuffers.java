@@ -1,6 +1,7 @@
 package org.skyshard.exchange.task;
 
 import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
 
@@ -25,17 +26,17 @@ final class InputBuffers {
     private final AdmissionQueue smallInputs;
     private final AdmissionQueue largeInputs;
 
-    InputBuffers(long limitBytes, int coreCount) {
+    InputBuffers(MemoryPool pool, int coreCount) {
         startLimiter = new StartLimiter(coreCount);
-        int unitCount = (int) (limitBytes / UNIT_BYTES);
-        smallInputs = createQueue(unitCount / 4, SMALL_UNIT_COUNT);
-        largeInputs = createQueue(unitCount - unitCount / 4, MAXIMUM_UNIT_COUNT);
+        int unitCount = (int) (pool.getMaximumBytes() / UNIT_BYTES);
+        smallInputs = createQueue(pool, unitCount / 4, SMALL_UNIT_COUNT);
+        largeInputs = createQueue(pool, unitCount - unitCount / 4, MAXIMUM_UNIT_COUNT);
     }
 
     /** Whatever one user holds, another user's request of {@code maximumWeight} fits. */
-    private static AdmissionQueue createQueue(int unitCount, int maximumWeight) {
-        int slotCount = Math.max(2 * maximumWeight, unitCount);
-        return new AdmissionQueue(() -> slotCount, slotCount - maximumWeight);
+    private static AdmissionQueue createQueue(MemoryPool pool, int unitCount, int maximumWeight) {
+        return AdmissionQueue.createForMemory(
+                pool.createPartition((long) unitCount * UNIT_BYTES), UNIT_BYTES, unitCount - maximumWeight);
     }
 
     /** Runs {@code work}, which reads the GATHER inputs and possibly one partition of the others or of a stored table, once their buffers fit. */

@@ -23,15 +23,17 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.Failures;
+import org.skyshard.exchange.memory.MemoryPriority;
+import org.skyshard.exchange.memory.TaskMemory;
 import org.skyshard.exchange.partial.PartialFetcher;
 import org.skyshard.exchange.partial.PartialWriter;
 import org.skyshard.exchange.partial.QueryScopes;
+import org.skyshard.exchange.partial.StoredRowReader;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.executor.Fragments;
 import org.skyshard.executor.api.Fragment;
 import org.skyshard.executor.api.FragmentInstance;
-import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Stage;
 
@@ -40,7 +42,7 @@ import org.skyshard.plan.Stage;
  * priority that the operating system shares out, so that a long merge delays no short one.
  */
 public final class TaskExecutor implements AutoCloseable {
-    private static final int MINIMUM_SCAN_PERMIT_COUNT = 288;
+
     private static final long HEARTBEAT_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     final QueryScopes scopes;
@@ -80,6 +82,7 @@ public final class TaskExecutor implements AutoCloseable {
 
     public TaskExecutor(
             NodeConfiguration configuration,
+            TaskMemory memory,
             NodeInfo localNode,
             Counters counters,
             Membership membership,
@@ -89,15 +92,13 @@ public final class TaskExecutor implements AutoCloseable {
             TableProvider tables,
             ChunkTaskRunner chunkRunner) {
         this.coreCount = configuration.coreCount();
-        this.scopes = new QueryScopes(configuration, localNode, membership, channels, fileStore);
+        this.scopes = new QueryScopes(configuration, memory, localNode, membership, channels, fileStore);
         this.tables = tables;
-        int scanPermitCount =
-                Math.max(MINIMUM_SCAN_PERMIT_COUNT, (int) (configuration.memoryBytes() >> 20) / (1 + coreCount));
-        this.scanPermits = new AdmissionQueue(() -> scanPermitCount, Integer.MAX_VALUE);
-        this.wideBatchMemory =
-                new AdmissionQueue(() -> (int) (configuration.memoryBytes() / 4 >> 20), Integer.MAX_VALUE);
-        this.wideScanMemory = AdmissionQueue.createWithHeadroom((int) (configuration.memoryBytes() / 4 >> 20));
-        this.inputBuffers = new InputBuffers(configuration.memoryBytes() / 4, coreCount);
+        this.scanPermits = AdmissionQueue.createForMemory(memory.scanTasks(), memory.scanTaskBytes());
+        this.wideBatchMemory = AdmissionQueue.createForMemory(memory.wideBatches(), 1 << 20);
+        this.wideScanMemory = AdmissionQueue.createWithHeadroom(memory.wideScans(), 1 << 20);
+        this.inputBuffers = new InputBuffers(memory.inputs(), coreCount);
+        StoredRowReader.setBufferMemory(memory.storedRows());
         this.chunkRunner = chunkRunner;
         this.fetcher = new PartialFetcher(configuration, counters, membership, channels, replicatedFiles, scopes);
         // Each concurrent unit needs a useful share of the query's memory.
@@ -108,7 +109,8 @@ public final class TaskExecutor implements AutoCloseable {
         this.scanStarter = new StartLimiter(coreCount);
         this.adoptableTasks = new AdoptableTasks(
                 this::submitTask,
-                new MemoryBudget(configuration.memoryBytes() / 32, null),
+                memory.adoptablePartials()
+                        .createBudget(memory.adoptablePartials().getMaximumBytes(), MemoryPriority.LOW),
                 Thread::startVirtualThread,
                 counters.getCounter("adopted_chunks"));
         this.orphanMonitor = new OrphanMonitor(adoptableTasks, scopes, membership, channels);

@@ -21,6 +21,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
+import org.skyshard.exchange.memory.WorkerMemory;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.QueryKey;
 
@@ -103,8 +104,11 @@ class PartialDirectoriesTest {
     }
 
     private static QueryScopes openScopes(List<Path> disks, long incarnation, NodeRole role, long reservedBytes) {
+        NodeConfiguration configuration =
+                NodeConfiguration.createLocal("node-0", role, disks.getFirst(), "", new Settings(Map.of()));
         return new QueryScopes(
-                NodeConfiguration.createLocal("node-0", role, disks.getFirst(), "", new Settings(Map.of())),
+                configuration,
+                new WorkerMemory(configuration).tasks,
                 new NodeInfo("node-0", role, incarnation, "127.0.0.1", 0, "", 2, 0, ""),
                 null,
                 null,

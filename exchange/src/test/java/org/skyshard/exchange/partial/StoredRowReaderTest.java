@@ -8,12 +8,12 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.protocol.FrameBlock;
 import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.executor.api.FrameCodec;
@@ -32,7 +32,7 @@ class StoredRowReaderTest {
                 .setFileName("part")
                 .setFrames(FrameBlock.newBuilder().setByteCount(frame.size()))
                 .build();
-        Semaphore permits = new Semaphore(6);
+        MemoryPool memory = MemoryPool.createStandalone(6 << 20);
         AtomicInteger openedCount = new AtomicInteger();
         List<StoredRowReader> readers = Stream.generate(() -> new StoredRowReader(
                         Collections.nCopies(BLOCK_COUNT, block),
@@ -40,7 +40,7 @@ class StoredRowReaderTest {
                             openedCount.incrementAndGet();
                             return frame.newInput();
                         },
-                        permits))
+                        memory))
                 .limit(READER_COUNT)
                 .toList();
         readers.forEach(reader -> assertThat(reader.readBatch()).isNotNull());
@@ -51,6 +51,6 @@ class StoredRowReaderTest {
         assertThat(Stream.generate(readers.getLast()::readBatch).takeWhile(batch -> batch != null))
                 .hasSize(BLOCK_COUNT - 1);
         readers.forEach(StoredRowReader::close);
-        await().atMost(Duration.ofMinutes(1)).until(() -> permits.availablePermits() == 6);
+        await().atMost(Duration.ofMinutes(1)).until(() -> memory.getReservedBytes() == 0);
     }
 }

@@ -21,6 +21,7 @@ import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.exchange.Failures;
+import org.skyshard.exchange.memory.WorkerMemory;
 import org.skyshard.exchange.partial.RetryPolicy;
 import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.Partial;
@@ -39,6 +40,7 @@ class TaskExecutorTest {
         NodeInfo node = new NodeInfo("worker-0", NodeRole.WORKER, 1, "127.0.0.1", 0, "", 2, 0, "");
         executor = new TaskExecutor(
                 configuration,
+                new WorkerMemory(configuration).tasks,
                 node,
                 new Counters(),
                 null,

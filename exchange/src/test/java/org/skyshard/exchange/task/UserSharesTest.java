@@ -29,6 +29,8 @@ import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.TableData;
+import org.skyshard.exchange.memory.MemoryPool;
+import org.skyshard.exchange.memory.WorkerMemory;
 import org.skyshard.exchange.protocol.FrameBlock;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PartialList;
@@ -57,6 +59,7 @@ class UserSharesTest {
         NodeInfo localNode = new NodeInfo("worker-0", NodeRole.WORKER, 1, "127.0.0.1", 0, "", 2, 0, "");
         executor = new TaskExecutor(
                 configuration,
+                new WorkerMemory(configuration).tasks,
                 localNode,
                 new Counters(),
                 null,
@@ -84,7 +87,7 @@ class UserSharesTest {
     @ParameterizedTest
     @ValueSource(longs = {1_400_000, 100_000_000})
     void leavesInputBuffersForAnotherUser(long inputBytes) {
-        InputBuffers buffers = new InputBuffers(64 << 20, 64);
+        InputBuffers buffers = new InputBuffers(MemoryPool.createStandalone(64 << 20), 64);
         occupyPermits(
                 20,
                 inputBytes,
@@ -137,7 +140,7 @@ class UserSharesTest {
                         .addBlocks(StoredRows.Block.newBuilder()
                                 .setFrames(FrameBlock.newBuilder().setByteCount(8 << 20)))
                         .build());
-        InputBuffers buffers = new InputBuffers(64 << 20, 64);
+        InputBuffers buffers = new InputBuffers(MemoryPool.createStandalone(64 << 20), 64);
         AtomicInteger readerCount = new AtomicInteger();
         occupyPermits(
                 20,

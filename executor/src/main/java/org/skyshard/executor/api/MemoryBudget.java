@@ -4,17 +4,18 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Accounts for operator memory against a limit and against its parent's. Thread-safe. */
-public final class MemoryBudget {
+public final class MemoryBudget implements MemorySource {
     private final long limitBytes;
-    private final @Nullable MemoryBudget parent;
+    private final @Nullable MemorySource parent;
     private final AtomicLong reservedBytes = new AtomicLong();
 
-    public MemoryBudget(long limitBytes, @Nullable MemoryBudget parent) {
+    public MemoryBudget(long limitBytes, @Nullable MemorySource parent) {
         this.limitBytes = limitBytes;
         this.parent = parent;
     }
 
     /** Returns false, and reserves nothing, if a limit would be exceeded: the caller then spills or flushes. */
+    @Override
     public boolean tryReserve(long bytes) {
         if (reservedBytes.addAndGet(bytes) <= limitBytes && (parent == null || parent.tryReserve(bytes))) {
             return true;
@@ -24,6 +25,7 @@ public final class MemoryBudget {
     }
 
     /** Reserves regardless of the limits: for the small minimum that an operator needs to make progress. */
+    @Override
     public void forceReserve(long bytes) {
         reservedBytes.addAndGet(bytes);
         if (parent != null) {

@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
@@ -31,6 +30,8 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.ingest.reader.column.AstropyMasks;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.input.DateOrder;
@@ -51,10 +52,9 @@ public final class ParquetFormat implements TableFormat {
     /** Less than half of the smallest G1 region. */
     private static final String RANGE_BYTES = "500000";
 
-    private static final int DECODER_KIBIBYTES =
-            Math.toIntExact(Runtime.getRuntime().maxMemory() / 4 >> 10);
-    /** Limits how many wide files this process decodes at once. */
-    private static final Semaphore DECODER_MEMORY = new Semaphore(DECODER_KIBIBYTES, true);
+    /** Limits how many wide files this process decodes at once. A node replaces it with a pool of its tree. */
+    private static volatile AdmissionQueue decoderMemory =
+            AdmissionQueue.createForMemory(MemoryPool.createStandalone(64 << 20), 1 << 10);
 
     static {
         HardwoodPatches.applyPatches();
@@ -113,17 +113,16 @@ public final class ParquetFormat implements TableFormat {
     @Override
     public void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
             throws IOException {
-        int kibibytes = (int) Math.min(DECODER_KIBIBYTES, columns.size() * split.estimateColumnMemory() >> 10);
-        try {
-            DECODER_MEMORY.acquire(kibibytes);
+        int kibibytes = Math.clamp(columns.size() * split.estimateColumnMemory() >> 10, 1, 1 << 28);
+        try (var _ = decoderMemory.acquireSlotsInOrder(kibibytes)) {
+            readRowGroups(file, split, columns, consumer);
         } catch (InterruptedException e) {
             throw Concurrency.restoreInterrupt(e);
         }
-        try {
-            readRowGroups(file, split, columns, consumer);
-        } finally {
-            DECODER_MEMORY.release(kibibytes);
-        }
+    }
+
+    public static void setDecoderMemory(MemoryPool pool) {
+        decoderMemory = AdmissionQueue.createForMemory(pool, 1 << 10);
     }
 
     private static void readRowGroups(

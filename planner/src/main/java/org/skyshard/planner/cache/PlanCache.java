@@ -57,6 +57,11 @@ public final class PlanCache {
                 .build();
     }
 
+    /** Returns the caches, weighted in bytes, so that a node can resize them. */
+    public List<Cache<?, ?>> listCaches() {
+        return List.of(fixedIndexesByShape, templatesByKey);
+    }
+
     private static int estimateKeyBytes(String shapeText) {
         return 256 + 2 * shapeText.length();
     }

@@ -12,6 +12,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
@@ -50,6 +51,11 @@ public final class FileCache implements AutoCloseable {
                 .executor(Runnable::run)
                 .removalListener(FileCache::closeFile)
                 .build();
+    }
+
+    /** Returns the caches, weighted in bytes, so that a node can resize them. */
+    public List<Cache<?, ?>> listCaches() {
+        return List.of(files, blockCache.getCache());
     }
 
     BlockCache getBlockCache() {

@@ -12,6 +12,7 @@ import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.protocol.ResultLayout;
 import org.skyshard.coordinator.protocol.SeekPoint;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.partial.SegmentReader;
 import org.skyshard.tap.format.ResultEncoder.SegmentEncoder;
 import org.skyshard.tap.http.BufferBudget;
@@ -50,10 +51,10 @@ public final class ResultStreamer implements AutoCloseable {
     private final Duration stallTimeout;
 
     /** {@code stallTimeout} limits the write of one segment, but only while other downloads wait for memory. */
-    public ResultStreamer(int threadCount, BufferBudget memory, Duration stallTimeout) {
+    public ResultStreamer(int threadCount, BufferBudget memory, MemoryPool interactivePool, Duration stallTimeout) {
         this.memory = memory;
         this.stallTimeout = stallTimeout;
-        pipeline = new SegmentPipeline(threadCount, memory, stallTimeout);
+        pipeline = new SegmentPipeline(threadCount, memory, interactivePool, stallTimeout);
     }
 
     public static long getLength(ResultLayout layout) {

@@ -15,6 +15,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.partial.SegmentReader;
 import org.skyshard.exchange.partial.SegmentReader.Segment;
 import org.skyshard.tap.format.ResultEncoder.SegmentEncoder;
@@ -46,10 +47,10 @@ final class SegmentPipeline implements AutoCloseable {
     private final BufferBudget interactiveMemory;
     private final Duration stallTimeout;
 
-    SegmentPipeline(int threadCount, BufferBudget memory, Duration stallTimeout) {
+    SegmentPipeline(int threadCount, BufferBudget memory, MemoryPool interactivePool, Duration stallTimeout) {
         this.stallTimeout = stallTimeout;
         this.memory = memory;
-        interactiveMemory = new BufferBudget(memory.getTotalBytes() / 2, 2);
+        interactiveMemory = new BufferBudget(interactivePool, 2);
         maxTaskCount = Math.clamp(threadCount + 1, EncodingPlan.MIN_TASK_COUNT, MAX_TASK_COUNT);
         encoderPool = Executors.newFixedThreadPool(
                 threadCount,

@@ -8,6 +8,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.memory.MemoryPool;
+import org.skyshard.exchange.memory.MemoryPriority;
 
 /**
  * Bounds the heap that transfers hold, and shares it fairly between users. Small transfers have a queue of their own, with an
@@ -21,18 +23,21 @@ public final class BufferBudget {
     private static final int SLOT_BYTES = 64 << 10;
 
     private final int slotCount;
+    private final MemoryPool largeMemory;
     private final AdmissionQueue largeQueue;
     private final AdmissionQueue smallQueue;
 
-    public BufferBudget(long totalBytes) {
-        this(totalBytes, 8);
+    public BufferBudget(MemoryPool pool) {
+        this(pool, 8);
     }
 
-    /** Small transfers get {@code totalBytes / smallDivisor} instead of an eighth. */
-    public BufferBudget(long totalBytes, int smallDivisor) {
-        slotCount = Math.clamp(totalBytes / SLOT_BYTES, 16, Integer.MAX_VALUE / 2);
-        largeQueue = new AdmissionQueue(() -> slotCount, Integer.MAX_VALUE);
-        smallQueue = new AdmissionQueue(() -> slotCount / smallDivisor, Integer.MAX_VALUE);
+    /** Small transfers get {@code getTotalBytes() / smallDivisor} instead of an eighth. */
+    public BufferBudget(MemoryPool pool, int smallDivisor) {
+        long smallBytes = pool.getMaximumBytes() / (smallDivisor + 1);
+        largeMemory = pool.createPartition(pool.getMaximumBytes() - smallBytes);
+        slotCount = Math.clamp(largeMemory.getMaximumBytes() / SLOT_BYTES, 1, Integer.MAX_VALUE / 4);
+        largeQueue = AdmissionQueue.createForMemory(largeMemory, SLOT_BYTES);
+        smallQueue = AdmissionQueue.createForMemory(pool.createPartition(smallBytes), SLOT_BYTES);
     }
 
     public long getTotalBytes() {
@@ -58,7 +63,8 @@ public final class BufferBudget {
 
     private boolean fitsWithin(long byteCount, int maxSlotCount) {
         return largeQueue.getWaitingCount() == 0
-                && largeQueue.getUsedSlotCount() + countSlots(byteCount) <= maxSlotCount;
+                && largeQueue.getUsedSlotCount() + countSlots(byteCount) <= maxSlotCount
+                && byteCount <= largeMemory.getAvailableBytes(MemoryPriority.LOW);
     }
 
     private int countSlots(long byteCount) {

@@ -3,6 +3,7 @@ package org.skyshard.tap.http;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.memory.MemoryPool;
 
 /**
  * Bounds the texts that synchronous queries hold until their end, also while they are queued. A text in a body is read only
@@ -18,21 +19,23 @@ public final class QueryTextBudget {
     /** A URL is in the parser's buffer, in two forms of the URI, and decoded. */
     private static final int URL_COPY_COUNT = 4;
 
+    private static final int TOTAL_QUEUE_WEIGHT = 43;
+
     private final AdmissionQueue shortBodies;
     private final AdmissionQueue mediumBodies;
     private final AdmissionQueue longBodies;
     private final AdmissionQueue urls;
 
-    public QueryTextBudget(long heapBytes) {
-        shortBodies = createQueue(heapBytes / 16);
-        mediumBodies = createQueue(heapBytes / 10);
-        longBodies = createQueue(heapBytes / 8);
-        urls = createQueue(heapBytes / 4);
+    public QueryTextBudget(MemoryPool pool) {
+        shortBodies = createQueue(pool, 5);
+        mediumBodies = createQueue(pool, 8);
+        longBodies = createQueue(pool, 10);
+        urls = createQueue(pool, 20);
     }
 
-    private static AdmissionQueue createQueue(long limitBytes) {
-        int slotCount = Math.clamp(limitBytes / SLOT_BYTES, 1, Integer.MAX_VALUE / 2);
-        return AdmissionQueue.createWithHeadroom(slotCount);
+    private static AdmissionQueue createQueue(MemoryPool pool, int weight) {
+        return AdmissionQueue.createWithHeadroom(
+                pool.createPartition(pool.getMaximumBytes() * weight / TOTAL_QUEUE_WEIGHT), SLOT_BYTES);
     }
 
     /** Blocks until the text fits. Returns null for one that needs no reservation. */

@@ -17,6 +17,7 @@ import org.skyshard.coordinator.api.JobSubmission;
 import org.skyshard.coordinator.api.TapParameters;
 import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.coordinator.query.TableChanges;
+import org.skyshard.exchange.memory.CoordinatorMemory;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.BufferBudget;
 import org.skyshard.tap.http.HttpCall;
@@ -36,18 +37,18 @@ public final class JobWriteRoutes implements Routes {
     private static final int STORED_COPY_COUNT = 5;
 
     /** A submission copies its text several times before it is durable, so it gets half the share of a synchronous query. */
-    private final QueryTextBudget textBudget =
-            new QueryTextBudget(Runtime.getRuntime().maxMemory() / 2);
+    private final QueryTextBudget textBudget;
 
     /** For the stored request of a pending job, which a start or an update reads. */
-    private final BufferBudget storedRequestMemory =
-            new BufferBudget(Runtime.getRuntime().maxMemory() / 8);
+    private final BufferBudget storedRequestMemory;
 
     private final JobService jobService;
     private final JobAccess jobs;
     private final ProtocolContext context;
 
-    public JobWriteRoutes(JobService jobService, ProtocolContext context) {
+    public JobWriteRoutes(JobService jobService, ProtocolContext context, CoordinatorMemory memory) {
+        textBudget = new QueryTextBudget(memory.jobTexts);
+        storedRequestMemory = new BufferBudget(memory.storedRequests);
         this.jobService = jobService;
         this.context = context;
         jobs = new JobAccess(jobService);

@@ -17,6 +17,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.protocol.ResultLayout;
+import org.skyshard.exchange.memory.CachePool;
 import org.skyshard.tap.format.ParquetLayouts;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.format.ResultStreamer;
@@ -39,16 +40,18 @@ final class ResultLayouts {
     private final JobService jobService;
 
     private final Semaphore backgroundPermit = new Semaphore(1);
-    private final AsyncCache<String, ResultLayout> layoutsByKey = Caffeine.newBuilder()
-            .executor(Thread::startVirtualThread)
-            .expireAfterAccess(Duration.ofHours(1))
-            .maximumWeight(Runtime.getRuntime().maxMemory() / 12)
-            .<String, ResultLayout>weigher((_, layout) -> ENTRY_HEAP_BYTES
-                    + layout.getSerializedSize()
-                    + SEEK_POINT_HEAP_BYTES * (layout.getSeekPointsCount() + layout.getColumnsCount()))
-            .buildAsync();
+    private final AsyncCache<String, ResultLayout> layoutsByKey;
 
-    ResultLayouts(ResultStreamer streamer, JobService jobService) {
+    ResultLayouts(ResultStreamer streamer, JobService jobService, CachePool pool) {
+        layoutsByKey = Caffeine.newBuilder()
+                .executor(Thread::startVirtualThread)
+                .expireAfterAccess(Duration.ofHours(1))
+                .maximumWeight(pool.getMaximumBytes())
+                .<String, ResultLayout>weigher((_, layout) -> ENTRY_HEAP_BYTES
+                        + layout.getSerializedSize()
+                        + SEEK_POINT_HEAP_BYTES * (layout.getSeekPointsCount() + layout.getColumnsCount()))
+                .buildAsync();
+        pool.addCache(layoutsByKey.synchronous());
         this.streamer = streamer;
         this.jobService = jobService;
     }

@@ -11,6 +11,7 @@ import org.skyshard.common.client.TapHeaders;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.protocol.ResultLayout;
+import org.skyshard.exchange.memory.CachePool;
 import org.skyshard.tap.format.DownloadPacer;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.format.ResultStreamer;
@@ -29,10 +30,10 @@ public final class ResultSender {
     private final DownloadPacer pacer;
     private final ResultLayouts layouts;
 
-    public ResultSender(ResultStreamer streamer, DownloadPacer pacer, JobService jobService) {
+    public ResultSender(ResultStreamer streamer, DownloadPacer pacer, JobService jobService, CachePool layoutMemory) {
         this.pacer = pacer;
         this.streamer = streamer;
-        layouts = new ResultLayouts(streamer, jobService);
+        layouts = new ResultLayouts(streamer, jobService, layoutMemory);
     }
 
     /** Sends the result of a synchronous query, and returns its bytes. */

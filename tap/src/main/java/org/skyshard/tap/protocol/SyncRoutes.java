@@ -16,6 +16,7 @@ import org.skyshard.coordinator.api.QueryTrace;
 import org.skyshard.coordinator.api.RedirectException;
 import org.skyshard.coordinator.api.RetryBudget;
 import org.skyshard.coordinator.query.TableChanges;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.DisconnectMonitor;
 import org.skyshard.tap.http.HttpCall;
@@ -28,13 +29,17 @@ import org.skyshard.tap.monitoring.QueryEvent;
 public final class SyncRoutes implements Routes {
     private final RefusalSender refusalSender =
             new RefusalSender(Runtime.getRuntime().availableProcessors());
-    private final QueryTextBudget textBudget =
-            new QueryTextBudget(Runtime.getRuntime().maxMemory());
+    private final QueryTextBudget textBudget;
     private final QueryService queryService;
     private final DisconnectMonitor disconnectMonitor;
     private final ProtocolContext context;
 
-    public SyncRoutes(QueryService queryService, DisconnectMonitor disconnectMonitor, ProtocolContext context) {
+    public SyncRoutes(
+            QueryService queryService,
+            DisconnectMonitor disconnectMonitor,
+            ProtocolContext context,
+            MemoryPool textMemory) {
+        textBudget = new QueryTextBudget(textMemory);
         this.queryService = queryService;
         this.disconnectMonitor = disconnectMonitor;
         this.context = context;

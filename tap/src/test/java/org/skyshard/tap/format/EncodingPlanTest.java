@@ -7,6 +7,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.tap.http.BufferBudget;
 
 class EncodingPlanTest {
@@ -20,8 +21,16 @@ class EncodingPlanTest {
     @Test
     void refusesRowGroupsThatExceedTheFreeMemory() {
         EncodingPlan plan = EncodingPlan.createPlan(250_000_000, 1000, ResultFormat.PARQUET);
-        try (SegmentPipeline small = new SegmentPipeline(1, new BufferBudget(256 << 20), Duration.ofMillis(1));
-                SegmentPipeline large = new SegmentPipeline(1, new BufferBudget(1 << 30), Duration.ofMillis(1));
+        try (SegmentPipeline small = new SegmentPipeline(
+                        1,
+                        new BufferBudget(MemoryPool.createStandalone(288 << 20)),
+                        MemoryPool.createStandalone(192 << 20),
+                        Duration.ofMillis(1));
+                SegmentPipeline large = new SegmentPipeline(
+                        1,
+                        new BufferBudget(MemoryPool.createStandalone(1152 << 20)),
+                        MemoryPool.createStandalone(768 << 20),
+                        Duration.ofMillis(1));
                 SegmentPipeline.Run _ = large.reserveRun("alice", plan)) {
             assertThatThrownBy(() -> small.reserveRun("alice", plan))
                     .hasMessageContainingAll("more than download_memory_bytes", "results/parts");

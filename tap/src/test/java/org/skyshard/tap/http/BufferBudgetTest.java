@@ -6,9 +6,10 @@ import static org.awaitility.Awaitility.await;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.skyshard.exchange.memory.MemoryPool;
 
 class BufferBudgetTest {
-    private final BufferBudget budget = new BufferBudget(160 << 20);
+    private final BufferBudget budget = new BufferBudget(MemoryPool.createStandalone(180 << 20));
 
     @Test
     void leavesAQuarterToOtherUsers() {

@@ -9,7 +9,6 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.metadata.MetadataStore;
-import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.SchemaNames;
@@ -26,6 +25,7 @@ import org.skyshard.coordinator.job.store.TableDirectory;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.PersonalTableList;
 import org.skyshard.coordinator.query.UserTables;
+import org.skyshard.exchange.memory.CoordinatorMemory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class PersonalTables implements UserTables {
     private static final Logger LOG = LoggerFactory.getLogger(PersonalTables.class);
-    private static final int HEAP_BYTES_PER_CACHE_BYTE = 32;
 
     private final Membership membership;
     private final JobStore store;
@@ -46,7 +45,7 @@ public final class PersonalTables implements UserTables {
 
     /** {@code jobRunner} runs a request as a job, and waits for its result. */
     public PersonalTables(
-            NodeConfiguration configuration,
+            CoordinatorMemory memory,
             Membership membership,
             MetadataStore metadataStore,
             JobStore store,
@@ -58,7 +57,7 @@ public final class PersonalTables implements UserTables {
         this.directory = directory;
         this.jobRunner = jobRunner;
         pins = new ResultPins(metadataStore);
-        results = new ResultTables(store, files, configuration.memoryBytes() / HEAP_BYTES_PER_CACHE_BYTE);
+        results = new ResultTables(store, files, memory.tableCache, memory.tableReads);
     }
 
     public static SkyshardException createUnknownTable(String name, List<PersonalTableList.Entry> entries) {

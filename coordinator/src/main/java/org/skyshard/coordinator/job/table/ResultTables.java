@@ -34,6 +34,8 @@ import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.coordinator.query.UserTables;
 import org.skyshard.coordinator.tapschema.AttachedTables;
 import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.memory.CachePool;
+import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.protocol.StoredRows;
 
 /** Opens the results of jobs as tables. A small one is held in memory like an upload; workers scan the others. Thread-safe. */
@@ -57,15 +59,16 @@ final class ResultTables {
     /** The mebibytes of the tables that are being read into {@link #smallTables}. */
     private final AdmissionQueue readMemory;
 
-    ResultTables(JobStore store, JobFiles files, long cacheBytes) {
-        readMemory = new AdmissionQueue(() -> (int) Math.max(2, cacheBytes >> 20), Integer.MAX_VALUE);
+    ResultTables(JobStore store, JobFiles files, CachePool cachePool, MemoryPool readPool) {
+        readMemory = AdmissionQueue.createForMemory(readPool, 1 << 20);
         this.store = store;
         this.files = files;
         smallTables = Caffeine.newBuilder()
                 .executor(Thread::startVirtualThread)
-                .maximumWeight(cacheBytes)
+                .maximumWeight(cachePool.getMaximumBytes())
                 .<ResultKey, AttachedTable>weigher((_, table) -> estimateHeapBytes(table))
                 .buildAsync();
+        cachePool.addCache(smallTables.synchronous());
     }
 
     /** {@code unpinning} runs when the table is closed. */

@@ -27,6 +27,8 @@ import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.coordinator.protocol.Payload;
 import org.skyshard.coordinator.protocol.StoredColumn;
+import org.skyshard.exchange.memory.CachePool;
+import org.skyshard.exchange.memory.MemoryPool;
 
 class ResultTablesTest {
     private static final String JOB_ID = JobIds.createId("user", 0);
@@ -67,7 +69,11 @@ class ResultTablesTest {
                 (_, _, _) -> Optional.of(
                         new VersionedValue(createRecord(holderId.get()).toByteArray(), 0)));
         JobRecord opened = createRecord(holderId.get());
-        List<?> batches = new ResultTables(new JobStore(metadata, null, null), files, 0)
+        List<?> batches = new ResultTables(
+                        new JobStore(metadata, null, null),
+                        files,
+                        CachePool.createStandalone(0),
+                        MemoryPool.createStandalone(0))
                 .openTable(opened, "mydb.t", () -> {})
                 .getTable()
                 .batches();
@@ -85,7 +91,11 @@ class ResultTablesTest {
 
     @Test
     void distinguishesTwoExecutionsOfOneJob() {
-        ResultTables tables = new ResultTables(null, new JobFiles(null, null, 2), 20 << 20);
+        ResultTables tables = new ResultTables(
+                null,
+                new JobFiles(null, null, 2),
+                CachePool.createStandalone(20 << 20),
+                MemoryPool.createStandalone(20 << 20));
         for (long endMillis = 1; endMillis <= 2; endMillis++) {
             JobResult result = JobResult.newBuilder()
                     .addColumns(
@@ -123,7 +133,8 @@ class ResultTablesTest {
                 .addColumns(StoredColumn.newBuilder().setName("x").setType("BIGINT"))
                 .addParts(FileReferenceMessage.newBuilder().setName("part"))
                 .build();
-        ResultTables tables = new ResultTables(null, files, 20 << 20);
+        ResultTables tables = new ResultTables(
+                null, files, CachePool.createStandalone(20 << 20), MemoryPool.createStandalone(20 << 20));
         for (int index = 0; index < 30; index++) {
             JobRecord record = JobRecord.newBuilder()
                     .setId("job-" + index)

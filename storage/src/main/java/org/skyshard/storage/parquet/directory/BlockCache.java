@@ -19,4 +19,8 @@ public final class BlockCache {
                 .executor(Runnable::run)
                 .build();
     }
+
+    public Cache<?, ?> getCache() {
+        return blocks;
+    }
 }
