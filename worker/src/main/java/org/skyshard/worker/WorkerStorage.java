@@ -54,6 +54,7 @@ final class WorkerStorage implements TableProvider, AutoCloseable {
         this.locator = new PeerIdLocator(membership, channels, releases);
         this.releases = releases;
         this.store = new ChunkStore(fileStore::resolvePath, readOptions(configuration, directoryCache));
+        store.getScanStore().getFileCache().listCaches().forEach(directoryCache::addCache);
         this.invalidation = releases.addInvalidationListener(store::evictFiles);
         this.bufferRelease =
                 new BackgroundTask("scan-buffers", Duration.ofSeconds(20), store.getScanStore()::freeIdleBuffers);

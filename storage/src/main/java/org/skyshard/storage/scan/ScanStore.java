@@ -91,6 +91,10 @@ public final class ScanStore {
         return parents;
     }
 
+    public FileCache getFileCache() {
+        return files;
+    }
+
     /** Returns the bytes of the pages and records that scans have loaded, whether from disk or from the page cache. */
     public long getBytesRead() {
         return bytesRead.sum();
