@@ -55,7 +55,7 @@ public final class CoordinatorMemory {
         settings.findValue(NodeSettings.QUERY_SCAN_MEMORY).ifPresent(tasks.scanOperators()::setMaximumBytes);
 
         planCache = tree.addCache("plan_cache", 1.5, 3.125);
-        locationCache = tree.addCache("location_cache", 1, 2);
+        locationCache = tree.addCache("location_cache", 2, 2);
         resultLayouts = tree.addCache("result_layouts", 2, 8.3);
         // An evicted table would be read again for each of its batches.
         tableCache = tree.addCache("table_cache", 3.125, 3.125);
