@@ -1,6 +1,5 @@
 package org.skyshard.exchange;
 
-import org.skyshard.exchange.memory.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.skyshard.exchange.AdmissionQueue.Ticket;
+import org.skyshard.exchange.memory.MemoryPool;
 
 class AdmissionQueueTest {
     private final AdmissionQueue queue = new AdmissionQueue(() -> 8, Integer.MAX_VALUE);
