@@ -117,7 +117,7 @@ public final class MemoryTree {
 
     void releaseBytes(long bytes) {
         forceBorrow(-bytes);
-        for (Runnable listener : releaseListeners) {
+        for (Runnable listener : List.copyOf(releaseListeners)) {
             if (releaseListeners.remove(listener)) {
                 // The caller may hold the lock of one queue, and the listener takes that of another.
                 Thread.startVirtualThread(listener);
