@@ -92,14 +92,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
 
         int threadCount = UnitMemory.getConcurrentUnitCount(configuration.memoryBytes(), configuration.coreCount());
         store = new UnitStore(fileStore);
-        runner = new UnitRunner(
-                localNode,
-                counters,
-                fileStore,
-                remoteFiles,
-                store,
-                threadCount,
-                memory.loadSorts.getMaximumBytes() / threadCount);
+        runner = new UnitRunner(localNode, counters, fileStore, remoteFiles, store, threadCount, memory.loadSorts);
         ParquetFormat.setDecoderMemory(memory.parquetDecoders);
         Function<String, ThreadFactory> createFactory =
                 hasIdlePriority ? ExecutionThreads::createIdleFactory : ExecutionThreads::createBulkFactory;

@@ -99,8 +99,8 @@ public final class JobSystem implements AutoCloseable {
                 () -> membership.listOutdatedNodes().stream().anyMatch(node -> node.role() == NodeRole.COORDINATOR));
         this.usageMerging = new BackgroundTask("usage merge", USAGE_MERGE_INTERVAL, usageLedger::mergeChanges);
         ByteQuotas byteQuotas = new ByteQuotas(usageLedger);
-        PersonalTables tables = new PersonalTables(
-                memory, membership, metadataStore, store, files, directory, this::runStatement);
+        PersonalTables tables =
+                new PersonalTables(memory, membership, metadataStore, store, files, directory, this::runStatement);
         JobStorage storage = new JobStorage(membership, metadataStore, catalog, store, files, clock);
         ExecutionServices execution = new ExecutionServices(
                 localNode,

@@ -6,6 +6,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.exchange.memory.CachePool;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
@@ -20,12 +21,14 @@ final class LocationCache {
 
     private final Cache<Key, List<RowLocation>> locations;
 
-    LocationCache(long byteLimit) {
+    LocationCache(CachePool pool) {
         locations = Caffeine.newBuilder()
                 .executor(Runnable::run)
-                .maximumWeight(byteLimit / BYTES_PER_LOCATION)
-                .<Key, List<RowLocation>>weigher((_, list) -> Math.max(1, list.size()))
+                .maximumWeight(pool.getMaximumBytes())
+                .<Key, List<RowLocation>>weigher((_, list) ->
+                        Math.clamp((long) BYTES_PER_LOCATION * list.size(), BYTES_PER_LOCATION, Integer.MAX_VALUE))
                 .build();
+        pool.addCache(locations);
     }
 
     @Nullable

@@ -109,7 +109,7 @@ public final class QueryRunner {
         this.settings = SchedulerSettings.readSettings(configuration.settings());
         IntSupplier workerCount = () -> membership.getWorkers().size();
         this.lookupLoads = new LookupLoads(workerCount);
-        LocationCache locations = new LocationCache(memory.locationCache.getMaximumBytes());
+        LocationCache locations = new LocationCache(memory.locationCache);
         this.chunkSelector = new ChunkSelector(
                 new IdLocator(locations, channels, health, lookupLoads, settings, PriorityClass.INTERACTIVE));
         this.hedgeDelays = new HedgeDelay.ByCost(settings.hedgeDelay());

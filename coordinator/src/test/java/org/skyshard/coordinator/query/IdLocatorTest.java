@@ -21,6 +21,7 @@ import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.coordinator.node.FakeNodes;
 import org.skyshard.coordinator.schedule.SchedulerSettings;
+import org.skyshard.exchange.memory.CachePool;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
@@ -99,7 +100,7 @@ class IdLocatorTest {
                 Duration.ofMillis(40),
                 0);
         IdLocator locator = new IdLocator(
-                new LocationCache(1 << 20),
+                new LocationCache(CachePool.createStandalone(1 << 20)),
                 nodes.channels,
                 nodes.health,
                 new LookupLoads(() -> 1),

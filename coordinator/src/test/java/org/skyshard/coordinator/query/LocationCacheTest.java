@@ -3,6 +3,7 @@ package org.skyshard.coordinator.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.skyshard.exchange.memory.CachePool;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
@@ -10,7 +11,7 @@ import org.skyshard.storage.release.RowLocation;
 import org.skyshard.storage.release.TableIndex;
 
 class LocationCacheTest {
-    private final LocationCache cache = new LocationCache(1 << 20);
+    private final LocationCache cache = new LocationCache(CachePool.createStandalone(1 << 20));
     private final LocateIdsRequest request = LocateIdsRequest.newBuilder()
             .setManifestHash("hash")
             .setTable("object")

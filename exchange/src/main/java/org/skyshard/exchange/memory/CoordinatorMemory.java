@@ -13,7 +13,6 @@ public final class CoordinatorMemory {
     public final CachePool locationCache;
     public final CachePool resultLayouts;
     public final CachePool tableCache;
-    public final CachePool usageIndex;
     public final MemoryPool synchronousPlanning;
     public final MemoryPool synchronousScans;
     public final MemoryPool jobPlanning;
@@ -55,11 +54,10 @@ public final class CoordinatorMemory {
         settings.findValue(NodeSettings.QUERY_SCAN_MEMORY).ifPresent(tasks.scanOperators()::setMaximumBytes);
 
         planCache = tree.addCache("plan_cache", 1.5, 3.125);
-        locationCache = tree.addCache("location_cache", 2, 2);
+        locationCache = tree.addCache("location_cache", 1, 2);
         resultLayouts = tree.addCache("result_layouts", 2, 8.3);
         // An evicted table would be read again for each of its batches.
         tableCache = tree.addCache("table_cache", 3.125, 3.125);
-        usageIndex = tree.addCache("usage_index", 2, 3.125);
 
         synchronousPlanning = tree.addPool("synchronous_planning", 1.5, 12.5);
         synchronousScans = tree.addPool("synchronous_scans", 2, 16.7);

@@ -14,6 +14,8 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.memory.MemoryPool;
+import org.skyshard.exchange.memory.MemoryPriority;
 import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.ingest.proto.Peer;
 import org.skyshard.ingest.proto.PhaseContext;
@@ -42,12 +44,13 @@ public final class UnitRunner {
     private final RemoteFiles remoteFiles;
     private final FileStore files;
     private final UnitStore store;
+    private final MemoryPool sortMemory;
     private final long sortBytes;
 
     /** A unit holds a permit while it computes, but not while it fsyncs. */
     private final Semaphore computePermits;
 
-    /** {@code sortBytes} is the memory in which one unit sorts before it spills. */
+    /** Each running unit sorts in an equal share of {@code sortMemory} before it spills. */
     public UnitRunner(
             NodeInfo localNode,
             Counters counters,
@@ -55,13 +58,14 @@ public final class UnitRunner {
             RemoteFiles remoteFiles,
             UnitStore store,
             int concurrentUnitCount,
-            long sortBytes) {
+            MemoryPool sortMemory) {
         computePermits = new Semaphore(concurrentUnitCount, true);
         this.localNode = localNode;
         this.counters = counters;
         this.remoteFiles = remoteFiles;
         this.store = store;
-        this.sortBytes = sortBytes;
+        this.sortMemory = sortMemory;
+        sortBytes = sortMemory.getMaximumBytes() / concurrentUnitCount;
         files = fileStore;
     }
 
@@ -83,7 +87,8 @@ public final class UnitRunner {
 
     /** The unit's release files are checksummed and made durable later, when the release is staged. */
     public UnitResult runUnit(LoadPhase phase, UnitRequest request) throws IOException, InterruptedException {
-        try (UnitResources resources = new UnitResources(new MemoryBudget(sortBytes, null), files)) {
+        MemoryBudget memory = sortMemory.createBudget(sortBytes, MemoryPriority.LOW);
+        try (UnitResources resources = new UnitResources(memory, files)) {
             resources.reserveDisk(0);
             Path outputPath = resources.createSpillFile();
             UnitResult result;
@@ -110,6 +115,8 @@ public final class UnitRunner {
             store.addOutput(outputPath, phase.getContext().getKey(), request.getFingerprint());
             counters.getCounter("ingest_units_run").increment();
             return result;
+        } finally {
+            memory.release(memory.getReservedBytes());
         }
     }
 
