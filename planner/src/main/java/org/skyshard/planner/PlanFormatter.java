@@ -140,6 +140,12 @@ public final class PlanFormatter {
                     + formatColumns(scan.getTable(), scan.getJoinKeys().getColumnsList()) + " by the rows of stage "
                     + scan.getJoinKeys().getStage();
         }
+        if (scan.hasJoinCircles()) {
+            return ", prune by the positions of stage " + scan.getJoinCircles().getStage();
+        }
+        if (scan.hasRegionConstraint() && !scan.hasKeyConstraint()) {
+            return ", prune " + formatConstraint(scan.getRegionConstraint());
+        }
         return scan.hasKeyConstraint() ? ", prune " + formatConstraint(scan.getKeyConstraint()) : "";
     }
 
@@ -234,7 +240,9 @@ public final class PlanFormatter {
             case NEIGHBOR_JOIN -> {
                 NeighborJoin join = node.getNeighborJoin();
                 yield "NeighborJoin " + join.getType() + " within "
-                        + ExpressionFormatter.format(join.getRadius(), input) + " degrees"
+                        + ExpressionFormatter.format(
+                                join.hasRightRadius() ? join.getLeftRadius() : join.getRadius(), input)
+                        + (join.hasRightRadius() ? " + " + right.get(join.getRightRadius()) : "") + " degrees"
                         + (join.hasCondition()
                                 ? " where " + ExpressionFormatter.format(join.getCondition(), input)
                                 : "");

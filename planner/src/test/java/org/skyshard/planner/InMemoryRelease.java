@@ -15,8 +15,11 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.ChunkData;
+import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.MemoryTableData;
+import org.skyshard.common.chunk.RowRanges;
 import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.geometry.BoundsColumns;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ColumnStatistics;
@@ -25,6 +28,7 @@ import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.Healpix;
+import org.skyshard.common.sky.SkyRegion;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.sort.RowSorter;
 import org.skyshard.plan.SortKey;
@@ -154,7 +158,37 @@ public final class InMemoryRelease {
 
     TableData getData(String table, List<List<Object>> rows) {
         List<DataType> types = getTable(table).getTypes();
-        return tableData.computeIfAbsent(rows, _ -> new MemoryTableData(types, List.of(Batches.fromRows(types, rows))));
+        BoundsColumns bounds = BoundsColumns.findSortingBounds(getTable(table).schema());
+        return tableData.computeIfAbsent(rows, _ -> {
+            TableData data = new MemoryTableData(types, List.of(Batches.fromRows(types, rows)));
+            return bounds == null ? data : new FootprintData(data, rows, bounds);
+        });
+    }
+
+    /** Skips every row that regions allow it to, except in the short gaps that {@link RowRanges} fills. */
+    private record FootprintData(TableData data, List<List<Object>> rows, BoundsColumns bounds) implements TableData {
+        @Override
+        public int getRowCount() {
+            return data.getRowCount();
+        }
+
+        @Override
+        public ColumnReader openColumn(int columnIndex) {
+            return data.openColumn(columnIndex);
+        }
+
+        @Override
+        public RowRanges findRegionRows(List<SkyRegion> regions) {
+            RowRanges ranges = new RowRanges();
+            for (int row = 0; row < rows.size(); row++) {
+                if (rows.get(row).get(bounds.ra()) instanceof Double ra
+                        && rows.get(row).get(bounds.dec()) instanceof Double dec
+                        && regions.stream().anyMatch(region -> region.mayIntersect(ra, dec, 0))) {
+                    ranges.addRange(row, row + 1);
+                }
+            }
+            return ranges;
+        }
     }
 
     ChunkData openChunk(int chunkId) {

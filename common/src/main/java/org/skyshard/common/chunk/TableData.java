@@ -1,6 +1,7 @@
 package org.skyshard.common.chunk;
 
 import java.util.List;
+import org.skyshard.common.sky.SkyRegion;
 import org.skyshard.common.vector.Batch;
 
 /** The rows of one table in one chunk, overlap file or replicated file. Thread-safe; columns load on demand. */
@@ -16,6 +17,11 @@ public interface TableData {
 
     /** Returns a superset of the rows whose {@code keyColumns}, which are integers or text, equal a row of {@code keys}. */
     default RowRanges findRows(List<Integer> keyColumns, Batch keys) {
+        return RowRanges.createRange(0, getRowCount());
+    }
+
+    /** Returns a superset of the rows whose center of {@code BoundsColumns.findSortingBounds} is in one of the {@code regions}. */
+    default RowRanges findRegionRows(List<SkyRegion> regions) {
         return RowRanges.createRange(0, getRowCount());
     }
 }

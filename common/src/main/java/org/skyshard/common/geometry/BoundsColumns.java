@@ -3,6 +3,7 @@ package org.skyshard.common.geometry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableKind;
@@ -38,6 +39,17 @@ public record BoundsColumns(int geometry, int ra, int dec, int radius) {
             }
         }
         return bounds;
+    }
+
+    /** A replicated table is stored in the HEALPix order of the centers of its first geometry. Returns null for any other table. */
+    public static @Nullable BoundsColumns findSortingBounds(TableSchema table) {
+        return table.kind() == TableKind.REPLICATED
+                ? findAll(table).stream().findFirst().orElse(null)
+                : null;
+    }
+
+    public static List<ColumnSchema> getVisibleColumns(TableSchema table) {
+        return table.columns().subList(0, countVisibleColumns(table));
     }
 
     /** The hidden columns follow all others. */

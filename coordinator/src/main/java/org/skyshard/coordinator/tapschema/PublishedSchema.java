@@ -9,7 +9,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.geometry.BoundsColumns;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.ObsCore;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.schema.TableKind;
@@ -22,7 +24,13 @@ public record PublishedSchema(String name, String description, List<Table> table
             String name, String description, @Nullable Long rowCount, List<Column> columns, List<ForeignKey> keys) {}
 
     /** {@code indexed} columns are those by which a query avoids a full scan. */
-    public record Column(String name, ColumnSchema source, boolean indexed, boolean standard) {}
+    public record Column(String name, ColumnSchema source, boolean indexed, boolean standard) {
+        /** Returns an empty string if the column belongs to no data model. */
+        public String getUtype() {
+            ObsCore.Definition definition = standard ? ObsCore.findDefinition(source.name()) : null;
+            return definition == null ? ObsCore.findUtype(source) : definition.utype();
+        }
+    }
 
     public record ForeignKey(String fromColumn, String targetTable, String targetColumn) {}
 
@@ -69,13 +77,19 @@ public record PublishedSchema(String name, String description, List<Table> table
     private static Table describeTable(
             String name, TableSchema table, boolean isStoredByPosition, List<ForeignKey> keys) {
         List<List<Integer>> indexes = table.listIndexes();
+        BoundsColumns sortingBounds = BoundsColumns.findSortingBounds(table);
         List<Column> columns = new ArrayList<>();
-        for (int index = 0; index < table.columns().size(); index++) {
+        for (int index = 0; index < BoundsColumns.countVisibleColumns(table); index++) {
             ColumnSchema column = table.columns().get(index);
             boolean isIndexed = (index == table.idColumn() && table.kind() != TableKind.REPLICATED)
                     || Iterables.contains(Iterables.concat(indexes), index)
-                    || (isStoredByPosition && (index == table.raColumn() || index == table.decColumn()));
-            columns.add(new Column(formatColumnName(table, index), column, isIndexed, false));
+                    || (isStoredByPosition
+                            && (index == table.raColumn()
+                                    || index == table.decColumn()
+                                    || column.geometryType() != null))
+                    || (sortingBounds != null && index == sortingBounds.geometry());
+            boolean isStandard = ObsCore.isObsCore(name) && ObsCore.findDefinition(column.name()) != null;
+            columns.add(new Column(formatColumnName(table, index), column, isIndexed, isStandard));
         }
         return new Table(name, table.description(), table.rowCount(), columns, keys);
     }

@@ -2,7 +2,9 @@ package org.skyshard.coordinator.tapschema;
 
 import static com.google.common.base.Strings.emptyToNull;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
+import java.util.Objects;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.coordinator.tapschema.PublishedSchema.Column;
@@ -63,9 +65,9 @@ public final class TapSchemaTables {
                 type.datatype(),
                 type.arraysize(),
                 type.xtype(),
-                null,
+                Ints.tryParse(Objects.toString(type.arraysize(), "")),
                 emptyToNull(column.source().description()),
-                null,
+                emptyToNull(column.getUtype()),
                 emptyToNull(column.source().unit()),
                 emptyToNull(column.source().ucd()),
                 column.indexed() ? 1 : 0,

@@ -51,7 +51,7 @@ public final class ScanKeys {
         }
         return scan.hasJoinKeys()
                 ? findJoinedRows(scan.getJoinKeys(), table, context)
-                : RowRanges.createRange(0, table.getRowCount());
+                : ScanRegions.findRows(scan, table, context);
     }
 
     private static RowRanges findJoinedRows(JoinKeys join, TableData table, FragmentContext context) {

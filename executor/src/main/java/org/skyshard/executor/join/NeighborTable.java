@@ -31,6 +31,9 @@ public final class NeighborTable implements JoinTable {
     }
 
     public static JoinTable create(NeighborJoin join, Batch rows) {
+        if (join.hasRightRadius()) {
+            return new CircleTable(join, rows);
+        }
         double[] ra = ((DoubleColumn) rows.getColumn(join.getRightRa())).values();
         double[] dec = ((DoubleColumn) rows.getColumn(join.getRightDec())).values();
         return new NeighborTable(

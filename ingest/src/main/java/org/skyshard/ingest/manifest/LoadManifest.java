@@ -5,6 +5,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.sky.FrameName;
@@ -71,12 +72,20 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
             @Nullable String unit,
             @Nullable String ucd,
             @Nullable String description,
-            @Nullable FrameName frame) {
-        /** Omits an absent frame, for the reason that {@link Table#toString} gives. */
+            @Nullable FrameName frame,
+            @Nullable GeometryType geometryType) {
+        /** Omits an absent frame or geometry type, for the reason that {@link Table#toString} gives. */
         @Override
         public String toString() {
-            return "Column[name=%s, type=%s, unit=%s, ucd=%s, description=%s%s]"
-                    .formatted(name, type, unit, ucd, description, frame == null ? "" : ", frame=" + frame);
+            return "Column[name=%s, type=%s, unit=%s, ucd=%s, description=%s%s%s]"
+                    .formatted(
+                            name,
+                            type,
+                            unit,
+                            ucd,
+                            description,
+                            frame == null ? "" : ", frame=" + frame,
+                            geometryType == null ? "" : ", geometryType=" + geometryType);
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.ReleaseSchema;
@@ -74,7 +75,7 @@ public final class ManifestFormatter {
     private static Map<String, Object> describeColumn(ColumnSchema column) {
         Map<String, Object> entry = new LinkedHashMap<>();
         entry.put("name", column.name());
-        entry.put("type", column.type().name());
+        entry.put("type", Objects.toString(column.geometryType(), column.type().name()));
         entry.put("unit", column.unit());
         entry.put("ucd", column.ucd());
         Coordinate coordinate = column.coordinate();

@@ -1,5 +1,6 @@
 package org.skyshard.ingest.manifest;
 
+import com.google.common.base.Enums;
 import com.google.common.primitives.Doubles;
 import java.io.IOException;
 import java.io.Reader;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.ingest.reader.input.ReadOptions;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -263,13 +265,18 @@ public final class ManifestParser {
         YamlMapping column = new YamlMapping(fileName, node, "a column", COLUMN_KEYS);
         ManifestValue type = column.findScalar("type");
         ManifestValue frame = column.findScalar("frame");
+        GeometryType geometryType = type == null
+                ? null
+                : Enums.getIfPresent(GeometryType.class, type.text().toUpperCase(Locale.ROOT))
+                        .orNull();
         return new LoadManifest.Column(
                 column.getScalar("name"),
-                type == null ? null : parseType(type),
+                type == null ? null : geometryType != null ? DataType.VARCHAR : parseType(type),
                 column.findText("unit"),
                 column.findText("ucd"),
                 column.findText("description"),
-                frame == null ? null : PositionColumns.parseFrame(frame));
+                frame == null ? null : PositionColumns.parseFrame(frame),
+                geometryType);
     }
 
     private static DataType parseType(ManifestValue value) {

@@ -20,6 +20,8 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AngleUnit;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.GeometryType;
+import org.skyshard.common.schema.ObsCore;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.reader.column.ColumnNames;
@@ -61,6 +63,9 @@ public final class SchemaResolver {
             }
         }
         layouts.forEach(this::checkTypeErrors);
+        if (ObsCore.isObsCore(table.name().text())) {
+            GeometrySchemas.applyObsCoreDefaults(columns, Sets.difference(untypedColumns, overriddenColumns));
+        }
         if (table.generatesIds()) {
             addGeneratedId(requireNonNull(table.idColumn()));
         }
@@ -162,7 +167,11 @@ public final class SchemaResolver {
                         Objects.requireNonNullElse(override.unit(), column.unit()),
                         Objects.requireNonNullElse(override.ucd(), column.ucd()),
                         Objects.requireNonNullElse(override.description(), column.description()));
-        columns.set(index, PositionColumns.overrideCoordinate(overridden, override));
+        columns.set(
+                index,
+                PositionColumns.overrideCoordinate(
+                        override.type() == null ? overridden : overridden.withGeometryType(override.geometryType()),
+                        override));
     }
 
     private void mergeFile(TableFile file, FileLayout layout) {
@@ -180,6 +189,12 @@ public final class SchemaResolver {
             }
             if (!overriddenColumns.contains(column) && !layout.untypedColumns().contains(index)) {
                 DataType type = layout.columns().get(index).type();
+                columns.set(
+                        column,
+                        GeometrySchemas.mergeGeometryType(
+                                columns.get(column),
+                                untypedColumns.contains(column),
+                                layout.columns().get(index)));
                 DataType previous = untypedColumns.remove(column)
                         ? type
                         : columns.get(column).type();
@@ -271,9 +286,10 @@ public final class SchemaResolver {
             setType(column, defaultType);
             return defaultType;
         }
-        if (!ID_TYPES.contains(type)) {
-            throw name.createError(
-                    "the ID column '" + names.get(column) + "' is " + type + ", but must be an integer or VARCHAR");
+        GeometryType geometryType = columns.get(column).geometryType();
+        if (!ID_TYPES.contains(type) || geometryType != null) {
+            throw name.createError("the ID column '" + names.get(column) + "' is "
+                    + Objects.toString(geometryType, type.toString()) + ", but must be an integer or VARCHAR");
         }
         return type;
     }
@@ -329,6 +345,7 @@ public final class SchemaResolver {
             raColumn = position.raColumn();
             decColumn = position.decColumn();
         }
+        GeometrySchemas.appendBounds(columns, table.name());
         applyDefaults(idColumn, "", table.kind() == TableKind.CHILD ? "meta.id.parent" : "meta.id;meta.main");
         applyDefaults(raColumn, "deg", "pos.eq.ra;meta.main");
         applyDefaults(decColumn, "deg", "pos.eq.dec;meta.main");

@@ -3,6 +3,7 @@ package org.skyshard.ingest.unit;
 import java.util.List;
 import java.util.Objects;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.geometry.BoundsColumns;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
@@ -33,7 +34,8 @@ final class InputReader {
     static void readRows(
             LoadPhase phase, UnitRequest unit, TableSchema table, ExecutionContext context, RowConsumer consumer) {
         PositionConverter converter = PositionConverter.findConverter(phase.getTable(unit.getTable()), table);
-        List<ColumnSchema> fileColumns = converter == null ? table.columns() : converter.getFileColumns();
+        List<ColumnSchema> fileColumns =
+                converter == null ? BoundsColumns.getVisibleColumns(table) : converter.getFileColumns();
         long unitRow = 0;
         for (InputSplit split : unit.getSplitsList()) {
             InputReader reader = new InputReader(table, split);
@@ -43,7 +45,9 @@ final class InputReader {
                 Batch rows =
                         converter == null ? fileRows : converter.convertRows(fileRows, reader.file, reader.fileRow);
                 reader.validateRows(rows);
-                consumer.acceptRows(fileSource + reader.fileRow, rows);
+                consumer.acceptRows(
+                        fileSource + reader.fileRow,
+                        GeometryConverter.convertRows(table, rows, reader.file, reader.fileRow));
                 reader.fileRow += rows.rowCount();
             });
             unitRow += split.getRowCount();

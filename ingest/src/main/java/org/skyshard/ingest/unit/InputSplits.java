@@ -172,7 +172,8 @@ public final class InputSplits {
         UnitResult.Builder result = UnitResult.newBuilder();
         FileColumns previousColumns = FileColumns.getDefaultInstance();
         for (InputSplit file : unit.getSplitsList()) {
-            FileLayout layout = readUnchanged(file, () -> TableFiles.inspect(getFile(file)));
+            FileLayout layout = readUnchanged(
+                    file, () -> GeometryConverter.inspectColumns(getFile(file), TableFiles.inspect(getFile(file))));
             if (ColumnNames.find(ColumnNames.getNames(partitionColumns), layout.derivedColumn()) >= 0) {
                 layout = layout.withoutDerivedColumn();
             }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.geometry.BoundsColumns;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.SkyFrame;
@@ -31,14 +32,15 @@ final class PositionConverter {
         List<ColumnSchema> position = List.of(
                 projection.columns().get(projection.raColumn()),
                 projection.columns().get(projection.decColumn()));
-        fileColumns = Stream.concat(projection.columns().stream(), sources.stream())
+        fileColumns = Stream.concat(BoundsColumns.getVisibleColumns(projection).stream(), sources.stream())
                 .filter(column -> !position.contains(column))
                 .distinct()
                 .toList();
         List<ColumnSchema> available =
                 Stream.concat(fileColumns.stream(), position.stream()).toList();
-        outputIndexes =
-                projection.columns().stream().mapToInt(available::indexOf).toArray();
+        outputIndexes = BoundsColumns.getVisibleColumns(projection).stream()
+                .mapToInt(available::indexOf)
+                .toArray();
     }
 
     /** Returns a converter that outputs {@code projection}, or null if the files have the position of {@code table}. */

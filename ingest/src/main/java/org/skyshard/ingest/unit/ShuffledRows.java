@@ -6,6 +6,9 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.skyshard.common.DataType;
+import org.skyshard.common.geometry.BoundsColumns;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.api.ExecutionContext;
@@ -80,10 +83,23 @@ record ShuffledRows(LoadPhase phase, ExecutionContext context) implements RowSou
 
     @Override
     public <T> T readReplicatedTable(UnitRequest unit, Function<BatchSource, T> reader) {
+        TableSchema table = phase.getTable(unit.getTable());
+        BoundsColumns bounds = BoundsColumns.findSortingBounds(table);
+        if (bounds != null) {
+            try (StableSorter sorter = new StableSorter(table, DataType.BIGINT, context)) {
+                InputReader.readRows(phase, unit, table, context, (_, rows) -> {
+                    long[] indexes = new long[rows.rowCount()];
+                    Arrays.setAll(
+                            indexes,
+                            new Positions(rows.getColumn(bounds.ra()), rows.getColumn(bounds.dec()))::getIndex);
+                    sorter.add(0, rows, new LongColumn(indexes, null));
+                });
+                return reader.apply(sorter.finish(_ -> {}));
+            }
+        }
         // File readers push rows and the writer pulls them, so the rows pass through a spill file.
         try (SpillFile spill = new SpillFile(context)) {
-            InputReader.readRows(
-                    phase, unit, phase.getTable(unit.getTable()), context, (_, rows) -> spill.append(rows));
+            InputReader.readRows(phase, unit, table, context, (_, rows) -> spill.append(rows));
             try (BatchSource rows = spill.openReader()) {
                 return reader.apply(rows);
             }

@@ -109,10 +109,8 @@ final class ConstraintExtractor {
         Distribution.StoredColumn position = distance == null ? null : regions.findSlicePosition(distance.first());
         if (distance != null && position != null) {
             double radius = inputs.condition().getMaximumRadius(join);
-            for (List<Region> cones : findEnclosingCones(inputs.right(), distance.second())) {
-                constraints.add(RegionConstraints.createConstraint(
-                        position,
-                        cones.stream().map(cone -> widenCone(cone, radius)).toList()));
+            for (List<Region> cones : findEnclosingCones(inputs.right(), distance.second(), radius)) {
+                constraints.add(RegionConstraints.createConstraint(position, cones));
             }
             KnownRows.find(
                             join.right(),
@@ -132,8 +130,9 @@ final class ConstraintExtractor {
         return constraints;
     }
 
-    /** Returns the unions of cones that contain the position in every row. A child's cones hold only for some row. */
-    private static List<List<Region>> findEnclosingCones(List<Fragment> branches, DistanceCondition.Position position) {
+    /** Returns the unions of cones that contain the circle of {@code radius} around the position in every row. A child's cones hold only for some row. */
+    static List<List<Region>> findEnclosingCones(
+            List<Fragment> branches, DistanceCondition.Position position, double radius) {
         Distribution.Chunked input = JoinInputs.findChunked(branches);
         Distribution.StoredColumn source = input == null ? null : input.findPosition(position);
         if (input == null
@@ -147,6 +146,8 @@ final class ConstraintExtractor {
                         && constraint.getTable().equals(source.table().name()))
                 .map(constraint -> constraint.getRegions().getRegionsList())
                 .filter(regions -> regions.stream().allMatch(Region::hasCone))
+                .map(cones ->
+                        cones.stream().map(cone -> widenCone(cone, radius)).toList())
                 .toList();
     }
 

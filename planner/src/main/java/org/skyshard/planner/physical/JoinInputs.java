@@ -5,12 +5,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Expression;
+import org.skyshard.plan.Function;
 import org.skyshard.plan.Join;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.NeighborJoin;
 import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.Scan;
+import org.skyshard.plan.Stages;
 import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.IntervalCondition;
@@ -28,6 +32,9 @@ import org.skyshard.planner.scalar.Scalars;
 record JoinInputs(Relation.Join join, JoinCondition condition, List<Fragment> left, List<Fragment> right) {
     /** With fewer rows for each key in either input, testing all pairs costs less than sorting. */
     private static final int MINIMUM_INDEXED_GROUP_ROWS = 8;
+
+    /** A search with a smaller radius finds few rows anyway. */
+    private static final double MINIMUM_SPLIT_RADIUS_DEGREES = 0.01;
 
     JoinInputs(Relation.Join join, List<Fragment> left, List<Fragment> right) {
         this(join, JoinCondition.analyze(join), left, right);
@@ -101,6 +108,7 @@ record JoinInputs(Relation.Join join, JoinCondition condition, List<Fragment> le
         Fragment rightInput =
                 build.compute(List.of(distance.second().ra(), distance.second().dec()), rightComputed);
         boolean usesRadius = hasLeftRadius();
+        List<Scalar> terms = usesRadius ? List.of() : splitRadius(distance.radius(), build);
         Scalar radius = usesRadius ? distance.radius() : Constant.of(condition.getMaximumRadius(join));
         NeighborJoin.Builder message = NeighborJoin.newBuilder()
                 .setType(join.type())
@@ -110,6 +118,11 @@ record JoinInputs(Relation.Join join, JoinCondition condition, List<Fragment> le
                 .setRightDec(rightInput.getIndex(distance.second().dec(), rightComputed))
                 .setRadius(ExpressionCodec.encode(radius, leftInput.columns()))
                 .setInclusive(distance.inclusive() || !usesRadius);
+        if (!terms.isEmpty()) {
+            rightInput = rightInput.compute(List.of(terms.getLast()), rightComputed);
+            message.setLeftRadius(ExpressionCodec.encode(terms.getFirst(), leftInput.columns()))
+                    .setRightRadius(rightInput.getIndex(terms.getLast(), rightComputed));
+        }
         List<Scalar> residual = Relations.concatenate(extraConjuncts, condition.conjuncts());
         if (usesRadius && distance.exact()) {
             residual.remove(condition.distanceConjunct());
@@ -118,6 +131,25 @@ record JoinInputs(Relation.Join join, JoinCondition condition, List<Fragment> le
             message.setCondition(encodeCondition(residual, leftInput, rightInput));
         }
         return createFragment(leftInput.createParent().setNeighborJoin(message), leftInput, rightInput, distribution);
+    }
+
+    /** Returns a term over each input, whose sum is {@code radius}; nothing if the search must or should use the radius's maximum. */
+    private List<Scalar> splitRadius(Scalar radius, Fragment build) {
+        if (condition.getMaximumRadius(join) < MINIMUM_SPLIT_RADIUS_DEGREES
+                || Stages.streamNodes(build.node())
+                        .anyMatch(node -> node.getScan().getSource() == Scan.Source.CHUNK_WITH_OVERLAP)) {
+            return List.of();
+        }
+        if (Scalars.referencesOnly(radius, join.right().getColumns())) {
+            return List.of(Constant.of(0.0), radius);
+        }
+        return Stream.ofNullable(Scalars.matchCall(radius, Function.ADD))
+                .flatMap(sum -> Stream.of(sum.arguments(), sum.arguments().reversed()))
+                .filter(terms -> Scalars.referencesOnly(
+                                terms.getFirst(), join.left().getColumns())
+                        && Scalars.referencesOnly(terms.getLast(), join.right().getColumns()))
+                .findFirst()
+                .orElse(List.of());
     }
 
     /** Returns true if the distance condition's radius is a constant or depends only on the left input. */

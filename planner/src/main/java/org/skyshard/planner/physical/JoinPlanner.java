@@ -65,6 +65,11 @@ final class JoinPlanner {
         JoinInputs inputs = written.isInner() && prefersSwap(written) ? written.swap() : written;
         Relation.Join join = inputs.join();
         boolean byDistance = prefersDistance(inputs);
+        ReplicatedFootprints footprints =
+                byDistance ? ReplicatedFootprints.findInJoin(inputs, estimator, stages) : null;
+        if (footprints != null) {
+            return joinFootprints(footprints);
+        }
         Fragment routed = joinByRouting(inputs, byDistance);
         if (routed != null) {
             return List.of(routed);
@@ -88,15 +93,25 @@ final class JoinPlanner {
         return joinByBroadcast(inputs, byDistance);
     }
 
+    private List<Fragment> joinFootprints(ReplicatedFootprints footprints) {
+        Fragment lookup = footprints.joinByLookup();
+        if (lookup != null) {
+            return List.of(lookup);
+        }
+        JoinInputs inputs = footprints.restrictToCones();
+        if (!footprints.needsExchange()) {
+            return joinByBroadcast(inputs, true);
+        }
+        double leftBytes = estimator.estimateBytes(inputs.join().left());
+        double rightBytes = estimator.estimateBytes(inputs.join().right());
+        return joinByCells(
+                inputs.isInner() && leftBytes < rightBytes ? inputs.swap() : inputs,
+                stages.choosePartitionCount(leftBytes + rightBytes));
+    }
+
     /** The build side is the one that can be broadcast, and otherwise the smaller one. */
     private boolean prefersSwap(JoinInputs inputs) {
         Relation.Join join = inputs.join();
-        // A search uses each row's own radius only on the probe side, and otherwise the bound on all of them.
-        if (inputs.hasLeftRadius() != inputs.swap().hasLeftRadius()
-                && inputs.condition().getMaximumRadius(join) > MAXIMUM_CELL_RADIUS_DEGREES
-                && prefersDistance(inputs)) {
-            return !inputs.hasLeftRadius();
-        }
         if (isSingle(inputs.left()) != isSingle(inputs.right())) {
             boolean leftSmall = isSmall(join.left(), inputs.left());
             if (leftSmall || isSmall(join.right(), inputs.right())) {

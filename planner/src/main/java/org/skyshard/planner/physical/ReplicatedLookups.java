@@ -108,7 +108,7 @@ final class ReplicatedLookups {
     }
 
     /** A scan that constant keys already restrict is the small side, and may prune the other input. */
-    private static boolean isReplicatedScanChain(Fragment fragment) {
+    static boolean isReplicatedScanChain(Fragment fragment) {
         return fragment.isScanChain()
                 && fragment.distribution() instanceof Distribution.Single single
                 && single.scansReplicated()
@@ -127,7 +127,7 @@ final class ReplicatedLookups {
                         <= Math.min(MAXIMUM_KEY_COUNT, rowCount / Math.max(1, scale * MINIMUM_ROWS_PER_KEY));
     }
 
-    private static Fragment updateScan(Fragment scanChain, Consumer<Scan.Builder> update) {
+    static Fragment updateScan(Fragment scanChain, Consumer<Scan.Builder> update) {
         PlanNode.Builder root = scanChain.node().toBuilder();
         PlanNode.Builder leaf = root;
         while (!leaf.hasScan()) {

@@ -103,7 +103,9 @@ public final class StagePlanner {
                 }
                 yield mapBranches(
                         plan(filter.input(), groupingKeys),
-                        branch -> ReplicatedLookups.restrictScan(filter, branch).filter(filter.condition()));
+                        branch -> ReplicatedLookups.restrictScan(
+                                        filter, ReplicatedFootprints.restrictScan(filter, branch))
+                                .filter(filter.condition()));
             }
             case Relation.Project(var input, var assignments) -> {
                 Set<Column> inputKeys = new HashSet<>();

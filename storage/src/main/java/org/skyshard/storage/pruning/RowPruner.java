@@ -159,7 +159,8 @@ public final class RowPruner {
     private void collectPageRows(List<SkyRegion> regions, BitSet rows) {
         ParquetTable table = chunkRead.getParquetTable(parent.name());
         PageDirectory pages = table.getDirectory();
-        PageRegions pageRegions = new PageRegions(pages, parent.raColumn(), parent.decColumn(), regions);
+        PageRegions pageRegions =
+                new PageRegions(PageRegions.readRanges(pages, parent.raColumn(), parent.decColumn()), regions);
         ColumnReader raReader = table.openColumn(parent.raColumn());
         ColumnReader decReader = table.openColumn(parent.decColumn());
         for (int page = 0; page < pages.getPageCount(); page++) {

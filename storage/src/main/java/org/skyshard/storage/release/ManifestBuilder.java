@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.geometry.BoundsColumns;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
@@ -113,6 +114,7 @@ public final class ManifestBuilder {
             manifest.addTables(table);
             if (table.getSecondaryIndexesCount() > 0
                     || table.getSentinelIdsCount() > 0
+                    || !BoundsColumns.findAll(tables.get(index)).isEmpty()
                     || (kind == TableKind.PARTITIONED && !tables.get(index).hasPosition())) {
                 manifest.setFormatVersion(ReleaseManifest.LATEST_FORMAT_VERSION);
             }

@@ -1,17 +1,25 @@
 package org.skyshard.storage.release;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.RowRanges;
 import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.geometry.BoundsColumns;
+import org.skyshard.common.sky.CoordinateRange;
+import org.skyshard.common.sky.SkyRegion;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.file.FileSource;
 import org.skyshard.storage.parquet.ParquetTable;
+import org.skyshard.storage.parquet.directory.PageDirectory;
+import org.skyshard.storage.parquet.directory.PageRegions;
 import org.skyshard.storage.proto.FileEntry;
 import org.skyshard.storage.proto.TableEntry;
 
@@ -22,6 +30,7 @@ public final class ReplicatedTable implements TableData {
 
     private final TableEntry table;
     private final Function<FileEntry, FileSource> opener;
+    private final Supplier<List<CoordinateRange>> centerRanges = Suppliers.memoize(this::readCenterRanges);
 
     public ReplicatedTable(TableEntry table, Function<FileEntry, FileSource> opener) {
         this.table = table;
@@ -53,6 +62,24 @@ public final class ReplicatedTable implements TableData {
             }
         }
         return KeyScanner.findRows(openRows(), keyColumns, keys);
+    }
+
+    @Override
+    public RowRanges findRegionRows(List<SkyRegion> regions) {
+        PageDirectory pages = openRows().getDirectory();
+        PageRegions pageRegions = new PageRegions(centerRanges.get(), regions);
+        RowRanges rows = new RowRanges();
+        for (int page = 0; page < pages.getPageCount(); page++) {
+            if (!pageRegions.findCandidates(page).isEmpty()) {
+                rows.addRange(pages.getFirstRow(page), pages.getFirstRow(page + 1));
+            }
+        }
+        return rows;
+    }
+
+    private List<CoordinateRange> readCenterRanges() {
+        BoundsColumns bounds = Objects.requireNonNull(BoundsColumns.findSortingBounds(TableEntries.toSchema(table)));
+        return PageRegions.readRanges(openRows().getDirectory(), bounds.ra(), bounds.dec());
     }
 
     /** Returns null if the keys are too many, or one of them has too many rows. */

@@ -3,10 +3,12 @@ package org.skyshard.storage.release;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ColumnStatistics;
 import org.skyshard.common.schema.Coordinate;
+import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.storage.proto.ColumnEntry;
@@ -37,6 +39,7 @@ public final class TableEntries {
                     .setUnit(column.unit())
                     .setUcd(column.ucd())
                     .setCoordinate(Coordinate.encode(column.coordinate()))
+                    .setGeometryType(Objects.toString(column.geometryType(), ""))
                     .setDescription(column.description()));
         }
         if (table.ownIdColumn() != TableSchema.NO_COLUMN) {
@@ -57,6 +60,8 @@ public final class TableEntries {
                             column.getUnit(),
                             column.getUcd(),
                             column.getDescription())
+                    .withGeometryType(
+                            column.getGeometryType().isEmpty() ? null : GeometryType.valueOf(column.getGeometryType()))
                     .withCoordinate(Coordinate.decode(column.getCoordinate())));
             ColumnSummary summary = column.getSummary();
             boolean hasRange = column.hasSummary() && summary.getMinimum() <= summary.getMaximum();

@@ -5,6 +5,7 @@ import static com.google.common.base.Strings.nullToEmpty;
 import java.util.List;
 import java.util.Map;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.ObsCore;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.tapschema.VoTableType;
 
@@ -67,6 +68,8 @@ public final class VoTableDocument {
                                     : column.unit(),
                             "ucd",
                             column.ucd(),
+                            "utype",
+                            ObsCore.findUtype(column),
                             "ref",
                             frames.getReference(column))
                     .addOptionalElement("DESCRIPTION", column.description());

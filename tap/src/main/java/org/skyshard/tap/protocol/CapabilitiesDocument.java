@@ -12,7 +12,7 @@ import org.skyshard.tap.format.XmlText;
 public record CapabilitiesDocument(List<String> securityMethods, long maxUploadBytes) {
     private static final String TAP_EXTENSION = "ivo://ivoa.net/std/TAPRegExt#";
 
-    String formatXml(String baseUrl) {
+    String formatXml(String baseUrl, boolean hasObsCore) {
         String tapUrl = baseUrl + "/tap";
         XmlText xml = new XmlText()
                 .openElement(
@@ -27,7 +27,7 @@ public record CapabilitiesDocument(List<String> securityMethods, long maxUploadB
                         "http://www.ivoa.net/xml/VODataService/v1.1",
                         "xmlns:tr",
                         "http://www.ivoa.net/xml/TAPRegExt/v1.0");
-        addTapCapability(xml, tapUrl);
+        addTapCapability(xml, tapUrl, hasObsCore);
         addCapability(xml, "VOSI#capabilities", "vs:ParamHTTP", tapUrl + "/capabilities", List.of());
         addCapability(xml, "VOSI#availability", "vs:ParamHTTP", tapUrl + "/availability", List.of());
         addCapability(xml, "VOSI#tables-1.1", "vs:ParamHTTP", tapUrl + "/tables", securityMethods);
@@ -35,12 +35,15 @@ public record CapabilitiesDocument(List<String> securityMethods, long maxUploadB
         return xml.closeElement("vosi:capabilities").toString();
     }
 
-    private void addTapCapability(XmlText xml, String tapUrl) {
+    private void addTapCapability(XmlText xml, String tapUrl, boolean hasObsCore) {
         xml.openElement("capability", "standardID", "ivo://ivoa.net/std/TAP", "xsi:type", "tr:TableAccess")
                 .openElement("interface", "xsi:type", "vs:ParamHTTP", "role", "std", "version", "1.1")
                 .addElement("accessURL", tapUrl, "use", "base");
         securityMethods.forEach(method -> xml.addElement("securityMethod", "", "standardID", method));
         xml.closeElement("interface");
+        if (hasObsCore) {
+            xml.addElement("dataModel", "ObsCore-1.1", "ivo-id", "ivo://ivoa.net/std/ObsCore#core-1.1");
+        }
         addLanguage(xml);
         for (ResultFormat format : ResultFormat.values()) {
             String id = switch (format) {

@@ -69,6 +69,7 @@ record TablesDocument(boolean tapPlusFlags) {
                 .addOptionalElement("description", column.source().description())
                 .addOptionalElement("unit", column.source().unit())
                 .addOptionalElement("ucd", column.source().ucd())
+                .addOptionalElement("utype", column.getUtype())
                 .addElement(
                         "dataType",
                         type.datatype(),

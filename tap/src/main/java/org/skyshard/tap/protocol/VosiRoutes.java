@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.ObsCore;
 import org.skyshard.coordinator.tapschema.PublishedSchema;
 import org.skyshard.tap.backend.TapBackend;
 import org.skyshard.tap.format.XmlText;
@@ -21,7 +22,7 @@ public record VosiRoutes(TapBackend backend, CapabilitiesDocument capabilities, 
                 "GET",
                 "/tap/capabilities",
                 Access.PUBLIC,
-                call -> call.sendXml(capabilities.formatXml(call.getBaseUrl())));
+                call -> call.sendXml(capabilities.formatXml(call.getBaseUrl(), hasObsCore())));
         router.addRoute("GET", "/tap/availability", Access.PUBLIC, this::sendAvailability);
         router.addRoute("GET", "/tap/tables", Access.USER, this::sendTableSet);
         router.addRoute(
@@ -53,6 +54,18 @@ public record VosiRoutes(TapBackend backend, CapabilitiesDocument capabilities, 
                 || !"min".equals(call.getParameters().getValue("DETAIL"));
         List<PublishedSchema> schemas = name == null ? describeSchemas(call) : List.of(selectTable(call, name));
         call.sendXml(createTablesDocument(call).formatTableSet(schemas, includeColumns));
+    }
+
+    /** The other capabilities stay available while the releases are not. */
+    private boolean hasObsCore() {
+        try {
+            return backend.getReleases().releases().stream()
+                    .flatMap(release -> release.tables().stream()
+                            .map(table -> release.name() + "." + release.getSimpleName(table.name())))
+                    .anyMatch(ObsCore::isObsCore);
+        } catch (SkyshardException _) {
+            return false;
+        }
     }
 
     private List<PublishedSchema> describeSchemas(HttpCall call) {

@@ -20,6 +20,13 @@ class RoundTripTest {
                     .contains("\nOK");
             assertThat(programs.runPythonTests("test_frames.py").getSuccessfulOutput())
                     .contains("\nOK");
+            assertThat(programs.runPythonTests("test_footprints.py").getSuccessfulOutput())
+                    .contains("\nOK");
+            // test_footprints.py has published ivoa.ObsCore.
+            assertThat(programs.runStilts("taplint", "tapurl=" + cluster.getUrl(0) + "/tap", "stages=TMS CAP MDQ OBS")
+                            .getSuccessfulOutput())
+                    .contains("ivoa.ObsCore columns: 30/30 required")
+                    .doesNotContainPattern("[EWF]-(OBS-|CAP-|.*ivoa\\.)");
         }
     }
 }

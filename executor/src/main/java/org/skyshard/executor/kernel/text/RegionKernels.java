@@ -52,7 +52,7 @@ public final class RegionKernels {
                     .withCanFail(true);
         }
         Map<Integer, Shape> constants = Map.copyOf(Maps.transformValues(constantTexts, ShapeReader::loadShape));
-        return switch (function) {
+        Operation operation = switch (function) {
             case REGION_CONTAINS ->
                 createRowOperation(DataType.BOOLEAN, arguments -> createPointTest(arguments, constants));
             case REGIONS_INTERSECT -> createComparison(Shape::intersects, constants);
@@ -61,12 +61,13 @@ public final class RegionKernels {
             case BOUNDING_DEC -> createMeasure(shape -> shape.getBoundingCone().dec());
             case BOUNDING_RADIUS ->
                 createMeasure(shape -> shape.getBoundingCone().radius());
-            case REGION_AREA -> createMeasure(Shape::getArea).withCanFail(true);
-            case CENTROID_RA -> createMeasure(shape -> shape.getCentroid().ra()).withCanFail(true);
-            case CENTROID_DEC ->
-                createMeasure(shape -> shape.getCentroid().dec()).withCanFail(true);
+            case REGION_AREA -> createMeasure(Shape::getArea);
+            case CENTROID_RA -> createMeasure(shape -> shape.getCentroid().ra());
+            case CENTROID_DEC -> createMeasure(shape -> shape.getCentroid().dec());
             default -> throw new IllegalArgumentException("function " + function + " is not a region function");
         };
+        // Parsing a column can fail. That also keeps the kernel from parsing a whole dictionary for a few rows.
+        return operation.withCanFail(function != Function.REGION_CONTAINS || constants.isEmpty());
     }
 
     private static RowFunction createNormalizer(BytesColumn texts, GeometryType type, SkyFrame frame) {

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.geometry.ShapeText;
+import org.skyshard.common.schema.AngleUnit;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.sky.SkyFrame;
@@ -24,7 +25,8 @@ public final class GeometryValues {
     public static boolean isUntypedFootprint(ColumnSchema column) {
         return column.geometryType() == null
                 && column.type() == DataType.VARCHAR
-                && column.name().equalsIgnoreCase("s_region");
+                && column.name().equalsIgnoreCase("s_region")
+                && AngleUnit.parse(column.unit()) == AngleUnit.DEGREE;
     }
 
     public static boolean isStcText(ColumnVector texts, int rowCount) {

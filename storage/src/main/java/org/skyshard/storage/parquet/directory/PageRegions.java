@@ -2,9 +2,11 @@ package org.skyshard.storage.parquet.directory;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.CoordinateRange;
 import org.skyshard.common.sky.SkyRegion;
+import org.skyshard.storage.parquet.encoding.PageEntry;
 
 /** Finds the regions that may contain positions of a page, from the page's ranges of ra and dec. For one thread. */
 public final class PageRegions {
@@ -20,19 +22,26 @@ public final class PageRegions {
 
     private static final Candidate ALL_SKY = new Candidate(CoordinateRange.ALL_SKY, CoordinateRange.ALL_SKY);
 
-    private final PageDirectory pages;
-    private final int raColumn;
-    private final int decColumn;
+    private final List<CoordinateRange> pageRanges;
     private final List<Candidate> candidates;
     private List<Candidate> groupCandidates = List.of();
     private int currentGroup = -1;
 
-    public PageRegions(PageDirectory pages, int raColumn, int decColumn, List<SkyRegion> regions) {
-        this.pages = pages;
-        this.raColumn = raColumn;
-        this.decColumn = decColumn;
+    /** {@code pageRanges} is the result of {@link #readRanges}. */
+    public PageRegions(List<CoordinateRange> pageRanges, List<SkyRegion> regions) {
+        this.pageRanges = pageRanges;
         candidates = regions.stream()
                 .map(region -> new Candidate(region, region.getBounds()))
+                .toList();
+    }
+
+    public static List<CoordinateRange> readRanges(PageDirectory pages, int raColumn, int decColumn) {
+        return IntStream.range(0, pages.getPageCount())
+                .mapToObj(page -> {
+                    PageEntry ra = pages.getPage(raColumn, page);
+                    PageEntry dec = pages.getPage(decColumn, page);
+                    return new CoordinateRange(ra.minimum(), ra.maximum(), dec.minimum(), dec.maximum());
+                })
                 .toList();
     }
 
@@ -41,12 +50,12 @@ public final class PageRegions {
         int group = page / GROUP_PAGE_COUNT;
         if (group != currentGroup) {
             currentGroup = group;
-            groupCandidates = candidates.size() <= 1
+            groupCandidates = pageRanges.size() <= GROUP_PAGE_COUNT
                     ? candidates
                     : selectCandidates(
                             candidates,
                             group * GROUP_PAGE_COUNT,
-                            Math.min(pages.getPageCount(), (group + 1) * GROUP_PAGE_COUNT));
+                            Math.min(pageRanges.size(), (group + 1) * GROUP_PAGE_COUNT));
         }
         return selectCandidates(groupCandidates, page, page + 1);
     }
@@ -79,10 +88,11 @@ public final class PageRegions {
         double minimumDec = Double.POSITIVE_INFINITY;
         double maximumDec = Double.NEGATIVE_INFINITY;
         for (int page = firstPage; page < endPage; page++) {
-            minimumRa = Math.min(minimumRa, pages.getMinimum(raColumn, page));
-            maximumRa = Math.max(maximumRa, pages.getMaximum(raColumn, page));
-            minimumDec = Math.min(minimumDec, pages.getMinimum(decColumn, page));
-            maximumDec = Math.max(maximumDec, pages.getMaximum(decColumn, page));
+            CoordinateRange range = pageRanges.get(page);
+            minimumRa = Math.min(minimumRa, range.minimumRa());
+            maximumRa = Math.max(maximumRa, range.maximumRa());
+            minimumDec = Math.min(minimumDec, range.minimumDec());
+            maximumDec = Math.max(maximumDec, range.maximumDec());
         }
         return new CoordinateRange(minimumRa, maximumRa, minimumDec, maximumDec);
     }
