@@ -95,6 +95,31 @@ class ArrayTest(unittest.TestCase):
             for name in BINARY_NAMES:
                 self.assertEqual(result[name][0].tolist(), ELEMENTS[name].to_pylist(), result_format)
 
+    def test_personal_table_keeps_arrays(self):
+        download_result("csv", sql="CREATE TABLE mydb.arrays AS " + SELECT_ALL)
+        self.addCleanup(download_result, "csv", sql="DROP TABLE mydb.arrays")
+        self.assertEqual(read_arrow(download_result("arrow", sql="SELECT * FROM mydb.arrays ORDER BY id")), ARRAYS)
+
+    def test_unnest_and_array_agg_restore_every_type(self):
+        names = [f'"{name}"' for name in ELEMENTS]
+        sql = f"""SELECT id, {", ".join(f"ARRAY_AGG(u.{name} ORDER BY n) AS {name}" for name in names)}
+                  FROM TAP_UPLOAD.t, UNNEST({", ".join(names)}) WITH ORDINALITY AS u({", ".join(names)}, n)
+                  GROUP BY id ORDER BY id"""
+        self.assertEqual(read_arrow(download_result("arrow", sql=sql)), ARRAYS.slice(0, 2))
+
+    def test_refuses_invalid_uses(self):
+        for sql, message in {
+            "SELECT id FROM TAP_UPLOAD.t ORDER BY flag": r"ORDER BY needs a scalar value, not BOOLEAN\[]",
+            "SELECT MAX(flag) FROM TAP_UPLOAD.t": "MAX needs a scalar value",
+            "SELECT flag BETWEEN flag AND flag FROM TAP_UPLOAD.t": "needs a scalar value",
+            "SELECT ARRAY[flag] FROM TAP_UPLOAD.t": "ARRAY needs a scalar value",
+            "SELECT id[1] FROM TAP_UPLOAD.t": "a subscript needs an array, not BIGINT",
+            "SELECT ARRAY[1) FROM TAP_UPLOAD.t": "syntax error",
+            "SELECT ARRAY_AGG(id) OVER () FROM TAP_UPLOAD.t": "not a window function",
+            "SELECT ARRAY_AGG(ra) FROM object, generate_series(1, 51)": "limit of 1000000 elements",
+        }.items():
+            self.assertRegex(send_query(sql, "csv", ARRAYS).text, message)
+
     def test_csv_has_text(self):
         table = pyarrow.csv.read_csv(download_result("csv"))
         self.assertEqual(table["real"].to_pylist(), ["[1.5, null, -Infinity]", "[1.5]", "[]", ""])

@@ -24,6 +24,7 @@ public record FunctionDefinition(
         INTRINSIC,
         NUMERIC,
         TEXT,
+        ARRAY,
         GEOMETRY,
         /** Functions of geometries as text. */
         REGION,

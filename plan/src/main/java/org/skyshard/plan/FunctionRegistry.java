@@ -140,6 +140,20 @@ public final class FunctionRegistry {
                 Function.CENTROID_RA,
                 Function.CENTROID_DEC);
 
+        registerAll(Family.ARRAY, Set.of(Trait.ACCEPTS_NULL), Function.ARRAY_CONSTRUCT);
+        registerAll(
+                Family.ARRAY,
+                Set.of(),
+                Function.ARRAY_ELEMENT,
+                Function.ARRAY_SLICE,
+                Function.CARDINALITY,
+                Function.ARRAY_MIN,
+                Function.ARRAY_MAX,
+                Function.ARRAY_SUM,
+                Function.ARRAY_AVG,
+                Function.ARRAY_CONTAINS,
+                Function.ARRAY_CONCAT,
+                Function.ARRAY_NORMALIZE);
         registerEntries(
                 Family.TIMESTAMP,
                 new Entry(Function.TIMESTAMP_ADD),

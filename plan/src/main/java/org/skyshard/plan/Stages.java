@@ -93,6 +93,7 @@ public final class Stages {
                             JOIN,
                             NEIGHBOR_JOIN,
                             UNION_ALL,
+                            UNNEST,
                             EXPAND,
                             CELL_EXPAND -> true;
                     case SORT -> !node.getSort().hasLimit() && node.getSort().getOffset() == 0;

@@ -260,6 +260,13 @@ public final class PlanFormatter {
                         + (limit.hasLimit() ? limit.getLimit() : "none")
                         + formatOffset(limit.getOffset());
             }
+            case UNNEST ->
+                "Unnest "
+                        + String.join(
+                                ", ",
+                                node.getUnnest().getArrayColumnsList().stream()
+                                        .map(input::get)
+                                        .toList());
             case CELL_EXPAND ->
                 "CellExpand to order " + node.getCellExpand().getOrder() + " within "
                         + ExpressionFormatter.format(node.getCellExpand().getRadius(), input) + " degrees";

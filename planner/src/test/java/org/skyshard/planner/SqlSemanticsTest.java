@@ -53,7 +53,15 @@ class SqlSemanticsTest {
     static List<Arguments> readCases() throws IOException {
         List<Arguments> cases = new ArrayList<>();
         for (String file : List.of(
-                "expressions", "aggregates", "joins", "subqueries", "windows", "geometry", "frames", "dialect")) {
+                "expressions",
+                "aggregates",
+                "joins",
+                "subqueries",
+                "windows",
+                "geometry",
+                "frames",
+                "dialect",
+                "arrays")) {
             try (InputStream input = SqlSemanticsTest.class.getResourceAsStream("/sql/" + file + ".sql")) {
                 new String(input.readAllBytes(), StandardCharsets.UTF_8)
                         .lines()

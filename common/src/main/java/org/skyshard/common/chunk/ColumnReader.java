@@ -24,6 +24,11 @@ public interface ColumnReader {
         return null;
     }
 
+    /** Returns how many of the rows, at least 1, have arrays of about {@code Batch.TARGET_ARRAY_BYTES}. */
+    default int limitRowCount(int firstRow, int rowCount) {
+        return rowCount;
+    }
+
     /** Drops the references to the table. The reader is then usable only in {@link TableData#reopenColumn}. */
     default void detach() {}
 }

@@ -1,6 +1,7 @@
 package org.skyshard.common.chunk;
 
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /** Ascending, disjoint ranges of a table's rows. Not thread-safe while ranges are added. */
 public final class RowRanges {
@@ -36,11 +37,12 @@ public final class RowRanges {
         rangeCount++;
     }
 
-    /** Visits the rows in order, in ranges of at most {@code maximumRowCount}. */
-    public void visitBatches(int maximumRowCount, BatchVisitor visitor) {
+    /** Visits the rows in order, in ranges whose maximum row count {@code rowLimit} computes from their first row. */
+    public void visitBatches(IntUnaryOperator rowLimit, BatchVisitor visitor) {
         for (int range = 0; range < rangeCount; range++) {
-            for (int firstRow = bounds[2 * range]; firstRow < getEndRow(range); firstRow += maximumRowCount) {
-                if (!visitor.visitBatch(firstRow, Math.min(maximumRowCount, getEndRow(range) - firstRow))) {
+            for (int firstRow = bounds[2 * range], rowCount; firstRow < getEndRow(range); firstRow += rowCount) {
+                rowCount = Math.min(rowLimit.applyAsInt(firstRow), getEndRow(range) - firstRow);
+                if (!visitor.visitBatch(firstRow, rowCount)) {
                     return;
                 }
             }

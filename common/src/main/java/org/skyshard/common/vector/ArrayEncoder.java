@@ -16,7 +16,9 @@ public final class ArrayEncoder {
     /** Limits the UTF-8 bytes of all elements of a VARCHAR array. */
     public static final int MAXIMUM_TEXT_BYTES = 8 << 20;
 
-    private static final int MAXIMUM_COLUMN_BYTES = 1 << 30;
+    /** Vectors are in no memory budget. */
+    private static final int MAXIMUM_COLUMN_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 8, 64 << 20, 1 << 30);
 
     private final DataType elementType;
     private final int stride;
@@ -160,6 +162,11 @@ public final class ArrayEncoder {
         Arrays.fill(data, start, byteCount, (byte) 0);
         byteCount = start;
         elementCount = 0;
+    }
+
+    /** Adds a row that shares the previous row's array. */
+    public void repeatArray() {
+        appendCode(codes[rowCount - 1]);
     }
 
     public void appendNullArray() {

@@ -27,6 +27,8 @@ public final class ArrayView {
     private byte[] data = {};
     private int start;
     private int elementCount;
+    private @Nullable BytesDictionary selectedDictionary;
+    private int selectedCode;
 
     /** The offset of each VARCHAR element, and then of the array's end. */
     private int[] textOffsets = {};
@@ -65,11 +67,17 @@ public final class ArrayView {
             return false;
         }
         BytesDictionary dictionary = column.dictionary();
-        selectBytes(dictionary.data(), dictionary.offsets()[code], dictionary.offsets()[code + 1]);
+        if (dictionary != selectedDictionary || code != selectedCode) {
+            selectBytes(
+                    dictionary.data(), dictionary.offsets()[code], dictionary.offsets()[code + 1]);
+            selectedDictionary = dictionary;
+            selectedCode = code;
+        }
         return true;
     }
 
     public void selectBytes(byte[] bytes, int newStart, int end) {
+        selectedDictionary = null;
         data = bytes;
         start = newStart;
         if (elementType != DataType.VARCHAR) {

@@ -109,6 +109,19 @@ public final class Vectors {
         return type.isArray() ? ((BytesColumn) vector).copyBytes(row) : vector.getObject(row);
     }
 
+    /** Turns -0.0 into 0.0 in place, by adding zero. */
+    public static void normalizeZeros(ColumnVector vector, int rowCount) {
+        if (vector instanceof DoubleColumn(double[] values)) {
+            for (int row = 0; row < rowCount; row++) {
+                values[row] += 0.0;
+            }
+        } else if (vector instanceof FloatColumn(float[] values)) {
+            for (int row = 0; row < rowCount; row++) {
+                values[row] += 0.0f;
+            }
+        }
+    }
+
     public static boolean hasMissingRow(int[] rows, int offset, int count) {
         int signs = 0;
         for (int index = 0; index < count; index++) {

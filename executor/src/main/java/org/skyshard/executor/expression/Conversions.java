@@ -1,6 +1,7 @@
 package org.skyshard.executor.expression;
 
 import org.skyshard.common.DataType;
+import org.skyshard.executor.array.ArrayKernels;
 import org.skyshard.executor.expression.graph.ConstantNode;
 import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.kernel.numeric.Casts;
@@ -25,6 +26,9 @@ public final class Conversions {
         }
         if (value instanceof ConstantNode constant && constant.value == null) {
             return value.graph.getConstant(target, null);
+        }
+        if (value.type.isArray() || target.isArray()) {
+            return value.graph.applyOperation(Function.CAST, ArrayKernels.createCast(value.type, target), value);
         }
         Node source = value;
         if (isFloating(value.type) && (isInt(target) || target == DataType.BIGINT)) {

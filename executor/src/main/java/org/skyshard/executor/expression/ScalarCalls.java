@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.RowSample;
 import org.skyshard.common.sky.SkyFrame;
+import org.skyshard.executor.array.ArrayKernels;
 import org.skyshard.executor.expression.graph.ConstantNode;
 import org.skyshard.executor.expression.graph.ExpressionGraph;
 import org.skyshard.executor.expression.graph.Node;
@@ -24,6 +25,7 @@ import org.skyshard.executor.kernel.text.RegexKernel;
 import org.skyshard.executor.kernel.text.RegionKernels;
 import org.skyshard.executor.kernel.text.StringKernels;
 import org.skyshard.plan.Function;
+import org.skyshard.plan.FunctionDefinition;
 import org.skyshard.plan.FunctionRegistry;
 
 /** Builds the functions whose arguments are all values, as opposed to conditions. */
@@ -54,7 +56,11 @@ final class ScalarCalls {
             }
             case HEALPIX_INDEX -> createHealpixIndex(widenAll(arguments));
             case FRAME_LONGITUDE, FRAME_LATITUDE -> createFrameConversion(function, widenAll(arguments));
-            default -> createByFamily(function, widenAll(arguments));
+            default ->
+                FunctionRegistry.getDefinition(function).family() == FunctionDefinition.Family.ARRAY
+                        ? graph.applyOperation(
+                                function, ArrayKernels.create(function, arguments[0].type, type), arguments)
+                        : createByFamily(function, widenAll(arguments));
         };
     }
 
@@ -66,7 +72,7 @@ final class ScalarCalls {
             case GEOMETRY -> graph.applyOperation(function, GeometryKernels.create(function), arguments);
             case REGION -> createRegionCall(function, arguments);
             case TIMESTAMP -> graph.applyOperation(function, TimestampKernels.create(function), arguments);
-            case INTRINSIC -> throw new IllegalArgumentException("function " + function + " has no kernel");
+            case INTRINSIC, ARRAY -> throw new IllegalArgumentException("function " + function + " has no kernel");
         };
     }
 

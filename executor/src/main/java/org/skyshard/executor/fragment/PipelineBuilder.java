@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.skyshard.common.chunk.ChunkData;
 import org.skyshard.executor.aggregate.AggregateOperators;
 import org.skyshard.executor.api.FragmentContext;
+import org.skyshard.executor.array.UnnestOperator;
 import org.skyshard.executor.expand.CellExpandOperator;
 import org.skyshard.executor.expand.ExpandOperator;
 import org.skyshard.executor.join.ChunkNeighborJoin;
@@ -100,6 +101,7 @@ final class PipelineBuilder {
             case RANK_FILTER -> new RankFilterOperator(node, context, downstream);
             case LIMIT -> LimitOperator.create(node, context, downstream);
             case EXPAND -> ExpandOperator.create(node, context, downstream);
+            case UNNEST -> new UnnestOperator(node, context, downstream);
             case CELL_EXPAND -> CellExpandOperator.create(node, context, downstream);
             default -> throw new IllegalArgumentException("unexpected plan node kind " + node.getKindCase());
         };

@@ -29,7 +29,7 @@ final class PipelineSources {
         if (ViewPlan.isScan(source, Scan.Source.RESULT)) {
             pushResultRows(context, unit, head);
         } else if (source.hasScan()) {
-            pushTable(source.getScan(), context, head);
+            pushTable(source, context, head);
         } else {
             try (BatchSource batches = openBatches(source, context, unit)) {
                 pushBatches(batches, context, head);
@@ -45,13 +45,15 @@ final class PipelineSources {
                 pushRanges(
                         new TableRowBatch(new MemoryTableData(batch), TableSchema.NO_COLUMN, firstRow),
                         RowRanges.createRange(0, batch.rowCount()),
+                        List.of(),
                         context,
                         head);
             }
         }
     }
 
-    private static void pushTable(Scan scan, FragmentContext context, Operator head) {
+    private static void pushTable(PlanNode source, FragmentContext context, Operator head) {
+        Scan scan = source.getScan();
         if (scan.getSource() != Scan.Source.REPLICATED && scan.getSource() != Scan.Source.ATTACHED) {
             throw new IllegalArgumentException("a " + scan.getSource() + " scan of " + scan.getTable()
                     + " is invalid at this position of the plan");
@@ -60,20 +62,23 @@ final class PipelineSources {
         pushRanges(
                 new TableRowBatch(table, TableSchema.NO_COLUMN),
                 ScanKeys.findRows(scan, table, context),
+                TableRowBatch.findArrayColumns(source),
                 context,
                 head);
     }
 
-    private static void pushRanges(TableRowBatch batch, RowRanges rows, FragmentContext context, Operator head) {
-        rows.visitBatches(Batch.TARGET_ROW_COUNT, (firstRow, rowCount) -> {
-            if (head.isSatisfied()) {
-                return false;
-            }
-            context.checkCancelled();
-            batch.setRange(firstRow, rowCount, null);
-            head.consume(batch);
-            return true;
-        });
+    private static void pushRanges(
+            TableRowBatch batch, RowRanges rows, List<Integer> arrayColumns, FragmentContext context, Operator head) {
+        rows.visitBatches(
+                row -> batch.limitRowCount(arrayColumns, row, Batch.TARGET_ROW_COUNT), (firstRow, rowCount) -> {
+                    if (head.isSatisfied()) {
+                        return false;
+                    }
+                    context.checkCancelled();
+                    batch.setRange(firstRow, rowCount, null);
+                    head.consume(batch);
+                    return true;
+                });
     }
 
     private static void pushBatches(BatchSource batches, FragmentContext context, Operator head) {

@@ -2,11 +2,14 @@ package org.skyshard.executor.fragment;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.DictionaryCodes;
@@ -18,6 +21,8 @@ import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowBatch.Runs;
 import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.Selection;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.PlanTypes;
 
 /**
  * A movable range of a table's rows, as the input of an expression graph. Column indexes are the table's. A column is
@@ -93,6 +98,27 @@ public final class TableRowBatch implements RowBatch {
         runIds = null;
         codesByColumn.clear();
         uncodedColumns.and(largeDictionaryColumns);
+    }
+
+    /** Returns the table's indexes of the array columns that {@code scan} reads. */
+    public static List<Integer> findArrayColumns(PlanNode scan) {
+        return IntStream.range(0, scan.getScan().getColumnsCount())
+                .filter(index ->
+                        PlanTypes.toDataType(scan.getOutputTypes(index)).isArray())
+                .mapToObj(scan.getScan()::getColumns)
+                .toList();
+    }
+
+    /** Returns the row count of a range from {@code rangeFirstRow}: {@code maximumRowCount}, or less if its arrays are long. */
+    public int limitRowCount(Collection<Integer> arrayColumns, int rangeFirstRow, int maximumRowCount) {
+        int rowCount = maximumRowCount;
+        for (int column : arrayColumns) {
+            int candidateCount = Math.min(rowCount, getTableRowCount() - rangeFirstRow);
+            if (candidateCount > 0) {
+                rowCount = decodeColumn(column, reader -> reader.limitRowCount(rangeFirstRow, candidateCount));
+            }
+        }
+        return rowCount;
     }
 
     public int getTableRowCount() {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.executor.api.ExecutionContext;
@@ -63,10 +64,11 @@ public final class OutputPartitioner implements Operator {
         this.ranges = ranges;
         this.stage = stage;
         this.context = context;
-        this.sink = sink;
+
         writesStates =
                 stage.getRoot().hasAggregate() && stage.getRoot().getAggregate().getMode() == Aggregate.Mode.PARTIAL;
         types = PlanTypes.getOutputTypes(stage.getRoot());
+        this.sink = types.stream().anyMatch(DataType::isArray) ? limitBatchBytes(sink, types) : sink;
         pendingRows = new BatchBuilder(types);
         pendingMemory = new MemoryReservation(context.getMemory());
         groupSize = Math.max(1, stage.getOutput().getGroupSize());
@@ -74,6 +76,16 @@ public final class OutputPartitioner implements Operator {
         buffer = output.getKind() == StageOutput.Kind.GATHER || output.getPartitionCount() <= 1
                 ? null
                 : createBuffer(types);
+    }
+
+    /** Counts an array once for each row that repeats it, as a result format does. */
+    private static OutputSink limitBatchBytes(OutputSink sink, List<DataType> types) {
+        return (partition, batch) -> {
+            for (int row = 0, count; row < batch.rowCount(); row += count) {
+                count = Batches.limitRowCount(batch, types, row, batch.rowCount() - row, Batch.TARGET_ARRAY_BYTES);
+                sink.write(partition, count == batch.rowCount() ? batch : Batches.slice(batch, row, count));
+            }
+        };
     }
 
     private PartitionBuffer createBuffer(List<DataType> rowTypes) {

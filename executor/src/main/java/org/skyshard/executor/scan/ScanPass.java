@@ -5,10 +5,12 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.chunk.RowRanges;
 import org.skyshard.common.schema.TableSchema;
@@ -64,6 +66,9 @@ final class ScanPass {
         final Coalescer coalescer = new Coalescer();
         final List<Consumer> compiledConsumers = new ArrayList<>();
 
+        /** The array columns that {@link #consumers} read. */
+        final Set<Integer> arrayColumns = new HashSet<>();
+
         /** Those of active instances, in the order of execution. */
         final List<Consumer> consumers = new ArrayList<>();
 
@@ -81,9 +86,14 @@ final class ScanPass {
     /** A pass outlasts its queries, and a value-added table can be replaced by one with another ID column. */
     private record TableKey(String name, int idColumn) {}
 
-    private record Consumer(PipelineAddress address, AdaptiveView view, List<Integer> columns) {}
+    private record Consumer(
+            PipelineAddress address, AdaptiveView view, List<Integer> columns, List<Integer> arrayColumns) {}
 
-    private record ChildCursor(TableScan table, ParentMapping mapping, TableRowBatch batch) {}
+    private record ChildCursor(TableScan table, ParentMapping mapping, TableRowBatch batch) {
+        int limitRowCount(int firstRow) {
+            return batch.limitRowCount(table.arrayColumns, firstRow, table.batchRowCount);
+        }
+    }
 
     ScanPass(String sliceTable, int batchRowCount, BufferPool pool) {
         maximumBatchRowCount = batchRowCount;
@@ -127,7 +137,8 @@ final class ScanPass {
                                 table.parentMapping,
                                 table.idColumn,
                                 pipeline.source().getOutputTypesCount()),
-                pipeline.source().getScan().getColumnsList()));
+                pipeline.source().getScan().getColumnsList(),
+                TableRowBatch.findArrayColumns(pipeline.source())));
     }
 
     /** Selects the pipelines that {@link #execute} runs, by their instance indexes. */
@@ -141,9 +152,11 @@ final class ScanPass {
             table.firstViewIndex = views.size();
             table.compiledConsumers.sort(COLUMN_ORDER);
             table.consumers.clear();
+            table.arrayColumns.clear();
             for (Consumer consumer : table.compiledConsumers) {
                 if (instanceIndexes.get(consumer.address().instanceIndex())) {
                     table.consumers.add(consumer);
+                    table.arrayColumns.addAll(consumer.arrayColumns());
                 }
             }
             table.consumers.forEach(consumer -> views.add(consumer.view().getView()));
@@ -190,8 +203,9 @@ final class ScanPass {
         }
         TableRowBatch parentBatch = execution.openTable(parent.name, parent.idColumn);
         int endRow = execution.slice.endRow();
-        for (int firstRow = execution.slice.firstRow(); firstRow < endRow; firstRow += parent.batchRowCount) {
-            int rowCount = Math.min(parent.batchRowCount, endRow - firstRow);
+        for (int firstRow = execution.slice.firstRow(), rowCount; firstRow < endRow; firstRow += rowCount) {
+            rowCount = parentBatch.limitRowCount(
+                    parent.arrayColumns, firstRow, Math.min(parent.batchRowCount, endRow - firstRow));
             parentBatch.setRange(firstRow, rowCount, null);
             pushBatch(execution, parent, parentBatch);
             for (ChildCursor child : children) {
@@ -211,11 +225,12 @@ final class ScanPass {
         int firstParent = 0;
         while (firstParent < parentCount) {
             int firstRow = offsets[firstParent];
+            int batchRowCount = child.limitRowCount(firstRow);
             int endParent = firstParent + 1;
-            while (endParent < parentCount && offsets[endParent + 1] - firstRow <= child.table().batchRowCount) {
+            while (endParent < parentCount && offsets[endParent + 1] - firstRow <= batchRowCount) {
                 endParent++;
             }
-            if (offsets[endParent] - firstRow > MAXIMUM_BATCH_GROWTH * child.table().batchRowCount) {
+            if (offsets[endParent] - firstRow > MAXIMUM_BATCH_GROWTH * batchRowCount) {
                 scanLargeParent(execution, child, firstParent, firstRow, offsets[endParent]);
             } else if (offsets[endParent] > firstRow) {
                 child.mapping().setChildren(offsets, firstParent, endParent);
@@ -233,8 +248,8 @@ final class ScanPass {
     /** The batches have no runs, since a run must not continue in another batch. A coalesced batch would have some. */
     private void scanLargeParent(SliceExecution execution, ChildCursor child, int parent, int firstRow, int endRow) {
         endCoalescing(execution, child.table());
-        for (int row = firstRow; row < endRow; row += child.table().batchRowCount) {
-            int rowCount = Math.min(child.table().batchRowCount, endRow - row);
+        for (int row = firstRow, rowCount; row < endRow; row += rowCount) {
+            rowCount = Math.min(child.limitRowCount(row), endRow - row);
             child.mapping().setSomeChildren(parent, rowCount);
             child.batch().setRange(row, rowCount, null);
             pushBatch(execution, child.table(), child.batch());
@@ -266,7 +281,7 @@ final class ScanPass {
             int firstOrphan = execution.chunk.getChildOffsets(child.table().name, parentRowCount, parentRowCount)[0];
             orphans = RowRanges.createRange(firstOrphan, child.batch().getTableRowCount());
         }
-        orphans.visitBatches(child.table().batchRowCount, (firstRow, rowCount) -> {
+        orphans.visitBatches(child::limitRowCount, (firstRow, rowCount) -> {
             child.mapping().clearRuns();
             child.batch().setRange(firstRow, rowCount, null);
             pushBatch(execution, child.table(), child.batch());

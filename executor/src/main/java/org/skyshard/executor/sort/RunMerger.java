@@ -7,6 +7,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.spill.SpillFile;
 import org.skyshard.plan.SortKey;
 
@@ -16,6 +17,8 @@ import org.skyshard.plan.SortKey;
  * bulk and never compared one by one. Ties keep the order of the runs.
  */
 final class RunMerger implements BatchSource {
+    private static final long MAXIMUM_BLOCK_BYTES = 8 << 20;
+
     private final List<SortKey> keys;
     private final RowComparator comparator;
     private final BatchBuilder block;
@@ -40,7 +43,9 @@ final class RunMerger implements BatchSource {
             cursors.add(new Cursor(unopenedRuns.removeFirst().openReader()));
         }
         block.clear();
-        while (!cursors.isEmpty() && block.getRowCount() < Batch.TARGET_ROW_COUNT / 4) {
+        while (!cursors.isEmpty()
+                && block.getRowCount() < Batch.TARGET_ROW_COUNT / 4
+                && (block.getRowCount() == 0 || Batches.getByteSize(block.getBatch()) < MAXIMUM_BLOCK_BYTES)) {
             appendRowsUpToBound();
         }
         sortedBlock = new SortedBatchSource(block.getBatch(), keys, Long.MAX_VALUE);

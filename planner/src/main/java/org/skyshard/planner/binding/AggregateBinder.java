@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
+import org.skyshard.planner.function.StatisticBinder;
 import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
@@ -49,7 +50,7 @@ final class AggregateBinder {
     }
 
     /** Registers the call with the innermost query that owns one of its columns. */
-    Column bindPlaceholder(SqlCall call) {
+    Scalar bindPlaceholder(SqlCall call) {
         Scope scope = expressions.getScope();
         Aggregation aggregation = scope.bindInClause(Clause.AGGREGATE_ARGUMENT, () -> bindAggregation(call));
         Set<Column> columns = new HashSet<>();
@@ -62,7 +63,9 @@ final class AggregateBinder {
         if (!owner.clause.allowsAggregates) {
             throw new InvalidCallException("an aggregate function is not allowed in " + owner.clause.description);
         }
-        return owner.aggregates.computeIfAbsent(aggregation, _ -> new Column(aggregation.type()));
+        Map<Aggregation, Column> placeholders = owner.aggregates;
+        return ArrayAggregates.restoreNull(
+                aggregation, part -> placeholders.computeIfAbsent(part, _ -> new Column(part.type())));
     }
 
     /** An argument that can fail is evaluated only for the rows that pass the filter. */
@@ -104,6 +107,10 @@ final class AggregateBinder {
         if (kind == AggregateFunction.PERCENTILE_CONT || kind == AggregateFunction.PERCENTILE_DISC) {
             return bindPercentile(name, kind, operands, order, distinct).withFilter(filter);
         }
+        if (kind == AggregateFunction.ARRAY_AGG) {
+            return ArrayAggregates.bindCall(expressions, operands, order == null ? List.of() : order, distinct)
+                    .withFilter(filter);
+        }
         if (order != null) {
             throw new InvalidCallException(name + " does not take WITHIN GROUP");
         }
@@ -129,7 +136,11 @@ final class AggregateBinder {
         Coercions.checkArgumentCount(name, operands.size(), argumentCount, argumentCount);
         List<Scalar> arguments = expressions.bindAll(operands);
         for (int index = 0; index < arguments.size(); index++) {
-            arguments.set(index, convertArgument(name, kind, arguments.get(index)));
+            boolean acceptsArray = kind == AggregateFunction.COUNT
+                    || name.equals("ANY_VALUE")
+                    || (kind.name().startsWith("ARG_") && index == 0);
+            Scalar argument = acceptsArray ? arguments.get(index) : Coercions.requireScalar(name, arguments.get(index));
+            arguments.set(index, convertArgument(name, kind, distinct ? Coercions.toKey(argument) : argument));
         }
         boolean ignoresDuplicates = switch (kind) {
             case MIN, MAX, BOOL_AND, BOOL_OR, BITWISE_AND, BITWISE_OR, ARG_MIN, ARG_MAX -> true;
@@ -160,7 +171,7 @@ final class AggregateBinder {
         if (!(fraction >= 0 && fraction <= 1)) {
             throw new InvalidCallException("the fraction of " + name + " must be a constant in [0, 1]");
         }
-        Scalar value = convertArgument(name, kind, expressions.bind(item.expression()));
+        Scalar value = convertArgument(name, kind, Coercions.requireScalar(name, expressions.bind(item.expression())));
         return new Aggregation(
                 kind,
                 getResultType(kind, value.type()),
@@ -179,7 +190,7 @@ final class AggregateBinder {
             Scalar text = Scalars.cast(
                     Types.isFloatingPoint(value.type())
                             ? Scalars.apply(Function.ADD, Scalars.cast(value, ValueType.DOUBLE), Constant.of(0.0))
-                            : value,
+                            : Coercions.toKey(value),
                     ValueType.VARCHAR);
             parts.addAll(List.of(Call.of(Function.CHAR_LENGTH, ValueType.BIGINT, text), Constant.of(":"), text));
         }
@@ -220,6 +231,7 @@ final class AggregateBinder {
         StatisticBinder.PARAMETERS.keySet().forEach(function -> functions.put(function.name(), function));
         functions.put("MODE", AggregateFunction.MODE);
         functions.put("ANY_VALUE", AggregateFunction.MIN);
+        functions.put(ArrayAggregates.NAME, AggregateFunction.ARRAY_AGG);
         functions.put("MEDIAN", AggregateFunction.PERCENTILE_CONT);
         functions.put("QUANTILE_CONT", AggregateFunction.PERCENTILE_CONT);
         functions.put("QUANTILE_DISC", AggregateFunction.PERCENTILE_DISC);

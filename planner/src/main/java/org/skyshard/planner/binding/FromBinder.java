@@ -116,10 +116,13 @@ final class FromBinder {
             List<SqlNode> operands = ((SqlCall) node).getOperandList();
             BoundQuery table = bindTableList(operands.getFirst(), lateralFields);
             // As in PostgreSQL, the alias of a table function without a column list also names its column.
-            int firstNameIndex =
-                    operands.size() == 2 && operands.getFirst().getKind() == SqlKind.COLLECTION_TABLE ? 1 : 2;
+            int firstNameIndex = operands.size() == 2 && isSingleColumnFunction(operands.getFirst()) ? 1 : 2;
             return qualify(table.renameFields(operands.subList(firstNameIndex, operands.size())), (SqlIdentifier)
                     operands.get(1));
+        }
+        if (node.getKind() == SqlKind.UNNEST) {
+            return UnnestBinder.bindTable(
+                    new ExpressionBinder(queries, new Scope(parent, lateralFields)), (SqlCall) node);
         }
         if (node.getKind() == SqlKind.LATERAL) {
             return queries.bindQuery(((SqlCall) node).operand(0), new Scope(parent, lateralFields));
@@ -131,6 +134,11 @@ final class FromBinder {
             throw SqlErrors.create(node, "expected a table name, a subquery or a join");
         }
         return queries.bindQuery(node, parent);
+    }
+
+    private static boolean isSingleColumnFunction(SqlNode table) {
+        return table.getKind() == SqlKind.COLLECTION_TABLE
+                || (table.getKind() == SqlKind.UNNEST && ((SqlCall) table).operandCount() == 1);
     }
 
     private BoundQuery bindTableFunction(SqlCall call, List<Field> lateralFields) {

@@ -80,6 +80,7 @@ final class GroupingBinder {
         keys.getKeys().forEach(key -> keyColumns.put(key, materializeKey(input, key)));
         Map<Column, Aggregation> calls = new LinkedHashMap<>();
         scope.aggregates.forEach((call, placeholder) -> calls.put(placeholder, call.mapScalars(input::resolve)));
+        ArrayAggregates.alignCalls(calls);
         List<Column> columns = keyColumns.values().stream().distinct().toList();
         Set<Column> ungrouped = new HashSet<>(input.getRelation().getColumns());
         columns.forEach(ungrouped::remove);
@@ -196,7 +197,7 @@ final class GroupingBinder {
 
     /** With one grouping set, keys that simplify to the same expression share a column. */
     private Column materializeKey(RelationBuilder input, GroupingKey key) {
-        Column column = input.materialize(key.value());
+        Column column = input.materialize(Coercions.toKey(key.value()));
         if (!keys.hasSeveralSets() || column == key.column()) {
             return column;
         }

@@ -23,6 +23,7 @@ import org.apache.calcite.sql.fun.SqlQuantifyOperator;
 import org.apache.calcite.sql.fun.SqlTrimFunction;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
+import org.skyshard.planner.function.ArrayFunctions;
 import org.skyshard.planner.geometry.Geometry;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
@@ -103,6 +104,7 @@ final class OperatorBinder {
                                 expressions.bind(call.operand(0)),
                                 call.operand(1));
             }
+            case ITEM -> ArrayFunctions.selectElement(expressions.bindAll(call.getOperandList()));
             case TRIM -> bindTrim(call);
             case LITERAL_CHAIN ->
                 Literals.bindLiteral(
@@ -147,11 +149,15 @@ final class OperatorBinder {
         return switch (name) {
             case "SUBSTRING" -> ScalarFunctions.bindCall(name, expressions.bindAll(call.getOperandList()));
             case "&" -> ScalarFunctions.bindCall("BIT_AND", expressions.bindAll(call.getOperandList()));
-            case "||" ->
-                Scalars.apply(
-                        Function.CONCAT,
-                        Scalars.cast(expressions.bind(call.operand(0)), ValueType.VARCHAR),
-                        Scalars.cast(expressions.bind(call.operand(1)), ValueType.VARCHAR));
+            case "||" -> {
+                List<Scalar> operands = expressions.bindAll(call.getOperandList());
+                yield operands.stream().anyMatch(operand -> Types.isArray(operand.type()))
+                        ? ArrayFunctions.concatenateArrays(operands)
+                        : Scalars.apply(
+                                Function.CONCAT,
+                                Scalars.cast(operands.get(0), ValueType.VARCHAR),
+                                Scalars.cast(operands.get(1), ValueType.VARCHAR));
+            }
             // TokenAdapter gives | the token of ^.
             case "^" -> ScalarFunctions.bindCall("BIT_OR", expressions.bindAll(call.getOperandList()));
             default -> throw new InvalidCallException(name + " is not supported here");
@@ -280,6 +286,7 @@ final class OperatorBinder {
             List<Scalar> pair = Coercions.unifyForComparison(
                     "a comparison",
                     List.of(row.get(index), query.fields().get(index).column()));
+            Coercions.checkComparable(comparison, pair.get(0));
             operands.add(pair.get(0));
             outputs.add(pair.get(1));
         }

@@ -1,6 +1,7 @@
 package org.skyshard.planner.binding;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import org.skyshard.plan.Function;
 import org.skyshard.plan.FunctionDefinition;
 import org.skyshard.plan.FunctionRegistry;
 import org.skyshard.plan.ValueType;
+import org.skyshard.planner.function.ArrayFunctions;
 import org.skyshard.planner.function.PhotometryFunctions;
 import org.skyshard.planner.function.RegexFunctions;
 import org.skyshard.planner.geometry.FrameConversion;
@@ -19,6 +21,7 @@ import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.syntax.ArraySyntax;
 import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.Intervals;
 import org.skyshard.planner.typing.TimestampFunctions;
@@ -38,6 +41,17 @@ final class ScalarFunctions {
         defineCoordinate("GALACTIC_LATITUDE GALACTIC_B", SkyFrame.GALACTIC, 1);
         defineCoordinate("ECLIPTIC_LONGITUDE", SkyFrame.ECLIPTIC, 0);
         defineCoordinate("ECLIPTIC_LATITUDE", SkyFrame.ECLIPTIC, 1);
+        define(
+                ArraySyntax.CONSTRUCTOR_NAME,
+                0,
+                Integer.MAX_VALUE,
+                (_, elements) -> ArrayFunctions.constructArray(elements));
+        for (Function function : EnumSet.range(Function.CARDINALITY, Function.ARRAY_AVG)) {
+            define(function.name(), 1, 1, (_, arguments) -> ArrayFunctions.reduceArray(function, arguments));
+        }
+        define("ARRAY_LENGTH", 1, 1, (_, arguments) -> ArrayFunctions.reduceArray(Function.CARDINALITY, arguments));
+        define("ARRAY_SLICE", 3, 3, ArrayFunctions::sliceArray);
+        define("ARRAY_CONTAINS", 2, 2, ArrayFunctions::findElement);
         define("PI", 0, 0, (_, _) -> Constant.of(Math.PI));
         define("ABS", 1, 1, (name, arguments) -> bindArithmetic(name, Function.ABS, arguments));
         define(
@@ -53,7 +67,9 @@ final class ScalarFunctions {
         for (Function function : List.of(Function.COALESCE, Function.GREATEST, Function.LEAST)) {
             define(function.name(), 1, Integer.MAX_VALUE, (name, arguments) -> {
                 List<Scalar> values = Coercions.unify(name, arguments);
-                Scalar first = values.getFirst();
+                Scalar first = function == Function.COALESCE
+                        ? values.getFirst()
+                        : Coercions.requireScalar(name, values.getFirst());
                 return values.size() == 1 || first.type() == Types.NULL
                         ? first
                         : new Call(function, first.type(), values);

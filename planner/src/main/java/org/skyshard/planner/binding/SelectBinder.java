@@ -24,6 +24,7 @@ import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.syntax.ParsedStatement;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.Literals;
 
 /** Binds one SELECT, with its ORDER BY and row limits. */
@@ -159,7 +160,10 @@ final class SelectBinder {
             Scalar value = item == null
                     ? expressions.bind(clause, key.expression())
                     : outputs.get(item.index()).value();
-            order.add(new WindowBinder.SortExpression(value, key.descending(), key.nullsFirst()));
+            order.add(new WindowBinder.SortExpression(
+                    ExpressionBinder.reportAt(node, () -> Coercions.requireScalar("ORDER BY", value)),
+                    key.descending(),
+                    key.nullsFirst()));
         }
         return order;
     }
@@ -174,7 +178,7 @@ final class SelectBinder {
         Map<Column, Scalar> assignments = new LinkedHashMap<>();
         UnaryOperator<Scalar> assign = value -> {
             Column column = new Column(value.type());
-            assignments.put(column, builder.resolve(value));
+            assignments.put(column, builder.resolve(distinct == null ? value : Coercions.toKey(value)));
             return column;
         };
         List<Field> fields = new ArrayList<>();

@@ -22,6 +22,7 @@ import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.Coordinates;
 
 /** Binds UNION, INTERSECT and EXCEPT. */
@@ -51,11 +52,11 @@ final class SetOperationBinder {
         boolean all = ((SqlSetOperator) call.getOperator()).isAll();
         if (call.getKind() == SqlKind.UNION) {
             Relation union = new Relation.Union(
-                    inputs.stream().map(input -> convert(input, columns)).toList(), columns);
+                    inputs.stream().map(input -> convert(input, columns, !all)).toList(), columns);
             return new BoundQuery(all ? union : Relations.removeDuplicates(union, columns), fields);
         }
-        Relation left = convert(inputs.get(0), columns);
-        Relation right = convert(inputs.get(1), columns);
+        Relation left = convert(inputs.get(0), columns, true);
+        Relation right = convert(inputs.get(1), columns, true);
         if (all) {
             // The n-th copy of a row matches only an n-th copy.
             Column copyNumber = new Column(ValueType.BIGINT);
@@ -157,7 +158,7 @@ final class SetOperationBinder {
         };
     }
 
-    private static Relation convert(BoundQuery input, List<Column> columns) {
+    private static Relation convert(BoundQuery input, List<Column> columns, boolean areKeys) {
         Map<Column, Scalar> assignments = new LinkedHashMap<>();
         for (int index = 0; index < columns.size(); index++) {
             assignments.put(
@@ -166,6 +167,7 @@ final class SetOperationBinder {
                             input.fields().get(index).column(),
                             columns.get(index).type()));
         }
-        return Relations.project(input.relation(), assignments);
+        return Relations.project(
+                input.relation(), areKeys ? Relations.mapValues(assignments, Coercions::toKey) : assignments);
     }
 }

@@ -80,7 +80,9 @@ final class UnitBinder {
             Field field = expressions.findField(identifier);
             return aliasedUnit != null
                     ? aliasedUnit
-                    : field == null || !Types.isNumeric(field.column().type())
+                    : field == null
+                                    || !(Types.isNumeric(field.column().type())
+                                            || Types.isArray(field.column().type()))
                             ? ""
                             : field.schema().unit();
         }
@@ -103,9 +105,19 @@ final class UnitBinder {
         return deriveCommonUnit(
                 switch (call.getKind()) {
                     case PLUS, MINUS, MINUS_PREFIX, PLUS_PREFIX -> call.getOperandList();
+                    case ITEM -> call.getOperandList().subList(0, 1);
                     default ->
                         switch (ExpressionBinder.getFunctionName(call)) {
-                            case "ABS", "SUM", "STDDEV_POP", "STDDEV_SAMP" -> call.getOperandList();
+                            case "ARRAY_SLICE" -> call.getOperandList().subList(0, 1);
+                            case "ABS",
+                                    "SUM",
+                                    "ARRAY_AGG",
+                                    "ARRAY_MIN",
+                                    "ARRAY_MAX",
+                                    "ARRAY_SUM",
+                                    "ARRAY_AVG",
+                                    "STDDEV_POP",
+                                    "STDDEV_SAMP" -> call.getOperandList();
                             default -> ValueOperands.findOperands(call);
                         };
                 });

@@ -23,7 +23,10 @@ final class ValueOperands {
         return switch (call.getKind()) {
             case OVER, FILTER, IGNORE_NULLS, RESPECT_NULLS -> operands.subList(0, 1);
             case WITHIN_GROUP ->
-                List.of(OrderItem.parse(call.<SqlNodeList>operand(1).getFirst()).expression());
+                ExpressionBinder.getFunctionName(call.operand(0)).equals(ArrayAggregates.NAME)
+                        ? operands.subList(0, 1)
+                        : List.of(OrderItem.parse(call.<SqlNodeList>operand(1).getFirst())
+                                .expression());
             default ->
                 switch (ExpressionBinder.getFunctionName(call)) {
                     case "COALESCE", "IFNULL", "GREATEST", "LEAST" -> operands;

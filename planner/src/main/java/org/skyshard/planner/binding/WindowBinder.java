@@ -13,6 +13,7 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlWindow;
+import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.ValueType;
 import org.skyshard.plan.WindowCall;
 import org.skyshard.plan.WindowCalls;
@@ -155,11 +156,13 @@ final class WindowBinder {
                 throw new InvalidCallException(
                         "a window cannot override the PARTITION BY or ORDER BY that it inherits");
             }
-            partition.addAll(expressions.bindAll(definition.getPartitionList()));
+            expressions.bindAll(definition.getPartitionList()).forEach(key -> partition.add(Coercions.toKey(key)));
             for (SqlNode node : definition.getOrderList()) {
                 OrderItem item = OrderItem.parse(node);
-                order.add(
-                        new SortExpression(expressions.bind(item.expression()), item.descending(), item.nullsFirst()));
+                order.add(new SortExpression(
+                        Coercions.requireScalar("ORDER BY", expressions.bind(item.expression())),
+                        item.descending(),
+                        item.nullsFirst()));
             }
         }
         return new Specification(partition, order);
@@ -168,6 +171,10 @@ final class WindowBinder {
     private Scalar bindFunction(SqlCall node, Specification specification, WindowCall.Builder template) {
         if (AggregateBinder.isAggregate(node)) {
             Aggregation aggregation = new AggregateBinder(expressions).bindAggregation(node);
+            if (aggregation.function() == AggregateFunction.ARRAY_AGG) {
+                throw new InvalidCallException(
+                        ArrayAggregates.NAME + " is not a window function; use GROUP BY and a join");
+            }
             return register(
                     specification, new WindowFunction(template.build(), List.of(), aggregation), aggregation.type());
         }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.skyshard.plan.AggregateFunction;
+import org.skyshard.plan.ArrayOrder;
 import org.skyshard.plan.Stages;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Constant;
@@ -14,7 +15,7 @@ import org.skyshard.planner.scalar.Scalar;
  *
  * @param filter TRUE if there is no FILTER clause
  * @param fraction for percentiles
- * @param descending for percentiles
+ * @param descending for percentiles, and for ARRAY_AGG with DISTINCT
  */
 public record Aggregation(
         AggregateFunction function,
@@ -23,24 +24,37 @@ public record Aggregation(
         boolean distinct,
         Scalar filter,
         double fraction,
-        boolean descending) {
+        boolean descending,
+        ArrayOrder arrayOrder) {
     public static final Aggregation COUNT_ROWS = of(AggregateFunction.COUNT, ValueType.BIGINT);
+
+    public Aggregation(
+            AggregateFunction function,
+            ValueType type,
+            List<Scalar> arguments,
+            boolean distinct,
+            Scalar filter,
+            double fraction,
+            boolean descending) {
+        this(function, type, arguments, distinct, filter, fraction, descending, ArrayOrder.getDefaultInstance());
+    }
 
     public static Aggregation of(AggregateFunction function, ValueType type, Scalar... arguments) {
         return new Aggregation(function, type, List.of(arguments), false, Constant.TRUE, 0, false);
     }
 
     public Aggregation withFilter(Scalar newFilter) {
-        return new Aggregation(function, type, arguments, distinct, newFilter, fraction, descending);
+        return new Aggregation(function, type, arguments, distinct, newFilter, fraction, descending, arrayOrder);
     }
 
     public Aggregation withFunction(AggregateFunction newFunction, ValueType newType, List<Scalar> newArguments) {
-        return new Aggregation(newFunction, newType, newArguments, distinct, filter, fraction, descending);
+        return new Aggregation(newFunction, newType, newArguments, distinct, filter, fraction, descending, arrayOrder);
     }
 
     public Aggregation mapScalars(UnaryOperator<Scalar> transform) {
         List<Scalar> mapped = arguments.stream().map(transform).toList();
-        return new Aggregation(function, type, mapped, distinct, transform.apply(filter), fraction, descending);
+        return new Aggregation(
+                function, type, mapped, distinct, transform.apply(filter), fraction, descending, arrayOrder);
     }
 
     /** Returns the arguments and the filter. */
@@ -62,7 +76,7 @@ public record Aggregation(
     /** Returns true if the state is a list of the input values, even without DISTINCT. */
     public boolean retainsValues() {
         return switch (function) {
-            case MODE, MAD, STETSON_K, VON_NEUMANN_ETA -> true;
+            case ARRAY_AGG, MODE, MAD, STETSON_K, VON_NEUMANN_ETA -> true;
             default -> isPercentile() || isPeriodogram();
         };
     }

@@ -148,6 +148,7 @@ public final class Estimator {
                                 estimateGroups(input, Lists.transform(keys, key -> projection.getOrDefault(key, key))))
                         .sum();
             case Relation.Aggregate aggregate -> estimateGroups(aggregate.input(), aggregate.keys());
+            case Relation.Unnest unnest -> estimateRows(unnest.input()) * Types.ASSUMED_ELEMENT_COUNT;
             case Relation.Sort sort -> Math.min(estimateRows(sort.input()), (double) sort.limit());
             case Relation.Expand(var input, var projections) -> estimateRows(input) * projections.size();
             case Relation.Union union ->
@@ -248,6 +249,8 @@ public final class Estimator {
                     case NTILE -> (double) window.calls().get(column).template().getConstant();
                     default -> estimateRows(relation);
                 };
+            case Relation.Unnest unnest when unnest.arrays().containsKey(column) -> estimateRows(relation);
+            case Relation.Unnest unnest when unnest.position() == column -> Types.ASSUMED_ELEMENT_COUNT;
             case Relation.Unary unary -> estimateDistinct(unary.input(), column);
         };
     }

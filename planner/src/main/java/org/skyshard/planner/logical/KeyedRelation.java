@@ -43,6 +43,12 @@ public record KeyedRelation(Relation relation, List<Column> keys) {
                 KeyedRelation input = addKeys(relation.getInputs().getFirst(), hashesUnions);
                 yield new KeyedRelation(Relations.mapInputs(relation, _ -> input.relation), input.keys);
             }
+            case Relation.Unnest unnest -> {
+                KeyedRelation input = addKeys(unnest.input(), hashesUnions);
+                yield new KeyedRelation(
+                        Relations.mapInputs(unnest, _ -> input.relation),
+                        Relations.concatenate(input.keys, List.of(unnest.position())));
+            }
             // The input of a shared relation must have the same columns in all references.
             case Relation.Shared _, Relation.Let _, Relation.Reference _, Relation.Expand _ ->
                 numberDuplicates(relation);

@@ -164,6 +164,21 @@ public sealed interface Relation {
         }
     }
 
+    /** Emits each input row once for each position, from 1, of its longest array. {@code arrays} has the array of each element column. */
+    record Unnest(Relation input, Map<Column, Scalar> arrays, Column position) implements Unary {
+        @Override
+        public List<Column> getColumns() {
+            List<Column> columns = Relations.concatenate(input.getColumns(), arrays.keySet());
+            columns.add(position);
+            return columns;
+        }
+
+        @Override
+        public List<Scalar> getScalars() {
+            return List.copyOf(arrays.values());
+        }
+    }
+
     /** A relation whose rows SQL does not determine. It is evaluated once for all nodes with the same key. */
     record Shared(Relation input, SharedKey key) implements Unary {
         @Override

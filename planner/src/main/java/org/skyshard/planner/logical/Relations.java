@@ -118,6 +118,8 @@ public final class Relations {
                 new Relation.Sort(transform.apply(input), order, limit, offset);
             case Relation.Expand(var input, var projections) ->
                 new Relation.Expand(transform.apply(input), projections);
+            case Relation.Unnest(var input, var arrays, var position) ->
+                new Relation.Unnest(transform.apply(input), arrays, position);
             // A rewrite may append new columns, which would differ between the references.
             case Relation.Shared(var input, var key) ->
                 new Relation.Shared(select(transform.apply(input), input.getColumns()), key);

@@ -3,6 +3,7 @@ package org.skyshard.planner.physical;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,8 +15,10 @@ import org.skyshard.plan.Project;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.SortKey;
 import org.skyshard.plan.Stages;
+import org.skyshard.plan.Unnest;
 import org.skyshard.plan.WindowCall;
 import org.skyshard.planner.logical.Ordering;
+import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.ExpressionCodec;
@@ -125,6 +128,17 @@ record Fragment(PlanNode node, List<Column> columns, Distribution distribution) 
                 createParent().setExpand(message),
                 List.copyOf(projections.getFirst().keySet()),
                 distribution.project(Map.of()));
+    }
+
+    Fragment unnestArrays(Relation.Unnest unnest) {
+        Map<Scalar, Column> computed = new HashMap<>();
+        Fragment input = compute(unnest.getScalars(), computed);
+        Unnest.Builder message = Unnest.newBuilder();
+        unnest.getScalars().forEach(array -> message.addArrayColumns(input.getIndex(array, computed)));
+        List<Column> outputs =
+                Relations.concatenate(input.columns, unnest.arrays().keySet());
+        outputs.add(unnest.position());
+        return create(input.createParent().setUnnest(message), outputs, input.distribution);
     }
 
     Fragment select(List<Column> selected) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.RankFilter;
 import org.skyshard.plan.ValueType;
 import org.skyshard.plan.Window;
@@ -330,6 +331,9 @@ final class GroupingPlanner {
                 .setDistinct(call.distinct())
                 .setFraction(call.fraction())
                 .setDescending(call.descending());
+        if (call.function() == AggregateFunction.ARRAY_AGG) {
+            message.setArrayOrder(call.arrayOrder());
+        }
         for (Scalar argument : call.arguments()) {
             message.addArgumentColumns(input.getIndex(argument, computed))
                     .addArgumentTypes(Types.toPlanType(argument.type()));

@@ -114,6 +114,8 @@ public final class StagePlanner {
             }
             case Relation.Expand expand ->
                 mapBranches(plan(expand.input(), Set.of()), branch -> branch.expandRows(expand.projections()));
+            case Relation.Unnest unnest ->
+                mapBranches(plan(unnest.input(), groupingKeys), branch -> branch.unnestArrays(unnest));
             case Relation.Aggregate aggregate -> List.of(planAggregate(aggregate));
             case Relation.Window window ->
                 List.of(new GroupingPlanner(estimator, stages)

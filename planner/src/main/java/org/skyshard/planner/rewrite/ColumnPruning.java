@@ -60,7 +60,8 @@ final class ColumnPruning {
                 List<Column> used = retain(columns, required);
                 yield pruneInputs(new Relation.Union(inputs, used), new HashSet<>(used));
             }
-            case Relation.Filter _, Relation.Sort _, Relation.Join _ -> pruneInputs(relation, required);
+            case Relation.Filter _, Relation.Sort _, Relation.Unnest _, Relation.Join _ ->
+                pruneInputs(relation, required);
         };
     }
 

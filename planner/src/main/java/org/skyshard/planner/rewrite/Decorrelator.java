@@ -161,7 +161,7 @@ public final class Decorrelator {
 
     /**
      * Returns the inner join with a subquery that has no FROM clause or is a global aggregate, which needs no domain; null for
-     * any other subquery, and for one with a filter unless {@code allowsFilter}.
+     * any other subquery, and for one with a filter or UNNEST unless {@code allowsFilter}.
      */
     private static @Nullable Relation appendSingleRow(Relation left, Relation right, boolean allowsFilter) {
         return switch (right) {
@@ -185,6 +185,11 @@ public final class Decorrelator {
                 Map<Column, Scalar> outputs = Relations.createIdentity(left.getColumns());
                 outputs.putAll(assignments);
                 yield extended == null ? null : Relations.project(extended, outputs);
+            }
+            case Relation.Unnest unnest
+            when allowsFilter -> {
+                Relation extended = appendSingleRow(left, unnest.input(), true);
+                yield extended == null ? null : Relations.mapInputs(unnest, _ -> extended);
             }
             case Relation.Filter(var input, var condition)
             when allowsFilter -> {

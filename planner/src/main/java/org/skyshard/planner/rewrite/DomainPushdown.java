@@ -43,6 +43,8 @@ final class DomainPushdown {
                 new Relation.Expand(
                         push(input),
                         projections.stream().map(this::extendAssignments).toList());
+            case Relation.Unnest(var input, var arrays, var position) ->
+                new Relation.Unnest(push(input), Relations.mapValues(arrays, this::substitute), position);
             case Relation.Aggregate aggregate -> pushAggregate(aggregate);
             case Relation.Window(var input, var partition, var order, var calls) ->
                 new Relation.Window(

@@ -50,6 +50,7 @@ final class PredicatePushdown {
             case Relation.Let let -> pushIntoLet(let, conjuncts);
             case Relation.Aggregate aggregate
             when !aggregate.keys().isEmpty() -> pushOnKeys(aggregate, aggregate.keys(), conjuncts);
+            case Relation.Unnest unnest -> pushOnKeys(unnest, unnest.input().getColumns(), conjuncts);
             case Relation.Window window -> pushOnKeys(window, window.partition(), conjuncts);
             default -> filter(Relations.mapInputs(relation, PredicatePushdown::rewrite), conjuncts);
         };

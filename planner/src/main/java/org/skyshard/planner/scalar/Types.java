@@ -9,6 +9,9 @@ public final class Types {
     /** The type of a NULL literal, which converts to any type. A plan represents it as INTEGER. */
     public static final ValueType NULL = ValueType.UNRECOGNIZED;
 
+    /** The length of an array in cost estimates. */
+    public static final int ASSUMED_ELEMENT_COUNT = 100;
+
     private Types() {}
 
     /** Returns true for the integer types, DECIMAL(38,0) included. */
@@ -27,6 +30,18 @@ public final class Types {
         return isInteger(type) || isFloatingPoint(type);
     }
 
+    public static boolean isArray(ValueType type) {
+        return type != NULL && PlanTypes.toDataType(type).isArray();
+    }
+
+    public static ValueType getElementType(ValueType arrayType) {
+        return PlanTypes.toValueType(PlanTypes.toDataType(arrayType).getElementType());
+    }
+
+    public static ValueType getArrayType(ValueType elementType) {
+        return PlanTypes.toValueType(PlanTypes.toDataType(elementType).getArrayType());
+    }
+
     public static ValueType toPlanType(ValueType type) {
         return type == NULL ? ValueType.INTEGER : type;
     }
@@ -42,6 +57,10 @@ public final class Types {
         }
         if (first == NULL) {
             return second;
+        }
+        if (isArray(first) && isArray(second)) {
+            ValueType elementType = findCommonType(getElementType(first), getElementType(second));
+            return elementType == null ? null : getArrayType(elementType);
         }
         if (isInteger(first) && isInteger(second)) {
             return first.getNumber() > second.getNumber() ? first : second;
@@ -70,7 +89,7 @@ public final class Types {
             case BIGINT, DOUBLE, TIMESTAMP -> 8;
             case DECIMAL, VARCHAR -> 16;
             case BINARY -> 40;
-            default -> 400;
+            default -> ASSUMED_ELEMENT_COUNT * estimateBytes(getElementType(type));
         };
     }
 }

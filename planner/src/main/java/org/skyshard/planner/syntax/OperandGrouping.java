@@ -2,6 +2,7 @@ package org.skyshard.planner.syntax;
 
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.AMPERSAND;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.APPROX_NUMERIC_LITERAL;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.ARRAY;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.AS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CARET;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.CASE;
@@ -19,6 +20,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.FIRST;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IDENTIFIER;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IGNORE;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LAST;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LBRACKET;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LEFTSHIFT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.MINUS;
@@ -29,6 +31,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.PLUS;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.PRECISION;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.QUOTED_IDENTIFIER;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.QUOTED_STRING;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.RBRACKET;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.RESPECT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.RPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.SLASH;
@@ -143,6 +146,7 @@ final class OperandGrouping {
             end = scanToken(end + 2);
             end = getKind(end) == PRECISION || getKind(end) == VARYING ? scanToken(end) : end;
             end = getKind(end) == LPAREN ? scanToken(end) : end;
+            end = getKind(end) == ARRAY ? scanToken(end) : end;
             enclose(primaryStart, end).addFirst(TokenAdapter.copyToken(tokens.get(primaryStart), CAST));
         }
         return end;
@@ -193,7 +197,7 @@ final class OperandGrouping {
         int previous = getKind(index - 1);
         return switch (getKind(index)) {
             case EOF -> false;
-            case DOT, OVER, FILTER, WITHIN, IGNORE, RESPECT -> true;
+            case DOT, LBRACKET, RBRACKET, OVER, FILTER, WITHIN, IGNORE, RESPECT -> true;
             case LPAREN -> previous != RPAREN && previous != END;
             case QUOTED_STRING -> previous == TIMESTAMP || previous == DATE;
             default ->

@@ -65,7 +65,7 @@ final class TokenAdapter {
     private int operatorCount;
 
     TokenAdapter(List<Token> input) {
-        this.input = TimeSyntax.rewriteTokens(input);
+        this.input = TimeSyntax.rewriteTokens(ArraySyntax.rewriteTokens(input));
     }
 
     List<Token> adaptTokens() {

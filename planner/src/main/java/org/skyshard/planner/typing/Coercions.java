@@ -38,6 +38,30 @@ public final class Coercions {
         return value;
     }
 
+    /** Refuses an array, which has no order and cannot be an element. */
+    public static Scalar requireScalar(String name, Scalar value) {
+        if (Types.isArray(value.type())) {
+            throw createTypeError(name, "a scalar value", value);
+        }
+        return value;
+    }
+
+    /** Returns a value whose bytes are equal for equal arrays, in which -0.0 equals 0.0. The executor does that itself for scalars. */
+    public static Scalar toKey(Scalar value) {
+        return value.type() == ValueType.REAL_ARRAY || value.type() == ValueType.DOUBLE_ARRAY
+                ? Scalars.apply(Function.ARRAY_NORMALIZE, value)
+                : value;
+    }
+
+    /** Refuses an array unless {@code comparison} is a test of equality. */
+    public static void checkComparable(Function comparison, Scalar value) {
+        if (comparison != Function.EQUAL
+                && comparison != Function.NOT_EQUAL
+                && comparison != Function.IS_NOT_DISTINCT_FROM) {
+            var _ = requireScalar("a comparison of order", value);
+        }
+    }
+
     public static Scalar toDouble(String name, Scalar value) {
         return Scalars.cast(requireNumber(name, value), ValueType.DOUBLE);
     }
@@ -105,6 +129,8 @@ public final class Coercions {
     }
 
     public static Scalar compare(Function comparison, Scalar left, Scalar right) {
+        checkComparable(comparison, left);
+        checkComparable(comparison, right);
         if ((comparison == Function.EQUAL || comparison == Function.NOT_EQUAL)
                 && isNanLiteral(left) != isNanLiteral(right)) {
             Scalar operand = unify("a comparison", List.of(left, right), true).get(isNanLiteral(left) ? 1 : 0);
@@ -146,11 +172,22 @@ public final class Coercions {
 
     static Scalar castExplicitly(Scalar value, ValueType type) {
         ValueType source = value.type();
-        boolean involvesTimestamp = (source == ValueType.TIMESTAMP) != (type == ValueType.TIMESTAMP);
-        if (involvesTimestamp && source != Types.NULL && source != ValueType.VARCHAR && type != ValueType.VARCHAR) {
-            throw new InvalidCallException("cannot cast " + source + " to " + type);
+        if (!canCast(source, type)) {
+            throw new InvalidCallException("cannot cast " + Types.getName(source) + " to " + Types.getName(type));
         }
         return Scalars.cast(value, type);
+    }
+
+    private static boolean canCast(ValueType source, ValueType target) {
+        if (source == Types.NULL || source == ValueType.VARCHAR || target == ValueType.VARCHAR) {
+            return true;
+        }
+        if (Types.isArray(source) && Types.isArray(target)) {
+            return canCast(Types.getElementType(source), Types.getElementType(target));
+        }
+        return !Types.isArray(source)
+                && !Types.isArray(target)
+                && (source == ValueType.TIMESTAMP) == (target == ValueType.TIMESTAMP);
     }
 
     private static List<Scalar> unify(String name, List<Scalar> values, boolean forComparison) {
@@ -166,7 +203,8 @@ public final class Coercions {
                 common = Types.findCommonType(toInteger(type), toInteger(value.type()));
             }
             if (common == null) {
-                throw new InvalidCallException(name + " cannot combine " + type + " and " + value.type());
+                throw new InvalidCallException(
+                        name + " cannot combine " + Types.getName(type) + " and " + Types.getName(value.type()));
             }
             type = common;
         }
@@ -175,7 +213,8 @@ public final class Coercions {
         }
         List<Scalar> converted = new ArrayList<>();
         for (Scalar value : values) {
-            converted.add(convertImplicitly(value, type));
+            Scalar operand = convertImplicitly(value, type);
+            converted.add(forComparison ? toKey(operand) : operand);
         }
         return converted;
     }
@@ -197,7 +236,7 @@ public final class Coercions {
         Scalar converted = Simplifier.simplify(Scalars.cast(text, type));
         // CAST rounds a fraction, which would make the literal equal to a different number.
         if (!(converted instanceof Constant constant) || (Types.isInteger(type) && hasFraction(text, constant))) {
-            throw new InvalidCallException("'" + text.value() + "' is not a valid " + type);
+            throw new InvalidCallException("'" + text.value() + "' is not a valid " + Types.getName(type));
         }
         return converted;
     }

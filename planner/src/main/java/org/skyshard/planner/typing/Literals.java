@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Locale;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
+import org.apache.calcite.sql.SqlCollectionTypeNameSpec;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
@@ -49,6 +50,19 @@ public final class Literals {
     }
 
     public static Scalar bindCast(QueryText text, NumericCasts numericCasts, Scalar value, SqlNode typeNode) {
+        if (typeNode instanceof SqlDataTypeSpec type
+                && type.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec array) {
+            Scalar element = bindCast(
+                    text,
+                    numericCasts,
+                    Constant.createNull(Types.NULL),
+                    new SqlDataTypeSpec(array.getElementTypeName(), type.getParserPosition()));
+            if (!(element instanceof Constant) || Types.isArray(element.type())) {
+                throw new InvalidCallException(
+                        "an array's element type is scalar, and neither DATE nor one with a precision or scale");
+            }
+            return Coercions.castExplicitly(value, Types.getArrayType(element.type()));
+        }
         String name =
                 typeNode instanceof SqlDataTypeSpec type ? type.getTypeName().toString() : "INTERVAL";
         if (typeNode instanceof SqlDataTypeSpec type

@@ -33,6 +33,11 @@ final class ArrayDecoder extends ColumnDecoder {
     }
 
     @Override
+    public int limitRowCount(int firstRow, int rowCount) {
+        return page.limitRowCount(firstRow, rowCount, Batch.TARGET_ARRAY_BYTES);
+    }
+
+    @Override
     void allocate(int rowCapacity) {
         codes = new int[rowCapacity];
     }
@@ -50,7 +55,8 @@ final class ArrayDecoder extends ColumnDecoder {
         }
         long pageBytes = (long) cursor.entry.length() * ArrayView.getStride(elementType) / valueBytes;
         long expectedBytes = pageBytes * (requestedRowCount - targetRow) / Math.max(1, cursor.entry.valueCount());
-        arrays.reserveBytes(Math.min(expectedBytes, Batch.TARGET_ARRAY_BYTES));
+        arrays.reserveBytes(
+                Math.min(expectedBytes + (targetRow == 0 ? expectedBytes / 8 : 0), 2L * Batch.TARGET_ARRAY_BYTES));
         while (cursor.row < page.getFirstRow() + rowCount) {
             cursor.readRow(cursor.row >= page.getFirstRow());
         }

@@ -168,6 +168,22 @@ final class PageCursor {
                 && !directory.getDictionaryPage(column, firstRowGroup).hasRange();
     }
 
+    /** Estimates, from the sizes of their pages, how many of the rows take {@code byteLimit} bytes. It loads no page. */
+    int limitRowCount(int row, int rowCount, long byteLimit) {
+        PageDirectory directory = getTable().getDirectory();
+        long remainingBytes = byteLimit;
+        int count = 0;
+        for (int page = directory.findPage(row); count < rowCount && remainingBytes > 0; page++) {
+            int pageEndRow = directory.getFirstRow(page + 1);
+            int rowBytes =
+                    Math.ceilDiv(directory.getPage(column, page).length(), pageEndRow - directory.getFirstRow(page));
+            int spanCount = (int) Math.min(pageEndRow - row - count, Math.ceilDiv(remainingBytes, rowBytes));
+            remainingBytes -= (long) spanCount * rowBytes;
+            count += spanCount;
+        }
+        return Math.min(count, rowCount);
+    }
+
     ColumnVector getEntryVector() {
         return getTable().getEntryVector(column, rowGroup, dictionaryEntry.valueCount());
     }

@@ -39,6 +39,8 @@ final class Fuzzer {
     /** The indexes of key queries start at this multiple of a round's query count, above those of all others. */
     private static final int KEY_QUERY_FACTOR = 100;
 
+    private static final int ARRAY_QUERY_FACTOR = KEY_QUERY_FACTOR + 2;
+
     enum Outcome {
         /** The answer is right and has rows. */
         PASSED,
@@ -148,6 +150,11 @@ final class Fuzzer {
         return Math.ceilDiv(options.queriesPerRound(), 3);
     }
 
+    /** Returns the number of queries of {@link ArrayGenerator} in each round. Their reference text is DuckDB's. */
+    private int getArrayQueryCount() {
+        return options.postgresUrl().isEmpty() ? Math.ceilDiv(options.queriesPerRound(), 5) : 0;
+    }
+
     private final class Round {
         private final long seed;
         private final boolean hasLightCurves;
@@ -180,6 +187,8 @@ final class Fuzzer {
                                         .map(index -> 2 * options.queriesPerRound() + index),
                                 IntStream.range(0, getExtendedQueryCount())
                                         .map(index -> 4 * options.queriesPerRound() + index),
+                                IntStream.range(0, getArrayQueryCount())
+                                        .map(index -> ARRAY_QUERY_FACTOR * options.queriesPerRound() + index),
                                 IntStream.range(0, getGroupingQueryCount())
                                         .map(index -> 6 * options.queriesPerRound() + index),
                                 IntStream.range(0, getKeyQueryCount())
@@ -234,6 +243,9 @@ final class Fuzzer {
             if (hasLightCurves) {
                 Choices structure = new Choices(~(seed << 32 | index / VARIANT_COUNT), simplifiedIds, visitedIds);
                 return LightCurveGenerator.generateQuery(catalog, structure, choices);
+            }
+            if (index >= ARRAY_QUERY_FACTOR * options.queriesPerRound()) {
+                return ArrayGenerator.generateQuery(catalog, choices);
             }
             if (index >= KEY_QUERY_FACTOR * options.queriesPerRound()) {
                 return KeyQueryGenerator.generateQuery(catalog, choices);

@@ -265,7 +265,7 @@ final class LightCurveGenerator {
         return getColumn(choices.pickChance(40) && visit != null ? visit : detection, name);
     }
 
-    private static Term getColumn(Scope table, String name) {
+    static Term getColumn(Scope table, String name) {
         return table.findTerms(term -> term.domain().equals(name)).getFirst();
     }
 }

@@ -282,6 +282,11 @@ class TapClientsTest {
             browser.typeText("#sql", "SELECT SUM(x) FROM TAP_UPLOAD.upload");
             browser.clickElement("#run");
             browser.waitForText("#table tbody", "42");
+            browser.typeText(
+                    "#sql",
+                    "SELECT ARRAY_AGG(x), ARRAY[1, NULL], ARRAY[TRUE, NULL], ARRAY[0.5, NULL] FROM TAP_UPLOAD.upload");
+            browser.clickElement("#run");
+            browser.waitForText("#table tbody", "[20, 22] [1, null] [true, null] [0.5, null]");
             assertThat(browser.readErrors()).isEmpty();
 
             browser.typeText("#sql", "SELECT absent FROM object");

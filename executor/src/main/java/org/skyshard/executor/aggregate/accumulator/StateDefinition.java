@@ -23,6 +23,7 @@ import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.spill.RowCopier;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.SortKey;
 
 /** The calls that share one accumulator, such as AVG(x) and STDDEV(x), and the input that it reads. */
 public final class StateDefinition {
@@ -88,7 +89,7 @@ public final class StateDefinition {
                             BITWISE,
                             ARG_MINIMUM,
                             ARG_MAXIMUM -> true;
-                    case VALUES, BYTES_VALUES, SAMPLE, BOUNDED_HISTOGRAM, EXACT_HISTOGRAM -> false;
+                    case VALUES, BYTES_VALUES, ARRAY, SAMPLE, BOUNDED_HISTOGRAM, EXACT_HISTOGRAM -> false;
                 };
     }
 
@@ -125,7 +126,8 @@ public final class StateDefinition {
 
     /** Returns true if the state retains every input value, so that holding it back reduces nothing. */
     public boolean isValueList() {
-        return (signature.kind() == Kind.VALUES || signature.kind() == Kind.SAMPLE) && !signature.distinct();
+        return (signature.kind() == Kind.VALUES || signature.kind() == Kind.SAMPLE || signature.kind() == Kind.ARRAY)
+                && !signature.distinct();
     }
 
     /** Estimates how many passes that update one word for each row the state needs if it is given no runs. */
@@ -137,7 +139,7 @@ public final class StateDefinition {
                 yield limbCount * (argumentCount + 2 * Integer.bitCount(findNeededProducts()));
             }
             case EXTREMA -> calls.size();
-            case VALUES, SAMPLE, POWER_SUMS -> 8;
+            case VALUES, ARRAY, SAMPLE, POWER_SUMS -> 8;
             case BOUNDED_HISTOGRAM -> argumentCount == 1 ? 8 : 0;
             case COUNT,
                     BYTES_MINIMUM,
@@ -169,6 +171,7 @@ public final class StateDefinition {
             case BYTES_MAXIMUM -> new BytesExtremumAccumulator(getValueType(call), true);
             case POWER_SUMS -> new PowerSumAccumulator(calls);
             case SAMPLE -> new SampleAccumulator(Objects.requireNonNull(signature.sampleFunction()));
+            case ARRAY -> new ArrayAccumulator(getArgumentTypes(), signature.sortKeys());
             case BITWISE -> new BitwiseAccumulator();
             case ARG_MINIMUM -> new ArgExtremumAccumulator(getArgumentTypes(), false);
             case ARG_MAXIMUM -> new ArgExtremumAccumulator(getArgumentTypes(), true);
@@ -266,6 +269,7 @@ public final class StateDefinition {
                 List.copyOf(call.getArgumentColumnsList()),
                 call.hasFilterColumn() ? call.getFilterColumn() : NO_FILTER,
                 call.getDistinct() && !ignoresDuplicates,
+                ArrayAccumulator.getSortKeys(call),
                 SampleFunction.findFunction(call.getFunction()));
     }
 
@@ -277,6 +281,7 @@ public final class StateDefinition {
                 Kind.MOMENTS;
             case BOOL_AND, BOOL_OR -> Kind.EXTREMA;
             case BITWISE_AND, BITWISE_OR, BITWISE_XOR -> Kind.BITWISE;
+            case ARRAY_AGG -> Kind.ARRAY;
             case ARG_MIN -> Kind.ARG_MINIMUM;
             case ARG_MAX -> Kind.ARG_MAXIMUM;
             case MIN -> OrderedKeys.isSupported(getValueType(call)) ? Kind.EXTREMA : Kind.BYTES_MINIMUM;
@@ -302,6 +307,7 @@ public final class StateDefinition {
 
     private enum Kind {
         COUNT,
+        ARRAY,
         MOMENTS,
         POWER_SUMS,
         SAMPLE,
@@ -322,5 +328,6 @@ public final class StateDefinition {
             List<Integer> argumentColumns,
             int filterColumn,
             boolean distinct,
+            List<SortKey> sortKeys,
             @Nullable SampleFunction sampleFunction) {}
 }

@@ -5,8 +5,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.DoubleColumn;
-import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.aggregate.accumulator.Accumulator;
 import org.skyshard.executor.aggregate.accumulator.AggregateLayout;
 import org.skyshard.executor.aggregate.accumulator.RealPercentiles;
@@ -144,13 +143,7 @@ final class ClusteredResultBatch extends ResultBatch {
                 readsAllRows ? input.getColumn(column) : input.getColumn(column, selectInputRows(sampleRows, count)),
                 sampleRows,
                 count);
-        // Adding zero turns -0.0 into 0.0.
-        for (int i = 0; keys instanceof DoubleColumn(double[] values) && i < count; i++) {
-            values[i] += 0.0;
-        }
-        for (int i = 0; keys instanceof FloatColumn(float[] values) && i < count; i++) {
-            values[i] += 0.0f;
-        }
+        Vectors.normalizeZeros(keys, count);
         return keys;
     }
 

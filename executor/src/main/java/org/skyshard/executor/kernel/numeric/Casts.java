@@ -126,7 +126,7 @@ public final class Casts {
         return target == DataType.DECIMAL ? result : (Object) result.longValue();
     }
 
-    private static SkyshardException createError(Object value, DataType target) {
+    public static SkyshardException createError(Object value, DataType target) {
         String text = ValueText.format(value);
         String shown = text.length() > MAXIMUM_QUOTED_LENGTH ? text.substring(0, MAXIMUM_QUOTED_LENGTH) + "..." : text;
         return new SkyshardException(

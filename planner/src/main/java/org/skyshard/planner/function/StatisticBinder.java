@@ -1,4 +1,4 @@
-package org.skyshard.planner.binding;
+package org.skyshard.planner.function;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -16,11 +16,11 @@ import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.InvalidCallException;
 
 /** Binds the aggregates that describe a distribution's shape or a light curve. Their arguments and results are floating-point numbers. */
-final class StatisticBinder {
+public final class StatisticBinder {
     private static final List<String> PERIODOGRAM_PARAMETERS =
             List.of("time", "value", "error", "min_period", "max_period");
 
-    static final Map<AggregateFunction, List<String>> PARAMETERS = Map.of(
+    public static final Map<AggregateFunction, List<String>> PARAMETERS = Map.of(
             AggregateFunction.SKEWNESS, List.of("value"),
             AggregateFunction.KURTOSIS, List.of("value"),
             AggregateFunction.MAD, List.of("value"),
@@ -33,7 +33,8 @@ final class StatisticBinder {
 
     private StatisticBinder() {}
 
-    static Aggregation bindCall(AggregateFunction function, List<Scalar> operands, boolean distinct, Scalar filter) {
+    public static Aggregation bindCall(
+            AggregateFunction function, List<Scalar> operands, boolean distinct, Scalar filter) {
         String name = function.name();
         List<String> parameters = Objects.requireNonNull(PARAMETERS.get(function));
         if (operands.size() != parameters.size()) {
