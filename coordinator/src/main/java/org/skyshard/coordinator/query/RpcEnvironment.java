@@ -123,6 +123,11 @@ final class RpcEnvironment implements SchedulerEnvironment {
     }
 
     @Override
+    public void requestProbe(String nodeId) {
+        health.requestProbe(nodeId);
+    }
+
+    @Override
     public void reportStall(String workerId) {
         health.getStalledWorkers().reportStall(workerId);
     }

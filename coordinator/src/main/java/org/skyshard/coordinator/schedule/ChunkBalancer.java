@@ -4,7 +4,6 @@ import com.google.common.collect.Comparators;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.exchange.Backlogs;
 import org.skyshard.exchange.UnitSets;
@@ -36,7 +35,7 @@ final class ChunkBalancer {
                             .setStageId(task.stage.id)
                             .build());
         }
-        if (event.getRequestsChunks()) {
+        if (event.getRequestsChunks() && environment.getWorkerLoads().hasTransferBudget(task.eventNanos)) {
             requestChunks(task.stage, task.getNodeId(), event.getBacklogNanos());
         }
     }
@@ -53,25 +52,18 @@ final class ChunkBalancer {
     }
 
     /** Gives the workers that have returned their pending chunks back, since newer scans read those chunks there. */
-    void returnDisplacedChunks(StageExecution stage) {
-        for (String workerId : List.copyOf(stage.displacedChunks.keySet())) {
-            if (!environment.isReachable(workerId) || environment.getStallNanos(workerId) >= 0) {
-                continue;
-            }
-            RoaringBitmap chunks = stage.failures.removeFailedUnits(
-                    workerId, Objects.requireNonNull(stage.displacedChunks.remove(workerId)));
-            YieldRequest request = YieldRequest.newBuilder()
-                    .setManifestHash(query.getSource(stage).getManifestHash())
-                    .setChunks(UnitSets.encode(chunks))
-                    .setForced(true)
-                    .build();
-            stage.tasks.stream()
-                    .filter(task ->
-                            !task.getNodeId().equals(workerId) && RoaringBitmap.intersects(task.remainingUnits, chunks))
-                    .map(Task::getNodeId)
-                    .distinct()
-                    .forEach(peerId -> environment.requestYield(List.of(peerId), request));
-        }
+    void returnDisplacedChunks() {
+        environment
+                .getWorkerLoads()
+                .getDisplacedChunks()
+                .removeDueChunks(environment)
+                .forEach((location, chunks) -> environment.requestYield(
+                        List.of(location.peerId()),
+                        YieldRequest.newBuilder()
+                                .setManifestHash(location.manifestHash())
+                                .setChunks(UnitSets.encode(chunks))
+                                .setForced(true)
+                                .build()));
     }
 
     private void requestChunks(StageExecution stage, String workerId, long backlogNanos) {

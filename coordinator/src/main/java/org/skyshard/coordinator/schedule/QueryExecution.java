@@ -14,7 +14,6 @@ import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.TaskEvent;
-import org.skyshard.exchange.stream.OwnedTasks;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
 
@@ -41,6 +40,7 @@ public final class QueryExecution {
     private final ExecutionCounters counters = new ExecutionCounters();
     private final TaskDispatcher dispatcher;
     private final ChunkBalancer balancer;
+    private final TaskTimeouts timeouts;
     private final MaintenanceTasks maintenance;
     private final HolderMonitor holders;
     private final OutputReplicator replicator;
@@ -48,7 +48,6 @@ public final class QueryExecution {
     private final FailureRounds readFailures;
     private final long startNanos;
     private long lossCount;
-    private long advanceNanos;
 
     /** Starts from the snapshot, which is the default instance for a new query. */
     public QueryExecution(
@@ -60,11 +59,11 @@ public final class QueryExecution {
         this.settings = settings;
         this.environment = environment;
         this.startNanos = environment.getNanos();
-        this.advanceNanos = startNanos;
         this.context =
                 new SchedulerContext(query, settings, environment, counters, startNanos - snapshot.getElapsedNanos());
         this.dispatcher = new TaskDispatcher(context);
         this.balancer = new ChunkBalancer(query, environment);
+        this.timeouts = new TaskTimeouts(context, balancer, stages);
         this.maintenance = new MaintenanceTasks(context);
         this.holders = new HolderMonitor(context, maintenance);
         this.replicator = new OutputReplicator(context, maintenance, holders);
@@ -100,19 +99,18 @@ public final class QueryExecution {
 
     /** Enforces the deadlines, revokes output whose holder is gone, and starts the tasks that can run. */
     public void advance() {
-        long nanos = environment.getNanos();
-        // A pause of this process is not the workers' silence.
-        boolean wasPaused = nanos - advanceNanos > settings.heartbeatTimeout().toNanos() / 2;
-        advanceNanos = nanos;
+        timeouts.beginCheck();
+        if (!query.interactive()) {
+            balancer.returnDisplacedChunks();
+        }
         for (Task task : maintenance.listTasks()) {
-            if (hasTimedOut(task, nanos, wasPaused)) {
+            if (timeouts.hasTimedOut(task)) {
                 abandonTask(task);
             }
         }
         for (StageExecution stage : stages) {
-            balancer.returnDisplacedChunks(stage);
             for (Task task : List.copyOf(stage.tasks)) {
-                if (hasTimedOut(task, nanos, wasPaused)) {
+                if (timeouts.hasTimedOut(task)) {
                     abandonTask(task);
                 } else if (query.interactive()) {
                     dispatcher.hedgeIfSlow(task);
@@ -122,41 +120,6 @@ public final class QueryExecution {
             }
         }
         scheduleStages();
-    }
-
-    private boolean hasTimedOut(Task task, long nanos, boolean wasPaused) {
-        applyStreamHeartbeat(task);
-        if (wasPaused) {
-            task.eventNanos = nanos;
-            task.progressNanos = nanos;
-        }
-        return environment.isLost(task.getNodeId())
-                || nanos - task.eventNanos > settings.heartbeatTimeout().toNanos()
-                || !task.awaitsIsolation
-                        && (nanos - task.progressNanos
-                                        > settings.progressTimeout().toNanos()
-                                || hasStalledSinceStart(task, nanos));
-    }
-
-    private void applyStreamHeartbeat(Task task) {
-        OwnedTasks.Heartbeat heartbeat = task.streamHandle == null ? null : task.streamHandle.findHeartbeat();
-        if (heartbeat != null && heartbeat.arrivalNanos() - task.eventNanos > 0) {
-            task.eventNanos = heartbeat.arrivalNanos();
-            task.progressNanos = task.stalled ? task.progressNanos : task.eventNanos;
-            if (heartbeat.message().hasBacklogNanos()) {
-                balancer.recordBacklog(task, heartbeat.message().getBacklogNanos());
-            }
-        }
-    }
-
-    /** Whether a scan has found the task's worker stalled meanwhile, so that this one need not wait for its own timeout. */
-    private boolean hasStalledSinceStart(Task task, long nanos) {
-        if (query.interactive()
-                || nanos - task.progressNanos < settings.heartbeatTimeout().toNanos()) {
-            return false;
-        }
-        long stallNanos = environment.getStallNanos(task.getNodeId());
-        return stallNanos >= 0 && stallNanos < nanos - task.startNanos;
     }
 
     /** Includes the executions that this one continues. */

@@ -29,6 +29,9 @@ public interface SchedulerEnvironment {
     /** Reports that a task's connection to the node failed or fell silent. */
     void reportFailure(String nodeId);
 
+    /** Probes the node, which becomes unreachable only if it does not answer. */
+    default void requestProbe(String nodeId) {}
+
     /** Reports that a worker sent heartbeats for a scan, but made no progress within the timeout. */
     void reportStall(String workerId);
 

@@ -41,9 +41,6 @@ final class StageExecution {
     /** Whether the result still depends on this stage's output. */
     boolean needed = true;
 
-    /** The chunks that went to other replicas while each worker was unreachable. */
-    final Map<String, RoaringBitmap> displacedChunks = new TreeMap<>();
-
     /**
      * Until the first assignment after a restore: where the chunks ran, unless on their first replica. They go there again, so that the
      * worker's task can be adopted.
@@ -59,6 +56,9 @@ final class StageExecution {
     long retryNanos;
 
     int reachableWorkerCount;
+
+    /** The retries since {@code reachableWorkerCount} last rose. */
+    int unchangedRetryCount;
 
     /** Whether the exclusions have been cleared since the stage last made progress. */
     boolean exclusionsRetried;

@@ -21,6 +21,9 @@ final class TaskDispatcher {
 
     private static final int RETRIES_PER_GRACE_PERIOD = 60;
 
+    /** An assignment visits every missing chunk, and rarely succeeds unless a worker has returned. */
+    private static final int UNCHANGED_RETRIES_PER_ASSIGNMENT = 10;
+
     /** In a scan that has run longer, only a task without a partial for this share of the elapsed time is duplicated. */
     private static final long SHORT_SCAN_NANOS = TimeUnit.SECONDS.toNanos(15);
 
@@ -73,12 +76,17 @@ final class TaskDispatcher {
         }
         Assignment assignment = assigner.assign(stage, units, _ -> true);
         stage.formerWorkersByChunk = null;
+        boolean blocked = !assignment.unassignedUnits().isEmpty();
+        if (blocked && !stage.stage.hasRowLimit()) {
+            // The stage cannot complete until more workers return, so a failover would only overload the first ones.
+            assignment.removeDisplacedChunks();
+        }
+        recordDisplacedChunks(stage, assignment);
         boolean deferred = deferRoutedChunks(stage, assignment.unitsByNode());
         startTasks(stage, assignment.unitsByNode());
         if (stage.isChunkStage() && !query.interactive()) {
             startTrials(stage, units);
         }
-        boolean blocked = !assignment.unassignedUnits().isEmpty();
         if (probing && blocked) {
             throw new DemotionException();
         }
@@ -86,12 +94,24 @@ final class TaskDispatcher {
         if (blocked && !stage.blocked) {
             stage.blockedNanos = environment.getNanos();
             stage.retryNanos = stage.blockedNanos;
+            stage.unchangedRetryCount = 0;
             stage.graceNanos = context.getGraceNanos();
         }
         stage.blocked = blocked;
         if (blocked) {
             checkGracePeriod(stage, assignment.unassignedUnits());
         }
+    }
+
+    private void recordDisplacedChunks(StageExecution stage, Assignment assignment) {
+        assignment.displacedChunks().forEach((failover, chunks) -> environment
+                .getWorkerLoads()
+                .getDisplacedChunks()
+                .addChunks(
+                        failover.workerId(),
+                        new DisplacedChunks.Location(query.getSource(stage).getManifestHash(), failover.peerId()),
+                        chunks,
+                        environment.getNanos()));
     }
 
     /**
@@ -143,7 +163,14 @@ final class TaskDispatcher {
         int previousCount = stage.reachableWorkerCount;
         stage.retryNanos = nanos;
         stage.reachableWorkerCount = environment.getReachableWorkers().size();
-        return stage.reachableWorkerCount <= previousCount || nanos - stage.blockedNanos > graceNanos;
+        if (nanos - stage.blockedNanos > graceNanos) {
+            return true;
+        }
+        if (stage.reachableWorkerCount > previousCount) {
+            stage.unchangedRetryCount = 0;
+            return false;
+        }
+        return stage.unchangedRetryCount++ % UNCHANGED_RETRIES_PER_ASSIGNMENT == 0;
     }
 
     private void checkGracePeriod(StageExecution stage, RoaringBitmap units) {
@@ -229,7 +256,7 @@ final class TaskDispatcher {
         if (environment.isReachable(successorId) && !transferred.isEmpty() && stage.hasCompleteInputs()) {
             counters.add("transferred_chunks", transferred.getCardinality());
             stage.startedUnits.andNot(transferred);
-
+            environment.getWorkerLoads().chargeTransferTask(environment.getNanos());
             startTasks(stage, Map.of(successorId, transferred));
         }
     }

@@ -1,8 +1,10 @@
 package org.skyshard.coordinator.schedule;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -24,8 +26,21 @@ final class UnitAssigner {
 
     private static final int MINIMUM_CONSUMER_COUNT = 32;
 
-    /** {@code unassignedUnits} have no usable node. */
-    record Assignment(Map<String, RoaringBitmap> unitsByNode, RoaringBitmap unassignedUnits) {}
+    /** {@code peerId} runs chunks instead of the unreachable {@code workerId}. */
+    record Failover(String workerId, String peerId) {}
+
+    /** {@code unassignedUnits} have no usable node. {@code displacedChunks} are also in {@code unitsByNode}. */
+    record Assignment(
+            Map<String, RoaringBitmap> unitsByNode,
+            RoaringBitmap unassignedUnits,
+            Map<Failover, RoaringBitmap> displacedChunks) {
+        void removeDisplacedChunks() {
+            displacedChunks.forEach((failover, chunks) ->
+                    Objects.requireNonNull(unitsByNode.get(failover.peerId())).andNot(chunks));
+            displacedChunks.clear();
+            unitsByNode.values().removeIf(RoaringBitmap::isEmpty);
+        }
+    }
 
     private enum NodeState {
         HEALTHY,
@@ -49,6 +64,7 @@ final class UnitAssigner {
         Function<String, NodeState> states = node -> knownStates.computeIfAbsent(node, inspection);
         long nanos = environment.getNanos();
         RoaringBitmap unassignedUnits = new RoaringBitmap();
+        Map<Failover, RoaringBitmap> displacedChunks = new LinkedHashMap<>();
         List<String> candidates = stage.isChunkStage() ? List.of() : getCandidates(stage);
         int groupSize = stage.getGroupSize();
         // All queries draw their consumers from the same few workers, so that connections to producers are reused.
@@ -63,14 +79,14 @@ final class UnitAssigner {
         int consumerCount = Math.max(1, Math.ceilDiv(candidates.size(), stride));
         units.forEach((int unit) -> {
             String node = stage.isChunkStage()
-                    ? findReplica(stage, unit, states, nanos)
+                    ? findReplica(stage, unit, states, nanos, displacedChunks)
                     : findResultHolder(stage, unit, states);
             if (node == null) {
                 node = findNode(stage, unit, candidates, (offset + unit / groupSize) % consumerCount * stride, states);
             }
             (node == null ? unassignedUnits : unitsByNode.computeIfAbsent(node, _ -> new RoaringBitmap())).add(unit);
         });
-        return new Assignment(new TreeMap<>(unitsByNode), unassignedUnits);
+        return new Assignment(new TreeMap<>(unitsByNode), unassignedUnits, displacedChunks);
     }
 
     /** Returns the chunks of the release of which the worker has a replica that has not failed this stage. */
@@ -106,7 +122,7 @@ final class UnitAssigner {
     }
 
     private @Nullable String findReplica(
-            StageExecution stage, int chunk, Function<String, NodeState> states, long nanos) {
+            StageExecution stage, int chunk, Function<String, NodeState> states, long nanos, Map<Failover, RoaringBitmap> displacedChunks) {
         List<String> replicas = query.getSource(stage).replicas().getWorkers(chunk);
         String successorId = query.interactive()
                 ? null
@@ -122,8 +138,8 @@ final class UnitAssigner {
                 && !query.interactive()
                 && !node.equals(replicas.get(offset))
                 && !environment.isReachable(replicas.get(offset))) {
-            stage.displacedChunks
-                    .computeIfAbsent(replicas.get(offset), _ -> new RoaringBitmap())
+            displacedChunks
+                    .computeIfAbsent(new Failover(replicas.get(offset), node), _ -> new RoaringBitmap())
                     .add(chunk);
         }
         return node;

@@ -3,6 +3,7 @@ package org.skyshard.coordinator.schedule;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerLoads {
     private static final long TRANSFER_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+    /** A transfer starts a task in every scan. These limit such tasks to 500 per second, after a burst of 2,000. */
+    private static final long NANOS_PER_TRANSFER_TASK = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long TRANSFER_BURST_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private record Transfer(String successorId, long expiryNanos) {}
 
     private record ReleaseChunk(String manifestHash, int chunk) {}
@@ -21,7 +28,31 @@ public final class WorkerLoads {
     private final Map<String, Long> finishNanosByWorker = new ConcurrentHashMap<>();
 
     private final Map<ReleaseChunk, Transfer> transfers = new ConcurrentHashMap<>();
+    private final DisplacedChunks displacedChunks = new DisplacedChunks();
     private volatile long sweepNanos;
+    private long probeNanos;
+
+    /** When the transfer budget is full again. */
+    private final AtomicLong budgetRefillNanos = new AtomicLong(Long.MIN_VALUE);
+
+    DisplacedChunks getDisplacedChunks() {
+        return displacedChunks;
+    }
+
+    /** Returns true for at most one scan in each interval, which then probes all workers. */
+    synchronized boolean tryStartProbes(long nanos) {
+        boolean due = Math.abs(nanos - probeNanos) >= PROBE_INTERVAL_NANOS;
+        probeNanos = due ? nanos : probeNanos;
+        return due;
+    }
+
+    void chargeTransferTask(long nanos) {
+        budgetRefillNanos.updateAndGet(refillNanos -> Math.max(refillNanos, nanos) + NANOS_PER_TRANSFER_TASK);
+    }
+
+    boolean hasTransferBudget(long nanos) {
+        return budgetRefillNanos.get() < nanos + TRANSFER_BURST_NANOS;
+    }
 
     void recordBacklog(String workerId, long backlogNanos, long nanos) {
         // All scans report the same heartbeat of a stream, and would contend for the entry's lock.

@@ -38,6 +38,7 @@ final class LongJobSimulation {
     private static final int SCATTER_WIDTH = 20;
     private static final long STEP_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long RESTART_NANOS = Duration.ofMinutes(2).toNanos();
+    private static final long PROBE_NANOS = Duration.ofMillis(200).toNanos();
 
     /** Heartbeats arrive once in each step. */
     private static final SchedulerSettings SETTINGS = new SchedulerSettings(
@@ -60,6 +61,7 @@ final class LongJobSimulation {
 
     final Map<String, SimulatedConvoy> workers = new LinkedHashMap<>();
     long nanos;
+    int forcedYieldCount;
 
     /** Sees each request before its worker does. */
     BiConsumer<String, TaskRequest> requestListener = (_, _) -> {};
@@ -72,6 +74,7 @@ final class LongJobSimulation {
     private final WorkerLoads workerLoads = new WorkerLoads();
     private final InlineBudget inlineBudget = new InlineBudget(MemoryPool.createStandalone(1 << 30));
     private int maximumRequestBytes;
+    private int maximumTaskCount;
 
     LongJobSimulation(long seed, int workerCount) {
         this(seed, workerCount, createDefaultPlan());
@@ -101,12 +104,9 @@ final class LongJobSimulation {
 
     /** With faults, a worker restarts every 10 minutes, and another is lost for good every hour. */
     Outcome runJobs(int jobCount, boolean injectsFaults) {
-        List<QueryExecution> jobs = IntStream.range(0, jobCount)
-                .mapToObj(index -> new Job("job-" + index).execution)
-                .toList();
+        List<QueryExecution> jobs = createJobs(jobCount, SETTINGS);
         long faultOffsetNanos = random.nextInt(360) * STEP_NANOS;
         int lostWorkerCount = 0;
-        int maximumTaskCount = 0;
         List<QueryExecution> running = new ArrayList<>(jobs);
         while (!running.isEmpty()) {
             assertThat(Duration.ofNanos(nanos)).isLessThan(Duration.ofHours(24));
@@ -119,14 +119,7 @@ final class LongJobSimulation {
                 chooseWorker().killProcess(Long.MAX_VALUE);
                 lostWorkerCount++;
             }
-            for (SimulatedConvoy worker : workers.values()) {
-                worker.advanceTime();
-                maximumTaskCount = Math.max(maximumTaskCount, worker.getTaskCount());
-            }
-            while (!messages.isEmpty()) {
-                messages.remove().run();
-            }
-            running.forEach(QueryExecution::advance);
+            runStep(running);
             running.removeIf(QueryExecution::isComplete);
             nanos += STEP_NANOS;
         }
@@ -144,6 +137,23 @@ final class LongJobSimulation {
                         .max()
                         .orElseThrow(),
                 maximumTaskCount);
+    }
+
+    List<QueryExecution> createJobs(int jobCount, SchedulerSettings settings) {
+        return IntStream.range(0, jobCount)
+                .mapToObj(index -> new Job("job-" + index, settings).execution)
+                .toList();
+    }
+
+    void runStep(List<QueryExecution> running) {
+            for (SimulatedConvoy worker : workers.values()) {
+                worker.advanceTime();
+                maximumTaskCount = Math.max(maximumTaskCount, worker.getTaskCount());
+            }
+            while (!messages.isEmpty()) {
+                messages.remove().run();
+            }
+            running.forEach(QueryExecution::advance);
     }
 
     private static QueryPlan createDefaultPlan() {
@@ -168,7 +178,7 @@ final class LongJobSimulation {
     private final class Job implements SchedulerEnvironment, ChunkReplicas {
         final QueryExecution execution;
 
-        Job(String id) {
+        Job(String id, SchedulerSettings settings) {
             execution = new QueryExecution(
                     new QuerySpecification(
                             QueryKey.newBuilder().setId(id).setEpoch(1).build(),
@@ -181,7 +191,7 @@ final class LongJobSimulation {
                                             RoaringBitmap.bitmapOfRange(0, CHUNK_COUNT), Map.of(), 0, 0, false)),
                             this,
                             false),
-                    SETTINGS,
+                    settings,
                     this,
                     ExecutionSnapshot.getDefaultInstance());
         }
@@ -201,6 +211,7 @@ final class LongJobSimulation {
 
         @Override
         public void requestYield(List<String> workerIds, YieldRequest request) {
+ forcedYieldCount += request.getForced() ? 1 : 0;
             messages.add(() -> {
                 var _ = workerIds.stream().anyMatch(id -> workers.get(id).yieldChunks(request));
             });
@@ -233,12 +244,12 @@ final class LongJobSimulation {
 
         @Override
         public boolean isReachable(String nodeId) {
-            return workers.get(nodeId).isUp();
+            return !isLost(nodeId) && nanos >= workers.get(nodeId).suspectUntilNanos;
         }
 
         @Override
         public boolean isLost(String nodeId) {
-            return !isReachable(nodeId);
+            return !workers.get(nodeId).isUp();
         }
 
         @Override
@@ -247,7 +258,9 @@ final class LongJobSimulation {
         }
 
         @Override
-        public void reportFailure(String nodeId) {}
+        public void reportFailure(String nodeId) {
+ workers.get(nodeId).suspectUntilNanos = nanos + PROBE_NANOS;
+}
 
         @Override
         public void reportStall(String workerId) {

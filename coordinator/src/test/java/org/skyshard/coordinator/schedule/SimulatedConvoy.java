@@ -32,6 +32,10 @@ final class SimulatedConvoy {
     long incarnation;
     long downUntilNanos;
     long executionCount;
+    long suspectUntilNanos;
+
+    /** Until then, the worker answers probes and accepts tasks, but sends no heartbeat. */
+    long silentUntilNanos;
 
     private final LongJobSimulation simulation;
     private final List<SimulatedTask> tasks = new ArrayList<>();
@@ -133,6 +137,9 @@ final class SimulatedConvoy {
     }
 
     void advanceTime() {
+ if (simulation.nanos < silentUntilNanos) {
+return;
+}
         if (simulation.nanos >= chunkReadEndNanos) {
             beginNextChunkRead();
         }
@@ -192,7 +199,7 @@ final class SimulatedConvoy {
         task.sealPartial();
     }
 
-    private RoaringBitmap listPendingChunks() {
+    RoaringBitmap listPendingChunks() {
         return RoaringBitmap.or(tasks.stream()
                 .filter(SimulatedTask::isScan)
                 .map(task -> task.pendingUnits)
