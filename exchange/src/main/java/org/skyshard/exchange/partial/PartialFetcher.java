@@ -192,7 +192,7 @@ public final class PartialFetcher {
         }
         if (holderId.equals(scopes.nodeId)) {
             return transfer.partials().size() > 1
-                    ? openDirect(queryId, transfer.partials(), partitions)
+                    ? openSequence(queryId, Transfer.planSeparate(transfer.partials()), partitions)
                     : new LocalFrames(contact, () -> readLocalFiles(queryId, contact, partitions));
         }
         return openRemote(

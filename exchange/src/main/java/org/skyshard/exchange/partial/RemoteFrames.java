@@ -44,7 +44,7 @@ final class RemoteFrames implements FrameStream {
     @Nullable
     Frames readMessage() {
         // A relay needs time to report the timeout of its own read.
-        int timeoutSeconds = transfer.partials().size() > 1 ? 2 * READ_TIMEOUT_SECONDS : READ_TIMEOUT_SECONDS;
+        int timeoutSeconds = transfer.isRelayed() ? 2 * READ_TIMEOUT_SECONDS : READ_TIMEOUT_SECONDS;
         try {
             return call.read(timeoutSeconds, TimeUnit.SECONDS);
         } catch (TimeoutException e) {

@@ -14,13 +14,39 @@ import org.skyshard.exchange.protocol.Partial;
  * does not hold.
  */
 record Transfer(List<Partial> partials, Partial contact) {
+    private static final long MAXIMUM_BATCH_BYTES = 1 << 20;
+    private static final int MAXIMUM_BATCH_PARTIAL_COUNT = 32;
+
     /** A larger payload from each holder outweighs the cost of a connection, and should cross the network once. */
     private static final long MAXIMUM_RELAYED_BYTES_PER_HOLDER = 1 << 20;
 
     private static final int CONSUMERS_PER_RELAY = 16;
     private static final int MINIMUM_RELAY_COUNT = 4;
 
+    /** Returns transfers that keep the order of {@code partials}. Adjacent small partials of one holder share a call. */
     static List<Transfer> planDirect(List<Partial> partials) {
+        List<Transfer> transfers = new ArrayList<>();
+        for (int start = 0, end; start < partials.size(); start = end) {
+            Partial contact = partials.get(start);
+            long byteCount = contact.getByteCount();
+            int limit = contact.getHolderId().isEmpty()
+                    ? 0
+                    : Math.min(partials.size(), start + MAXIMUM_BATCH_PARTIAL_COUNT);
+            for (end = start + 1; end < limit; end++) {
+                Partial partial = partials.get(end);
+                byteCount += partial.getByteCount();
+                if (byteCount > MAXIMUM_BATCH_BYTES
+                        || !partial.getHolderId().equals(contact.getHolderId())
+                        || partial.getHolderIncarnation() != contact.getHolderIncarnation()) {
+                    break;
+                }
+            }
+            transfers.add(new Transfer(partials.subList(start, end), contact));
+        }
+        return transfers;
+    }
+
+    static List<Transfer> planSeparate(List<Partial> partials) {
         return partials.stream()
                 .map(partial -> new Transfer(List.of(partial), partial))
                 .toList();
@@ -43,7 +69,7 @@ record Transfer(List<Partial> partials, Partial contact) {
                 .mapToLong(file -> file.getByteCount() / Math.max(1, Math.min(file.getPartitionCount(), consumerCount)))
                 .sum();
         if (holderCount <= directHolderLimit || consumerBytes > holderCount * MAXIMUM_RELAYED_BYTES_PER_HOLDER) {
-            return planDirect(partials);
+            return planSeparate(partials);
         }
         int groupSize = IntMath.sqrt(holderCount, RoundingMode.CEILING);
         int relayCount = Math.max(MINIMUM_RELAY_COUNT, Math.ceilDiv(consumerCount, CONSUMERS_PER_RELAY));
@@ -62,6 +88,10 @@ record Transfer(List<Partial> partials, Partial contact) {
                     partials.subList(start, end), contacts.get(relayIndex * contacts.size() / relayCount)));
         }
         return transfers;
+    }
+
+    boolean isRelayed() {
+        return partials.stream().anyMatch(partial -> !partial.getHolderId().equals(contact.getHolderId()));
     }
 
     /** An inline partial needs no call, so it shares a transfer with no other. */

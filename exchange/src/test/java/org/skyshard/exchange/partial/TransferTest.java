@@ -62,6 +62,19 @@ class TransferTest {
                 .hasSize(20);
     }
 
+    @Test
+    void batchesAdjacentSmallPartialsOfOneHolder() {
+        List<Partial> partials = new ArrayList<>(List.of(createPartial("", 0, 10), createPartial("", 1, 10)));
+        IntStream.range(2, 42).forEach(index -> partials.add(createPartial("w0", index, 100)));
+        IntStream.range(42, 45).forEach(index -> partials.add(createPartial("w1", index, 500_000)));
+
+        List<Transfer> transfers = Transfer.planDirect(partials);
+
+        assertThat(transfers).map(transfer -> transfer.partials().size()).containsExactly(1, 1, 32, 8, 2, 1);
+        assertThat(transfers).flatMap(Transfer::partials).isEqualTo(partials);
+        assertThat(transfers).noneMatch(Transfer::isRelayed);
+    }
+
     private static List<Partial> createPartials(int count, long byteCount) {
         return IntStream.range(0, count)
                 .mapToObj(index -> createPartial("w" + index, index, byteCount))
