@@ -45,6 +45,9 @@ final class Checkpointer {
     /** While many jobs wait, the rate falls by up to this factor. Their workers keep what the checkpoints lack, for adoption. */
     private static final int MAXIMUM_SLOWDOWN = 5;
 
+    /** A snapshot visits all partials, so the waiting jobs together create only ten per second. */
+    private static final long REFRESH_NANOS_PER_WAITING_JOB = TimeUnit.MILLISECONDS.toNanos(100);
+
     static final int CONCURRENT_WRITE_COUNT = 4;
 
     /** The plan and the ledgers from which a job continues, with the hash of the sources that they were derived from. */
@@ -77,6 +80,7 @@ final class Checkpointer {
     private volatile long savedVersion;
     private volatile long savedUnitCount = -1;
     private volatile long savedNanos = System.nanoTime();
+    private long snapshotNanos;
     private long earliestElapsedNanos = MINIMUM_ELAPSED_NANOS;
     private @Nullable SavedState suspendedState;
 
@@ -157,8 +161,12 @@ final class Checkpointer {
                                 elapsedNanos / ELAPSED_PER_INTERVAL, MINIMUM_INTERVAL_NANOS, MAXIMUM_INTERVAL_NANOS)) {
             return;
         }
-        // A write that has waited for its permit saves the latest state.
-        if (waiting == null || waiting.ledgerVersion() != version) {
+        // A write that has waited for its permit saves a recent state.
+        if (waiting == null
+                || waiting.ledgerVersion() != version
+                        && System.nanoTime() - snapshotNanos
+                                >= checkpointPermits.getQueueLength() * REFRESH_NANOS_PER_WAITING_JOB) {
+            snapshotNanos = System.nanoTime();
             ExecutionSnapshot snapshot = execution.createSnapshot();
             earliestElapsedNanos = TimeUnit.SECONDS.toNanos(snapshot.getSerializedSize()) / BYTES_PER_SECOND;
             if (elapsedNanos < earliestElapsedNanos) {

@@ -59,7 +59,8 @@ final class DisplacedChunks {
                         && nanos - displacement.failureNanos >= displacement.delayNanos)
                 .limit(WORKERS_PER_ROUND)
                 .forEach(displacement -> {
-                    displacement.chunksByLocation.forEach((location, chunks) -> mergeChunks(dueChunks, location, chunks));
+                    displacement.chunksByLocation.forEach(
+                            (location, chunks) -> mergeChunks(dueChunks, location, chunks));
                     displacement.chunksByLocation.clear();
                     displacement.delayNanos = Math.min(MAXIMUM_DELAY_NANOS, BACKOFF_FACTOR * displacement.delayNanos);
                 });

@@ -99,10 +99,19 @@ public final class QueryExecution {
 
     /** Enforces the deadlines, revokes output whose holder is gone, and starts the tasks that can run. */
     public void advance() {
-        timeouts.beginCheck();
         if (!query.interactive()) {
             balancer.returnDisplacedChunks();
         }
+        if (timeouts.tryBeginCheck()) {
+            checkTasks();
+            scheduleStages();
+        } else if (stages.stream()
+                .anyMatch(stage -> stage.needed && stage.needsAssignment && stage.hasCompleteInputs())) {
+            scheduleStages();
+        }
+    }
+
+    private void checkTasks() {
         for (Task task : maintenance.listTasks()) {
             if (timeouts.hasTimedOut(task)) {
                 abandonTask(task);
@@ -119,7 +128,6 @@ public final class QueryExecution {
                 }
             }
         }
-        scheduleStages();
     }
 
     /** Includes the executions that this one continues. */

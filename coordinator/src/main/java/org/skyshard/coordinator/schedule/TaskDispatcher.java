@@ -104,14 +104,17 @@ final class TaskDispatcher {
     }
 
     private void recordDisplacedChunks(StageExecution stage, Assignment assignment) {
-        assignment.displacedChunks().forEach((failover, chunks) -> environment
-                .getWorkerLoads()
-                .getDisplacedChunks()
-                .addChunks(
-                        failover.workerId(),
-                        new DisplacedChunks.Location(query.getSource(stage).getManifestHash(), failover.peerId()),
-                        chunks,
-                        environment.getNanos()));
+        assignment
+                .displacedChunks()
+                .forEach((failover, chunks) -> environment
+                        .getWorkerLoads()
+                        .getDisplacedChunks()
+                        .addChunks(
+                                failover.workerId(),
+                                new DisplacedChunks.Location(
+                                        query.getSource(stage).getManifestHash(), failover.peerId()),
+                                chunks,
+                                environment.getNanos()));
     }
 
     /**

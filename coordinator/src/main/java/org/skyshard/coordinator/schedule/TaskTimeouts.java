@@ -3,6 +3,7 @@ package org.skyshard.coordinator.schedule;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.skyshard.exchange.stream.OwnedTasks;
 
 /** Decides which tasks of one execution are abandoned because their node is lost, silent or stalled. */
@@ -10,12 +11,19 @@ final class TaskTimeouts {
     /** Failovers from fewer workers cannot overload a coordinator. */
     private static final int MINIMUM_OVERLOADED_WORKER_COUNT = 16;
 
+    /** With this many tasks, a scan checks them only at the earliest possible timeout, or after the maximum interval. */
+    private static final int MINIMUM_DEFERRED_TASK_COUNT = 128;
+
+    private static final long MAXIMUM_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final QuerySpecification query;
     private final SchedulerSettings settings;
     private final SchedulerEnvironment environment;
     private final ChunkBalancer balancer;
     private final List<StageExecution> stages;
+    private final long shortestTimeoutNanos;
     private long checkNanos;
+    private long nextCheckNanos;
     private boolean wasPaused;
     private boolean overloadEvaluated;
     private boolean overloaded;
@@ -26,16 +34,27 @@ final class TaskTimeouts {
         this.environment = context.environment();
         this.balancer = balancer;
         this.stages = stages;
+        this.shortestTimeoutNanos = Math.min(
+                settings.heartbeatTimeout().toNanos(),
+                settings.progressTimeout().toNanos());
         this.checkNanos = environment.getNanos();
     }
 
-    /** Sets the time for the following calls of {@link #hasTimedOut}. */
-    void beginCheck() {
+    /** Returns false if no check is due. Otherwise the caller must call {@link #hasTimedOut} for every task. */
+    boolean tryBeginCheck() {
         long nanos = environment.getNanos();
         // A pause of this process is not the workers' silence.
         wasPaused = nanos - checkNanos > settings.heartbeatTimeout().toNanos() / 2;
         checkNanos = nanos;
+        if (!wasPaused
+                && !query.interactive()
+                && nanos - nextCheckNanos < 0
+                && stages.stream().anyMatch(stage -> stage.tasks.size() >= MINIMUM_DEFERRED_TASK_COUNT)) {
+            return false;
+        }
+        nextCheckNanos = nanos + Math.min(MAXIMUM_CHECK_INTERVAL_NANOS, shortestTimeoutNanos);
         overloadEvaluated = false;
+        return true;
     }
 
     boolean hasTimedOut(Task task) {
@@ -44,6 +63,8 @@ final class TaskTimeouts {
             task.eventNanos = checkNanos;
             task.progressNanos = checkNanos;
         }
+        // progressNanos is never later than eventNanos.
+        nextCheckNanos += Math.min(0, task.progressNanos + shortestTimeoutNanos - nextCheckNanos);
         return environment.isLost(task.getNodeId())
                 || checkNanos - task.eventNanos > settings.heartbeatTimeout().toNanos()
                         && (task.awaitsIsolation || !isClusterOverloaded())

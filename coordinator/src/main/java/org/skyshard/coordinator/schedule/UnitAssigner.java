@@ -122,7 +122,11 @@ final class UnitAssigner {
     }
 
     private @Nullable String findReplica(
-            StageExecution stage, int chunk, Function<String, NodeState> states, long nanos, Map<Failover, RoaringBitmap> displacedChunks) {
+            StageExecution stage,
+            int chunk,
+            Function<String, NodeState> states,
+            long nanos,
+            Map<Failover, RoaringBitmap> displacedChunks) {
         List<String> replicas = query.getSource(stage).replicas().getWorkers(chunk);
         String successorId = query.interactive()
                 ? null

@@ -146,14 +146,14 @@ final class LongJobSimulation {
     }
 
     void runStep(List<QueryExecution> running) {
-            for (SimulatedConvoy worker : workers.values()) {
-                worker.advanceTime();
-                maximumTaskCount = Math.max(maximumTaskCount, worker.getTaskCount());
-            }
-            while (!messages.isEmpty()) {
-                messages.remove().run();
-            }
-            running.forEach(QueryExecution::advance);
+        for (SimulatedConvoy worker : workers.values()) {
+            worker.advanceTime();
+            maximumTaskCount = Math.max(maximumTaskCount, worker.getTaskCount());
+        }
+        while (!messages.isEmpty()) {
+            messages.remove().run();
+        }
+        running.forEach(QueryExecution::advance);
     }
 
     private static QueryPlan createDefaultPlan() {
@@ -211,7 +211,7 @@ final class LongJobSimulation {
 
         @Override
         public void requestYield(List<String> workerIds, YieldRequest request) {
- forcedYieldCount += request.getForced() ? 1 : 0;
+            forcedYieldCount += request.getForced() ? 1 : 0;
             messages.add(() -> {
                 var _ = workerIds.stream().anyMatch(id -> workers.get(id).yieldChunks(request));
             });
@@ -259,8 +259,8 @@ final class LongJobSimulation {
 
         @Override
         public void reportFailure(String nodeId) {
- workers.get(nodeId).suspectUntilNanos = nanos + PROBE_NANOS;
-}
+            workers.get(nodeId).suspectUntilNanos = nanos + PROBE_NANOS;
+        }
 
         @Override
         public void reportStall(String workerId) {

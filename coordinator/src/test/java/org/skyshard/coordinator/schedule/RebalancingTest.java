@@ -39,6 +39,7 @@ class RebalancingTest {
         runSeconds(25);
 
         assertThat(startedTasks.size()).isLessThan(2 * JOB_COUNT * WORKER_COUNT);
+        assertThat(simulation.forcedYieldCount).isLessThan(WORKER_COUNT);
         workers.forEach(RebalancingTest::assertHasItsOwnShare);
     }
 
@@ -95,7 +96,8 @@ class RebalancingTest {
     void refillsTheTransferBudgetAtFixedRate() {
         WorkerLoads loads = new WorkerLoads();
         assertThat(exhaustTransferBudget(loads, 0)).isEqualTo(2000);
-        assertThat(exhaustTransferBudget(loads, Duration.ofSeconds(1).toNanos())).isEqualTo(500);
+        assertThat(exhaustTransferBudget(loads, Duration.ofSeconds(1).toNanos()))
+                .isEqualTo(500);
         assertThat(exhaustTransferBudget(loads, Duration.ofHours(1).toNanos())).isEqualTo(2000);
     }
 

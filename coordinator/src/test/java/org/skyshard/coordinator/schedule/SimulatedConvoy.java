@@ -137,9 +137,9 @@ final class SimulatedConvoy {
     }
 
     void advanceTime() {
- if (simulation.nanos < silentUntilNanos) {
-return;
-}
+        if (simulation.nanos < silentUntilNanos) {
+            return;
+        }
         if (simulation.nanos >= chunkReadEndNanos) {
             beginNextChunkRead();
         }
