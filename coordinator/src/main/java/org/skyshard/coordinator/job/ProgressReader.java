@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job;
 
+import com.google.common.primitives.Ints;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import org.skyshard.cluster.membership.Membership;
@@ -34,7 +35,7 @@ record ProgressReader(Membership membership, RpcChannels channels, ClusterClock 
                 report.getRemainingMillis() == 0
                         ? null
                         : Instant.ofEpochMilli(clock.getMillis() + report.getRemainingMillis()),
-                UnitSets.decode(report.getCompletedChunks()).stream().boxed().toList(),
+                Ints.asList(UnitSets.decode(report.getCompletedChunks()).toArray()),
                 report.getCountersMap());
     }
 
