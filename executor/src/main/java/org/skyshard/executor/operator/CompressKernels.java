@@ -35,7 +35,13 @@ public final class CompressKernels {
     public static <T> int compressValues(T source, Selection selection, int rowCount, T target, int offset) {
         int laneCount = source instanceof int[] || source instanceof float[] ? LANES : WIDE_LANES;
         int end = offset + selection.getCount();
-        if ((long) laneCount * selection.getCount() <= rowCount) {
+        SelectedRanges ranges = selection.findRanges();
+        if (ranges != null) {
+            ranges.copyValues(source, target, offset);
+            return end;
+        }
+        long breakEvenRowCount = (long) laneCount * selection.getCount();
+        if (breakEvenRowCount <= rowCount && breakEvenRowCount <= (long) Long.SIZE * selection.countOccupiedWords()) {
             gatherValues(source, selection.getRows(), selection.getCount(), target, offset);
             return end;
         }

@@ -22,6 +22,10 @@ public final class RowSelection implements Selection {
     private int count;
     private boolean hasBitmap = true;
     private boolean hasRows = true;
+    private boolean hasSearchedRanges;
+    private @Nullable SelectedRanges ranges;
+    /** Zero if not counted yet. */
+    private int occupiedWordCount;
 
     /** Returns an array that starts with {@code 0, 1, ..., count - 1}. It may be longer, and must not be modified. */
     public static int[] getIdentity(int count) {
@@ -44,7 +48,7 @@ public final class RowSelection implements Selection {
     public RowSelection setAll(int batchRowCount) {
         boolean unchanged = count == rowCount && rowCount == batchRowCount;
         rowCount = batchRowCount;
-        count = batchRowCount;
+        setCount(batchRowCount);
         if (!unchanged) {
             hasBitmap = false;
             hasRows = false;
@@ -55,7 +59,7 @@ public final class RowSelection implements Selection {
     /** Selects a copy of the first {@code selectedCount} row indexes, which are ascending and distinct. */
     public RowSelection setRows(int[] selectedRows, int selectedCount, int batchRowCount) {
         rowCount = batchRowCount;
-        count = selectedCount;
+        setCount(selectedCount);
         reserveRows();
         System.arraycopy(selectedRows, 0, rows, 0, selectedCount);
         hasRows = true;
@@ -150,6 +154,34 @@ public final class RowSelection implements Selection {
         return count == rowCount ? candidate == IDENTITY : hasRows && rows == candidate;
     }
 
+    @Override
+    public @Nullable SelectedRanges findRanges() {
+        if (!hasSearchedRanges) {
+            hasSearchedRanges = true;
+            ranges = SelectedRanges.findRanges(getBitmap(), rowCount, count);
+        }
+        return ranges;
+    }
+
+    @Override
+    public int countOccupiedWords() {
+        if (occupiedWordCount == 0) {
+            long[] words = getBitmap();
+            long total = 0;
+            for (int word = 0, wordCount = Bitmaps.getWordCount(rowCount); word < wordCount; word++) {
+                total += (words[word] | -words[word]) >>> 63;
+            }
+            occupiedWordCount = (int) total;
+        }
+        return occupiedWordCount;
+    }
+
+    private void setCount(int selectedCount) {
+        count = selectedCount;
+        hasSearchedRanges = false;
+        occupiedWordCount = 0;
+    }
+
     private void convertBitmapToRows() {
         if (RowIndexKernels.isFaster(count, rowCount)) {
             RowIndexKernels.convertBitmap(bitmap, rowCount, rows, 0);
@@ -205,7 +237,7 @@ public final class RowSelection implements Selection {
     }
 
     private RowSelection setBitmapCount(int total) {
-        count = total;
+        setCount(total);
         hasBitmap = true;
         hasRows = false;
         return this;
