@@ -29,6 +29,11 @@ public interface ColumnReader {
         return rowCount;
     }
 
+    /** As {@link #readCodes}, with the same entries. Returns null unless the codes are stored as masks. */
+    default @Nullable CodeMasks readCodeMasks(int firstRow, int rowCount) {
+        return null;
+    }
+
     /** Drops the references to the table. The reader is then usable only in {@link TableData#reopenColumn}. */
     default void detach() {}
 }

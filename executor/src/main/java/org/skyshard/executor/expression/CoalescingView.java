@@ -125,6 +125,6 @@ public final class CoalescingView extends AdaptiveView {
         return count <= CAPACITY / 2
                 && fraction <= MAXIMUM_FRACTION
                 && (nextConjunct == view.conjuncts.length
-                        || fraction * COPY_NANOS < view.conjuncts[nextConjunct].nanosPerRow);
+                        || fraction * COPY_NANOS < view.conjuncts[nextConjunct].estimateBatchNanosPerRow());
     }
 }

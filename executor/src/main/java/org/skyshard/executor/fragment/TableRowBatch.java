@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.chunk.CodeMasks;
 import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.chunk.TableData;
@@ -48,6 +49,7 @@ public final class TableRowBatch implements RowBatch {
 
     private final BitSet largeDictionaryColumns = new BitSet();
 
+    private final Map<Integer, Optional<CodeMasks>> masksByColumn = new HashMap<>();
     private @Nullable TableData table;
     private long firstRowId;
     private int idColumn;
@@ -84,6 +86,7 @@ public final class TableRowBatch implements RowBatch {
         openColumns.stream().forEach(index -> getReader(index).detach());
         openColumns.clear();
         codesByColumn.clear();
+        masksByColumn.clear();
         largeDictionaryColumns.clear();
         table = null;
         failure = null;
@@ -97,6 +100,7 @@ public final class TableRowBatch implements RowBatch {
         idRuns = runs;
         runIds = null;
         codesByColumn.clear();
+        masksByColumn.clear();
         uncodedColumns.and(largeDictionaryColumns);
     }
 
@@ -181,6 +185,19 @@ public final class TableRowBatch implements RowBatch {
         }
         codesByColumn.put(index, codes);
         return codes;
+    }
+
+    @Override
+    public @Nullable CodeMasks findCodeMasks(int index) {
+        if (index == ROW_ID_COLUMN || getRowCount() < MINIMUM_CODED_ROW_COUNT) {
+            return null;
+        }
+        return masksByColumn
+                .computeIfAbsent(
+                        index,
+                        _ -> decodeColumn(
+                                index, reader -> Optional.ofNullable(reader.readCodeMasks(firstRow, getRowCount()))))
+                .orElse(null);
     }
 
     private <T> T decodeColumn(int index, Function<ColumnReader, T> decoder) {

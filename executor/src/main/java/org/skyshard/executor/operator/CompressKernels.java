@@ -33,26 +33,20 @@ public final class CompressKernels {
 
     /** Writes from {@code offset} on, and returns the end. Both arrays are int[], float[], long[] or double[]. */
     public static <T> int compressValues(T source, Selection selection, int rowCount, T target, int offset) {
-        int laneCount = source instanceof int[] || source instanceof float[] ? LANES : WIDE_LANES;
         int end = offset + selection.getCount();
         SelectedRanges ranges = selection.findRanges();
         if (ranges != null) {
             ranges.copyValues(source, target, offset);
             return end;
         }
-        long breakEvenRowCount = (long) laneCount * selection.getCount();
+        long breakEvenRowCount = (long) getLaneCount(source) * selection.getCount();
         if (breakEvenRowCount <= rowCount && breakEvenRowCount <= (long) Long.SIZE * selection.countOccupiedWords()) {
             gatherValues(source, selection.getRows(), selection.getCount(), target, offset);
             return end;
         }
         long[] words = selection.getBitmap();
         int wordCount = Math.min(Bitmaps.getWordCount(rowCount), Array.getLength(source) >>> 6);
-        int position = switch (source) {
-            case int[] values -> compressWords(values, words, wordCount, (int[]) target, offset);
-            case float[] values -> compressWords(values, words, wordCount, (float[]) target, offset);
-            case long[] values -> compressWords(values, words, wordCount, (long[]) target, offset);
-            default -> compressWords((double[]) source, words, wordCount, (double[]) target, offset);
-        };
+        int position = compressBlocks(source, words, RowSelection.getIdentity(wordCount), wordCount, target, offset);
         if (position < end) {
             // The source ends within the last word.
             int[] rows = new int[end - position];
@@ -65,6 +59,21 @@ public final class CompressKernels {
         return end;
     }
 
+    /** As {@link #compressValues}, where word i selects from the 64 elements of block {@code blocks[i]} of the source. */
+    public static <T> int compressBlocks(T source, long[] words, int[] blocks, int wordCount, T target, int offset) {
+        return switch (source) {
+            case int[] values -> compressWords(values, words, blocks, wordCount, (int[]) target, offset);
+            case float[] values -> compressWords(values, words, blocks, wordCount, (float[]) target, offset);
+            case long[] values -> compressWords(values, words, blocks, wordCount, (long[]) target, offset);
+            default -> compressWords((double[]) source, words, blocks, wordCount, (double[]) target, offset);
+        };
+    }
+
+    /** Returns the number of the array's elements in one vector. */
+    public static int getLaneCount(Object array) {
+        return array instanceof int[] || array instanceof float[] ? LANES : WIDE_LANES;
+    }
+
     /** As {@link #compressValues}, for a list of rows in any order. */
     public static <T> void gatherValues(T source, int[] rows, int count, T target, int offset) {
         switch (source) {
@@ -75,16 +84,18 @@ public final class CompressKernels {
         }
     }
 
-    private static int compressWords(int[] source, long[] words, int wordCount, int[] target, int offset) {
+    private static int compressWords(
+            int[] source, long[] words, int[] blocks, int wordCount, int[] target, int offset) {
         int position = offset;
         for (int word = 0; word < wordCount; word++) {
             long wordBits = words[word];
             if (wordBits == 0) {
                 continue;
             }
+            int start = blocks[word] << 6;
             for (int lane = 0; lane < Long.SIZE; lane += LANES) {
                 int bits = (int) (wordBits >>> lane) & (1 << LANES) - 1;
-                IntVector vector = IntVector.fromArray(INTS, source, (word << 6) + lane);
+                IntVector vector = IntVector.fromArray(INTS, source, start + lane);
                 vector = HAS_COMPRESS_INSTRUCTION
                         ? vector.compress(VectorMask.fromLong(INTS, bits))
                         : IntVector.fromArray(INTS, PERMUTATIONS, bits * LANES).selectFrom(vector);
@@ -95,16 +106,18 @@ public final class CompressKernels {
         return position;
     }
 
-    private static int compressWords(float[] source, long[] words, int wordCount, float[] target, int offset) {
+    private static int compressWords(
+            float[] source, long[] words, int[] blocks, int wordCount, float[] target, int offset) {
         int position = offset;
         for (int word = 0; word < wordCount; word++) {
             long wordBits = words[word];
             if (wordBits == 0) {
                 continue;
             }
+            int start = blocks[word] << 6;
             for (int lane = 0; lane < Long.SIZE; lane += LANES) {
                 int bits = (int) (wordBits >>> lane) & (1 << LANES) - 1;
-                FloatVector vector = FloatVector.fromArray(FLOATS, source, (word << 6) + lane);
+                FloatVector vector = FloatVector.fromArray(FLOATS, source, start + lane);
                 vector = HAS_COMPRESS_INSTRUCTION
                         ? vector.compress(VectorMask.fromLong(FLOATS, bits))
                         : IntVector.fromArray(INTS, PERMUTATIONS, bits * LANES)
@@ -117,16 +130,18 @@ public final class CompressKernels {
         return position;
     }
 
-    private static int compressWords(long[] source, long[] words, int wordCount, long[] target, int offset) {
+    private static int compressWords(
+            long[] source, long[] words, int[] blocks, int wordCount, long[] target, int offset) {
         int position = offset;
         for (int word = 0; word < wordCount; word++) {
             long wordBits = words[word];
             if (wordBits == 0) {
                 continue;
             }
+            int start = blocks[word] << 6;
             for (int lane = 0; lane < Long.SIZE; lane += WIDE_LANES) {
                 int bits = (int) (wordBits >>> lane) & (1 << WIDE_LANES) - 1;
-                LongVector vector = LongVector.fromArray(LONGS, source, (word << 6) + lane);
+                LongVector vector = LongVector.fromArray(LONGS, source, start + lane);
                 vector = HAS_COMPRESS_INSTRUCTION
                         ? vector.compress(VectorMask.fromLong(LONGS, bits))
                         : IntVector.fromArray(INTS, WIDE_PERMUTATIONS, bits * LANES)
@@ -139,16 +154,18 @@ public final class CompressKernels {
         return position;
     }
 
-    private static int compressWords(double[] source, long[] words, int wordCount, double[] target, int offset) {
+    private static int compressWords(
+            double[] source, long[] words, int[] blocks, int wordCount, double[] target, int offset) {
         int position = offset;
         for (int word = 0; word < wordCount; word++) {
             long wordBits = words[word];
             if (wordBits == 0) {
                 continue;
             }
+            int start = blocks[word] << 6;
             for (int lane = 0; lane < Long.SIZE; lane += WIDE_LANES) {
                 int bits = (int) (wordBits >>> lane) & (1 << WIDE_LANES) - 1;
-                DoubleVector vector = DoubleVector.fromArray(DOUBLES, source, (word << 6) + lane);
+                DoubleVector vector = DoubleVector.fromArray(DOUBLES, source, start + lane);
                 vector = HAS_COMPRESS_INSTRUCTION
                         ? vector.compress(VectorMask.fromLong(DOUBLES, bits))
                         : IntVector.fromArray(INTS, WIDE_PERMUTATIONS, bits * LANES)

@@ -2,6 +2,7 @@ package org.skyshard.executor.operator;
 
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.chunk.CodeMasks;
 import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.vector.ColumnVector;
 
@@ -67,6 +68,11 @@ public interface RowBatch {
 
     /** Returns the codes of a numeric column at all rows, if it has a small dictionary and no NULLs. */
     default @Nullable DictionaryCodes findDictionaryCodes(int index) {
+        return null;
+    }
+
+    /** Returns {@link #findDictionaryCodes} as masks, if the column is stored in that form. */
+    default @Nullable CodeMasks findCodeMasks(int index) {
         return null;
     }
 

@@ -15,12 +15,14 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.ChunkData;
+import org.skyshard.common.chunk.CodeMasks;
 import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.chunk.MemoryTableData;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.api.FragmentContext;
@@ -55,6 +57,7 @@ final class RandomChunk implements ChunkData, FragmentContext {
 
     int largestReadCount;
     int codedReadCount;
+    boolean hasCodeMasks;
     String corruptColumn = "";
     int idColumn;
     private final int[] childOffsets;
@@ -184,6 +187,17 @@ final class RandomChunk implements ChunkData, FragmentContext {
                 entries.size());
     }
 
+    /** Every row has its own entry, and one entry in five belongs to no row. */
+    private static DictionaryCodes encodeAscending(List<List<Object>> groupRows, int columnIndex) {
+        int[] codes =
+                IntStream.range(0, groupRows.size()).map(row -> row + row / 4).toArray();
+        int[] entryRows = new int[2 * groupRows.size() + Long.SIZE];
+        IntStream.range(0, codes.length).forEach(row -> entryRows[codes[row]] = row);
+        ColumnVector values = Batches.fromRows(DATA_TYPES, groupRows).getColumn(columnIndex);
+        return new DictionaryCodes(
+                codes, Vectors.gather(values, entryRows, entryRows.length), codes[codes.length - 1] + 1);
+    }
+
     private TableData createTable(String name, List<List<Object>> tableRows) {
         TableData data = new MemoryTableData(DATA_TYPES, List.of(Batches.fromRows(DATA_TYPES, tableRows)));
         return new TableData() {
@@ -224,6 +238,30 @@ final class RandomChunk implements ChunkData, FragmentContext {
                                 Arrays.copyOfRange(all.codes(), offset, offset + rowCount),
                                 all.entries(),
                                 all.entryCount());
+                    }
+
+                    // The masks have another dictionary than the codes, which no result may depend on.
+                    @Override
+                    public CodeMasks readCodeMasks(int firstRow, int rowCount) {
+                        int group = firstRow / DICTIONARY_ROW_COUNT;
+                        if (!hasCodeMasks || group != (firstRow + rowCount - 1) / DICTIONARY_ROW_COUNT) {
+                            return null;
+                        }
+                        codedReadCount++;
+                        DictionaryCodes all = dictionaries.computeIfAbsent(
+                                column + ".masks." + group,
+                                _ -> encodeAscending(
+                                        Lists.partition(tableRows, DICTIONARY_ROW_COUNT)
+                                                .get(group),
+                                        columnIndex));
+                        int offset = firstRow % DICTIONARY_ROW_COUNT;
+                        long[] words = Bitmaps.allocate(all.entryCount());
+                        Arrays.stream(all.codes(), offset, offset + rowCount).forEach(code -> Bitmaps.set(words, code));
+                        CodeMasks.Builder masks = new CodeMasks.Builder();
+                        IntStream.range(0, words.length)
+                                .filter(word -> words[word] != 0)
+                                .forEach(word -> masks.addMask(word, words[word]));
+                        return masks.buildMasks(all.entries(), all.entryCount());
                     }
 
                     // Gives the other rows wrong values.

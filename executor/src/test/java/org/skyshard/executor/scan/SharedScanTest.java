@@ -291,10 +291,11 @@ class SharedScanTest {
 
     /** The selected rows of many batches are buffered, and those of the larger filters overflow the buffer. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void matchesReferenceForSelectiveAggregatesThatCoalesceBatches(int seed) {
         Random random = new Random(seed);
         RandomChunk chunk = new RandomChunk(random, 900);
+        chunk.hasCodeMasks = seed > 4;
         RandomPlans plans = new RandomPlans(random, new HashMap<>());
         IdentityHashMap<Query, List<List<Object>>> expectedGroups = new IdentityHashMap<>();
         List<FragmentInstance> instances = new ArrayList<>();
@@ -343,9 +344,10 @@ class SharedScanTest {
 
     /** Each query adds its filter to the shared row tests, whose results for the dictionary exist already. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3, 4})
     void updatesDictionaryResultsWhenAQueryAttaches(int seed) {
         RandomChunk chunk = new RandomChunk(new Random(seed), 60);
+        chunk.hasCodeMasks = seed > 2;
         SharedScan scan = Fragments.createSharedScan();
         for (long limit = 3; limit < 25; limit += 4) {
             PlanNode root = createJoin(

@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.chunk.CodeMasks;
 import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
@@ -29,6 +30,7 @@ final class NumberDecoder extends ColumnDecoder {
     private final int width;
     private Object values = new int[0];
     private int[] rangeCodes = new int[0];
+    private CodeMasks.@Nullable Builder masks;
 
     NumberDecoder(DataType type) {
         super(type);
@@ -62,6 +64,25 @@ final class NumberDecoder extends ColumnDecoder {
         }
         return new DictionaryCodes(
                 rangeCodes, page.getEntryVector(), page.getDictionaryEntry().valueCount());
+    }
+
+    @Override
+    public @Nullable CodeMasks readCodeMasks(int firstRow, int rowCount) {
+        page.checkRange(firstRow, rowCount);
+        if (rowCount == 0 || !page.hasCodeBitmaps(firstRow) || !page.hasOneDictionary(firstRow, rowCount)) {
+            return null;
+        }
+        if (masks == null) {
+            masks = new CodeMasks.Builder();
+        }
+        masks.clearMasks();
+        for (int row = 0; row < rowCount; ) {
+            row += page.seekSpan(firstRow + row, rowCount - row);
+            if (!page.tryAddMasks(masks)) {
+                return null;
+            }
+        }
+        return masks.buildMasks(page.getEntryVector(), page.getDictionaryEntry().valueCount());
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.chunk.CodeMasks;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.parquet.directory.PageDirectory;
@@ -129,6 +130,21 @@ final class PageCursor {
         } else {
             HybridEncoding.decode(body, valuesOffset, entry.valueCount(), base, target, targetOffset);
         }
+    }
+
+    /** Returns whether the page of {@code row} consists of {@link CodeBitmaps}. It loads no page. */
+    boolean hasCodeBitmaps(int row) {
+        PageDirectory directory = getTable().getDirectory();
+        return directory.getPage(column, directory.findPage(row)).encoding() == PageEntry.CODE_BITMAPS;
+    }
+
+    /** Adds the span's masks, or returns false if its page has another encoding. */
+    boolean tryAddMasks(CodeMasks.Builder masks) {
+        if (entry.encoding() != PageEntry.CODE_BITMAPS) {
+            return false;
+        }
+        CodeBitmaps.addMasks(body, spanFirstValue, spanFirstValue + spanValueCount, masks);
+        return true;
     }
 
     int[] getCodes() {

@@ -1,8 +1,6 @@
 package org.skyshard.executor.expression.graph;
 
 import org.jspecify.annotations.Nullable;
-import org.skyshard.common.DataType;
-import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.kernel.BufferPool;
 
@@ -12,28 +10,32 @@ import org.skyshard.executor.kernel.BufferPool;
  * are. A node shares the results with its copies.
  */
 public final class DictionaryResults {
+    /** Whether looking a row up by its code is faster than computing it. A lookup by masks always is. */
+    final boolean benefitsFromCodes;
+
     private final KernelNode expression;
     private @Nullable ColumnVector entries;
     private @Nullable ColumnVector results;
     private long requestedRowCount;
     private long reservedBytes;
 
-    DictionaryResults(KernelNode expression) {
+    DictionaryResults(KernelNode expression, boolean benefitsFromCodes) {
+        this.benefitsFromCodes = benefitsFromCodes;
         this.expression = expression;
     }
 
     /** Returns null until as many rows were requested as the dictionary has entries, which bounds the wasted work, and if the graph's memory limit is reached. */
     @Nullable
-    ColumnVector findResults(DictionaryCodes codes, int rowCount) {
-        if (codes.entries() != entries) {
-            entries = codes.entries();
+    ColumnVector findResults(ColumnVector currentEntries, int entryCount, int rowCount) {
+        if (currentEntries != entries) {
+            entries = currentEntries;
             results = null;
             requestedRowCount = 0;
         }
         requestedRowCount += rowCount;
-        if (results == null && requestedRowCount >= codes.entryCount() && tryReserveMemory(codes.entryCount())) {
-            results = expression.computeFromLeaves(
-                    node -> node instanceof InputNode ? codes.entries() : null, codes.entryCount());
+        if (results == null && requestedRowCount >= entryCount && tryReserveMemory(entryCount)) {
+            results =
+                    expression.computeFromLeaves(node -> node instanceof InputNode ? currentEntries : null, entryCount);
         }
         return results;
     }
@@ -45,7 +47,12 @@ public final class DictionaryResults {
     }
 
     private boolean tryReserveMemory(int entryCount) {
-        long bytes = (expression.type == DataType.DECIMAL ? 2L : 1L) * Long.BYTES * BufferPool.getCapacity(entryCount);
+        long entryBits = switch (expression.type) {
+            case BOOLEAN -> 2;
+            case DECIMAL -> 2 * Long.SIZE;
+            default -> Long.SIZE;
+        };
+        long bytes = Math.ceilDiv(entryBits * BufferPool.getCapacity(entryCount), Byte.SIZE);
         if (bytes > reservedBytes && expression.graph.tryReserveDictionaryBytes(bytes - reservedBytes)) {
             reservedBytes = bytes;
         }

@@ -205,12 +205,15 @@ public final class ExpressionGraph {
                         ? DictionaryKernel.wrap(operation, Arrays.copyOf(variables, variableCount))
                         : operation,
                 arguments);
-        // A cheap test of looked-up values is faster than looking bits up, and other nodes may need those values.
+        // A cheap test of looked-up values is faster than looking bits up by code, and other nodes may need those
+        // values.
         boolean isCostly = node.ownNanosPerRow >= Operation.SCALAR_NANOS / 2
                 || (node.type != DataType.BOOLEAN && node.nanosPerRow >= Operation.SCALAR_NANOS);
-        if (isCostly && maximumDictionaryBytes > 0 && node.findSoleInput() instanceof InputNode column) {
-            column.usesCodes = true;
-            node.dictionaryResults = new DictionaryResults(node);
+        if ((isCostly || node.type == DataType.BOOLEAN)
+                && maximumDictionaryBytes > 0
+                && node.findSoleInput() instanceof InputNode column) {
+            column.usesCodes |= isCostly;
+            node.dictionaryResults = new DictionaryResults(node, isCostly);
             dictionaryResults.add(node.dictionaryResults);
         }
         return node;

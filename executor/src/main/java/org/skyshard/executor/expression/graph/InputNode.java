@@ -3,10 +3,12 @@ package org.skyshard.executor.expression.graph;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.chunk.CodeMasks;
 import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.kernel.CodeMaskKernels;
 import org.skyshard.executor.kernel.LookupKernels;
 import org.skyshard.executor.operator.RowBatch.Runs;
 import org.skyshard.executor.operator.RowSelection;
@@ -24,12 +26,16 @@ public final class InputNode extends Node {
     /** Requested rows that are closer than this on average receive run values by filling whole runs. */
     private static final int MINIMUM_SPARSE_ROW_DISTANCE = 128;
 
+    /** After a batch without code masks, this many batches are assumed to have none. */
+    private static final int UNMASKED_BATCH_COUNT = 4;
+
     public final int columnIndex;
 
     /** Whether an expression of this column has {@link DictionaryResults}. */
     public boolean usesCodes;
 
     private int denseReadCount;
+    private long nextMaskBatchNumber;
 
     private record RunValuesKey(int columnIndex) {}
 
@@ -43,6 +49,13 @@ public final class InputNode extends Node {
         long[] runValues = findRunValues();
         if (runValues != null) {
             return expandRunValues(runValues, rows);
+        }
+        CodeMasks masks = findCodeMasks();
+        ColumnVector values =
+                masks == null ? null : CodeMaskKernels.lookUpMasks(masks.entries(), masks, graph.getRowCount(), buffer);
+        if (values != null) {
+            markComplete();
+            return values;
         }
         DictionaryCodes codes = findCodes();
         if (codes != null) {
@@ -68,6 +81,18 @@ public final class InputNode extends Node {
     @Override
     public @Nullable DictionaryCodes findCodes() {
         return usesCodes ? graph.getInput().findDictionaryCodes(columnIndex) : null;
+    }
+
+    @Override
+    public @Nullable CodeMasks findCodeMasks() {
+        if (graph.getBatchNumber() < nextMaskBatchNumber) {
+            return null;
+        }
+        CodeMasks masks = graph.getInput().findCodeMasks(columnIndex);
+        if (masks == null) {
+            nextMaskBatchNumber = graph.getBatchNumber() + 1 + UNMASKED_BATCH_COUNT;
+        }
+        return masks;
     }
 
     /** Returns the value of each run. The column is a BIGINT that has runs and no NULLs. */

@@ -3,8 +3,10 @@ package org.skyshard.executor.expression.graph;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.chunk.CodeMasks;
 import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.executor.kernel.CodeMaskKernels;
 import org.skyshard.executor.kernel.Kernel;
 import org.skyshard.executor.kernel.LookupKernels;
 import org.skyshard.executor.kernel.Operation;
@@ -56,6 +58,11 @@ public class KernelNode extends Node {
         return soleInput;
     }
 
+    @Override
+    public double estimateBatchNanosPerRow() {
+        return isMaskedTest() ? Operation.SIMD_NANOS : nanosPerRow;
+    }
+
     /** The new kernel computes the same values from other nodes. */
     public final void replaceKernel(Kernel newKernel, Node[] newInputs) {
         kernel = newKernel;
@@ -96,6 +103,13 @@ public class KernelNode extends Node {
         return computeCompact(values, rows, previous, previous == null);
     }
 
+    private boolean isMaskedTest() {
+        return type == DataType.BOOLEAN
+                && dictionaryResults != null
+                && soleInput != null
+                && soleInput.findCodeMasks() != null;
+    }
+
     private static @Nullable Node findCommonInput(Node[] arguments) {
         Node common = null;
         for (Node argument : arguments) {
@@ -114,14 +128,25 @@ public class KernelNode extends Node {
     private @Nullable ColumnVector lookUpResults(Selection rows) {
         if (dictionaryResults == null
                 || soleInput == null
-                || rows.getCount() < MINIMUM_LOOKUP_FRACTION * graph.getRowCount()) {
+                || (rows.getCount() < MINIMUM_LOOKUP_FRACTION * graph.getRowCount() && !isMaskedTest())) {
             return null;
         }
-        DictionaryCodes codes = soleInput.findCodes();
+        CodeMasks masks = soleInput.findCodeMasks();
+        if (masks != null) {
+            ColumnVector table = dictionaryResults.findResults(masks.entries(), masks.entryCount(), rows.getCount());
+            if (table == null) {
+                return null;
+            }
+            ColumnVector values = CodeMaskKernels.lookUpMasks(table, masks, graph.getRowCount(), buffer);
+            if (values != null) {
+                return values;
+            }
+        }
+        DictionaryCodes codes = dictionaryResults.benefitsFromCodes ? soleInput.findCodes() : null;
         if (codes == null) {
             return null;
         }
-        ColumnVector results = dictionaryResults.findResults(codes, rows.getCount());
+        ColumnVector results = dictionaryResults.findResults(codes.entries(), codes.entryCount(), rows.getCount());
         return results == null ? null : LookupKernels.lookUpCodes(results, codes.codes(), graph.getRowCount(), buffer);
     }
 

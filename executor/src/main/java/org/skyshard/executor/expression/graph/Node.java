@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.chunk.CodeMasks;
 import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.BytesColumn;
@@ -176,6 +177,16 @@ public abstract class Node {
     /** Returns the codes of an input column in the current batch, if it has a dictionary that some expression uses. */
     public @Nullable DictionaryCodes findCodes() {
         return null;
+    }
+
+    /** Returns the codes of an input column in the current batch, if they are stored as masks. */
+    public @Nullable CodeMasks findCodeMasks() {
+        return null;
+    }
+
+    /** As {@link #nanosPerRow}, for the encoding of the current batch. */
+    public double estimateBatchNanosPerRow() {
+        return nanosPerRow;
     }
 
     /**

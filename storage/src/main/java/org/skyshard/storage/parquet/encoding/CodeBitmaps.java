@@ -4,6 +4,7 @@ import static org.skyshard.storage.parquet.encoding.DecodeKernels.INTS;
 import static org.skyshard.storage.parquet.encoding.DecodeKernels.VECTORIZED;
 
 import jdk.incubator.vector.IntVector;
+import org.skyshard.common.chunk.CodeMasks;
 
 /**
  * Encodes dictionary codes as ascending runs: the first code and the byte count as varints, then a bitmap of the codes from
@@ -43,6 +44,34 @@ public final class CodeBitmaps {
             int byteCount = (int) cursor.readVarint();
             end = decodeRun(page, cursor.skip(byteCount), byteCount, firstCode, codes, end);
         }
+    }
+
+    /** Adds the masks of the page's values {@code [firstValue, endValue)}. No mask is zero. */
+    public static void addMasks(byte[] page, int firstValue, int endValue, CodeMasks.Builder masks) {
+        ByteCursor cursor = new ByteCursor(page, 0);
+        for (int value = 0; value < endValue; ) {
+            int firstCode = (int) cursor.readVarint();
+            int byteCount = (int) cursor.readVarint();
+            int offset = cursor.skip(byteCount);
+            long carriedBits = 0;
+            for (int index = 0; (index < byteCount || carriedBits != 0) && value < endValue; index += Long.BYTES) {
+                long bits = LittleEndian.getLong(page, offset + index) & getLowBits((byteCount - index) * Byte.SIZE);
+                long mask = bits << firstCode | carriedBits;
+                carriedBits = bits >>> 1 >>> ~firstCode;
+                int nextValue = value + Long.bitCount(mask);
+                if (value < firstValue || nextValue > endValue) {
+                    mask = Long.expand(getLowBits(endValue - value) & ~getLowBits(firstValue - value), mask);
+                }
+                if (mask != 0) {
+                    masks.addMask((firstCode >>> 6) + index / Long.BYTES, mask);
+                }
+                value = nextValue;
+            }
+        }
+    }
+
+    private static long getLowBits(int count) {
+        return count <= 0 ? 0 : -1L >>> Math.max(0, Long.SIZE - count);
     }
 
     /** Returns the index after the last code. */
