@@ -110,11 +110,11 @@ final class NumberDecoder extends ColumnDecoder {
             decodeCodes(targetRow, rowCount);
             return;
         }
-        if (page.isSplit() && page.getValueCount() == rowCount) {
-            decodePlanes(targetRow);
+        boolean isPlain = !page.isCoded() && !page.isSplit() && !page.hasDeltas();
+        if (!isPlain && page.getValueCount() == rowCount) {
+            decodeValues(targetRow);
             return;
         }
-        boolean isPlain = !page.isCoded() && !page.isSplit();
         byte[] source = isPlain ? page.getPlainBytes() : gatherPlainValues(targetRow);
         int offset = isPlain ? page.getPlainOffset() + page.getFirstValue() * width : 0;
         if (page.getValueCount() < rowCount && values instanceof float[] floats) {
@@ -135,16 +135,18 @@ final class NumberDecoder extends ColumnDecoder {
         copyValues(MemorySegment.ofArray(source), offset, targetRow, rowCount);
     }
 
-    /** Stores the span's non-NULL values from {@code targetRow} on. */
-    private void decodePlanes(int targetRow) {
-        if (values instanceof float[] floats) {
+    /** Stores the non-NULL values of a span of planes or deltas from {@code targetRow} on. */
+    private void decodeValues(int targetRow) {
+        if (page.hasDeltas()) {
+            page.decodeDeltas((long[]) values, targetRow);
+        } else if (values instanceof float[] floats) {
             page.getPlanes().decodeFloats(page.getFirstValue(), page.getValueCount(), floats, targetRow);
         } else {
             page.getPlanes().decodeDoubles(page.getFirstValue(), page.getValueCount(), (double[]) values, targetRow);
         }
     }
 
-    /** Returns the non-NULL values of a coded or split span in PLAIN form. It may overwrite the span's target rows. */
+    /** Returns the non-NULL values of a span of another encoding in PLAIN form. It may overwrite the span's target rows. */
     private byte[] gatherPlainValues(int targetRow) {
         int count = page.getValueCount();
         Scratch scratch = SCRATCH.get();
@@ -156,9 +158,9 @@ final class NumberDecoder extends ColumnDecoder {
         } else if (type == DataType.REAL) {
             page.getPlanes().decodePlainFloats(page.getFirstValue(), count, gathered);
         } else {
-            decodePlanes(targetRow);
-            MemorySegment.copy(
-                    values, targetRow, MemorySegment.ofArray(gathered), ValueLayout.JAVA_DOUBLE_UNALIGNED, 0, count);
+            decodeValues(targetRow);
+            ValueLayout layout = page.isSplit() ? ValueLayout.JAVA_DOUBLE_UNALIGNED : ValueLayout.JAVA_LONG_UNALIGNED;
+            MemorySegment.copy(values, targetRow, MemorySegment.ofArray(gathered), layout, 0, count);
         }
         return gathered;
     }
@@ -181,8 +183,8 @@ final class NumberDecoder extends ColumnDecoder {
                 System.arraycopy(values, spanStart + spanRowCount, values, spareOffset, VECTOR_ROW_COUNT);
                 decodeSpan(spanStart, spanRowCount);
                 System.arraycopy(values, spareOffset, values, spanStart + spanRowCount, VECTOR_ROW_COUNT);
-            } else if (page.isSplit()) {
-                decodeSplitRows(rows, index, end);
+            } else if (page.isSplit() || page.hasDeltas()) {
+                decodeSplitOrDeltaRows(rows, index, end);
             } else {
                 decodeRows(rows, index, end);
             }
@@ -212,12 +214,14 @@ final class NumberDecoder extends ColumnDecoder {
         }
     }
 
-    private void decodeSplitRows(int[] rows, int from, int to) {
+    private void decodeSplitOrDeltaRows(int[] rows, int from, int to) {
         int valueShift = page.getFirstValue() - rows[from];
         for (int index = from; index < to; index++) {
             int row = rows[index];
             if (values instanceof float[] floats) {
                 floats[row] = page.getPlanes().getFloat(row + valueShift);
+            } else if (values instanceof long[] longs) {
+                longs[row] = page.getDeltaValues()[row + valueShift];
             } else {
                 ((double[]) values)[row] = page.getPlanes().getDouble(row + valueShift);
             }

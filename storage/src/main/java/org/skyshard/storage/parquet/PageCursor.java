@@ -18,7 +18,7 @@ import org.skyshard.storage.parquet.encoding.SplitPageDecoder;
 
 /**
  * Holds one verified page of a column, and a <em>span</em> of its rows. The page's non-NULL values are available as
- * dictionary codes, as planes or in PLAIN form. {@link ArrayDecoder} reads the levels of its pages itself. For one thread.
+ * dictionary codes, as planes, as decoded deltas or in PLAIN form. {@link ArrayDecoder} reads the levels of its pages itself. For one thread.
  */
 final class PageCursor {
     private static final byte[] NO_BYTES = new byte[0];
@@ -30,11 +30,11 @@ final class PageCursor {
 
     private final SplitPageDecoder planes = new SplitPageDecoder();
     private byte[] body = NO_BYTES;
-    private byte[] decodedDeltas = NO_BYTES;
+    private long[] deltaValues = NO_WORDS;
     private long[] pageValidity = NO_WORDS;
     private long[] spanValidity = NO_WORDS;
     private int[] codes = NO_CODES;
-    private boolean hasCodes;
+    private boolean isDecoded;
     private PageEntry entry = PageEntry.ABSENT;
     private PageEntry dictionaryEntry = PageEntry.ABSENT;
     private int rowGroup;
@@ -118,9 +118,9 @@ final class PageCursor {
         return planes;
     }
 
-    /** Returns whether the span is a whole page whose codes are not decoded yet. */
+    /** Returns whether the span is a whole page whose codes or deltas are not decoded yet. */
     boolean isUndecodedPage() {
-        return !hasCodes && spanValueCount == endRow - firstRow;
+        return !isDecoded && spanValueCount == endRow - firstRow;
     }
 
     /** Stores {@code base} plus each of the page's codes. The target needs 32 spare elements. */
@@ -148,12 +148,12 @@ final class PageCursor {
     }
 
     int[] getCodes() {
-        if (!hasCodes) {
+        if (!isDecoded) {
             if (codes.length < entry.valueCount() + LittleEndian.PADDING) {
                 codes = new int[endRow - firstRow + LittleEndian.PADDING];
             }
             decodeCodes(0, codes, 0);
-            hasCodes = true;
+            isDecoded = true;
         }
         return codes;
     }
@@ -204,12 +204,37 @@ final class PageCursor {
         return getTable().getEntryVector(column, rowGroup, dictionaryEntry.valueCount());
     }
 
+    boolean hasDeltas() {
+        return entry.encoding() == Encoding.DELTA_BINARY_PACKED;
+    }
+
+    /** Stores the span's non-NULL values. Requires {@link #hasDeltas}, and 32 spare elements in the target. */
+    void decodeDeltas(long[] target, int targetOffset) {
+        if (isUndecodedPage()) {
+            DeltaEncoding.decode(body, valuesOffset, target, targetOffset);
+        } else {
+            System.arraycopy(getDeltaValues(), spanFirstValue, target, targetOffset, spanValueCount);
+        }
+    }
+
+    /** Returns the page's non-NULL values. Requires {@link #hasDeltas}. */
+    long[] getDeltaValues() {
+        if (!isDecoded) {
+            if (deltaValues.length < entry.valueCount() + LittleEndian.PADDING) {
+                deltaValues = new long[endRow - firstRow + LittleEndian.PADDING];
+            }
+            DeltaEncoding.decode(body, valuesOffset, deltaValues, 0);
+            isDecoded = true;
+        }
+        return deltaValues;
+    }
+
     byte[] getPlainBytes() {
-        return entry.encoding() == Encoding.DELTA_BINARY_PACKED ? decodedDeltas : body;
+        return body;
     }
 
     int getPlainOffset() {
-        return entry.encoding() == Encoding.DELTA_BINARY_PACKED ? 0 : valuesOffset;
+        return valuesOffset;
     }
 
     private ParquetTable getTable() {
@@ -238,11 +263,8 @@ final class PageCursor {
         }
         if (isCoded()) {
             dictionaryEntry = directory.getDictionaryPage(column, rowGroup);
-            hasCodes = false;
-        } else if (entry.encoding() == Encoding.DELTA_BINARY_PACKED) {
-            decodedDeltas = LittleEndian.ensureCapacity(decodedDeltas, entry.valueCount() * Long.BYTES);
-            DeltaEncoding.decode(body, valuesOffset, decodedDeltas);
         }
+        isDecoded = false;
     }
 
     private void loadValidity(int rowCount) {

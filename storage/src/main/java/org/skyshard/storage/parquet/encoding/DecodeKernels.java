@@ -61,6 +61,14 @@ public final class DecodeKernels {
         }
     }
 
+    static void fillCodes(int[] target, int offset, int count, int code) {
+        IntVector codes = IntVector.broadcast(INTS, code);
+        for (int index = 0; index < count; index += 2 * INTS.length()) {
+            codes.intoArray(target, offset + index);
+            codes.intoArray(target, offset + index + INTS.length());
+        }
+    }
+
     /** Stores {@code base} plus each of {@code codes[first, first + count)}. The target needs no padding. */
     public static void addBase(int base, int[] codes, int first, int[] target, int targetOffset, int count) {
         int index = 0;

@@ -8,6 +8,8 @@ public final class DefinitionLevels {
     /** An isolated NULL adds two runs of up to 5 bytes in all, the size of this many rows in a bitmap. */
     private static final int MINIMUM_ROWS_PER_NULL = 40;
 
+    private static final int VALID_LEVEL_AND_ONE_NULL = 0x00_02_01;
+
     private DefinitionLevels() {}
 
     /** @param firstRow of the page in {@code validity}; a multiple of 64 */
@@ -41,6 +43,10 @@ public final class DefinitionLevels {
         }
         Arrays.fill(validity, 0, wordCount, -1L);
         for (int row = 0; row < rowCount; ) {
+            row = decodeIsolatedNulls(page, cursor, row, rowCount, validity);
+            if (row == rowCount) {
+                return;
+            }
             int endRow = row + ((int) cursor.readVarint() >>> 1);
             if (page[cursor.skip(1)] == 0) {
                 for (; row < endRow; row++) {
@@ -48,6 +54,28 @@ public final class DefinitionLevels {
                 }
             }
             row = endRow;
+        }
+    }
+
+    /** Decodes pairs of a run of values and a run of one NULL, and returns the row after them. */
+    private static int decodeIsolatedNulls(
+            byte[] page, ByteCursor cursor, int firstRow, int rowCount, long[] validity) {
+        int firstPosition = cursor.skip(0);
+        int position = firstPosition;
+        int row = firstRow;
+        while (true) {
+            long bytes = LittleEndian.getLong(page, position);
+            // Whether the first header has one byte or two is unpredictable, so no branch depends on it.
+            int extraByteCount = (int) bytes >>> 7 & 1;
+            int nullRow = row + (((int) bytes & 0x7F | (int) bytes >>> 1 & 0x7F80 & -extraByteCount) >>> 1);
+            int levelAndNullRun = (int) (bytes >>> Byte.SIZE * (1 + extraByteCount)) & 0xFFFFFF;
+            if (levelAndNullRun != VALID_LEVEL_AND_ONE_NULL || (bytes & 0x8080) == 0x8080 || nullRow >= rowCount) {
+                cursor.skip(position - firstPosition);
+                return row;
+            }
+            validity[nullRow >>> 6] &= ~(1L << nullRow);
+            row = nullRow + 1;
+            position += 4 + extraByteCount;
         }
     }
 

@@ -13,6 +13,9 @@ public final class DeltaEncoding {
 
     private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
 
+    private static final LongVector LANE_NUMBERS =
+            LongVector.broadcast(LONGS, 1).addIndex(1);
+
     private DeltaEncoding() {}
 
     /** Returns false, and writes nothing, if PLAIN is the better encoding for these values. */
@@ -61,42 +64,55 @@ public final class DeltaEncoding {
         return true;
     }
 
-    /** Writes the values to the start of {@code target} in PLAIN form. */
-    public static void decode(byte[] page, int offset, byte[] target) {
+    /** Stores the page's values from {@code start} on. {@code target} needs 32 spare elements. */
+    public static void decode(byte[] page, int offset, long[] target, int start) {
         ByteCursor cursor = new ByteCursor(page, offset);
         cursor.readVarint();
         cursor.readVarint();
-        int count = (int) cursor.readVarint();
+        int end = start + (int) cursor.readVarint();
         long value = cursor.readZigzag();
-        LittleEndian.putLong(target, 0, value);
-        for (int blockStart = 1; blockStart < count; blockStart += BLOCK_SIZE) {
+        target[start] = value;
+        for (int blockStart = start + 1; blockStart < end; blockStart += BLOCK_SIZE) {
             long minimum = cursor.readZigzag();
             int widthOffset = cursor.skip(MINIBLOCK_COUNT);
-            int blockEnd = Math.min(count, blockStart + BLOCK_SIZE);
+            int blockEnd = Math.min(end, blockStart + BLOCK_SIZE);
             for (int first = blockStart; first < blockEnd; first += MINIBLOCK_SIZE) {
                 int bitWidth = page[widthOffset++];
-                int source = cursor.skip(bitWidth * MINIBLOCK_SIZE / 8);
-                long mask = (1L << bitWidth) - 1;
-                int end = Math.min(blockEnd, first + MINIBLOCK_SIZE);
-                if (bitWidth == 0 && end - first == MINIBLOCK_SIZE) {
-                    fillProgression(value, minimum, target, first * Long.BYTES);
-                    value += MINIBLOCK_SIZE * minimum;
-                    continue;
-                }
-                for (int index = first, bit = 0; index < end; index++, bit += bitWidth) {
-                    value += minimum + (LittleEndian.getLong(page, source + (bit >>> 3)) >>> (bit & 7) & mask);
-                    LittleEndian.putLong(target, index * Long.BYTES, value);
-                }
+                int source = cursor.skip(bitWidth * MINIBLOCK_SIZE / Byte.SIZE);
+                value = bitWidth == 0
+                        ? fillProgression(value, minimum, target, first)
+                        : decodeMiniblock(page, source, bitWidth, value, minimum, target, first);
             }
         }
     }
 
-    /** Writes the miniblock that follows {@code value} with a constant difference. */
-    private static void fillProgression(long value, long difference, byte[] target, int offset) {
-        LongVector values =
-                LongVector.zero(LONGS).addIndex(1).add(1).mul(difference).add(value);
-        for (int index = 0; index < MINIBLOCK_SIZE; index += LONGS.length()) {
-            values.add(index * difference).reinterpretAsBytes().intoArray(target, offset + index * Long.BYTES);
+    /** Returns the last value. */
+    private static long decodeMiniblock(
+            byte[] page, int offset, int bitWidth, long previous, long minimum, long[] target, int first) {
+        long mask = (1L << bitWidth) - 1;
+        long value = previous;
+        for (int index = 0, bit = 0; index < MINIBLOCK_SIZE; index += 2, bit += 2 * bitWidth) {
+            long bits = readBits(page, offset, bit);
+            long nextBits =
+                    2 * bitWidth <= ByteSink.MAX_BIT_WIDTH ? bits >>> bitWidth : readBits(page, offset, bit + bitWidth);
+            value += minimum + (bits & mask);
+            target[first + index] = value;
+            value += minimum + (nextBits & mask);
+            target[first + index + 1] = value;
         }
+        return value;
+    }
+
+    private static long readBits(byte[] page, int offset, int bit) {
+        return LittleEndian.getLong(page, offset + (bit >>> 3)) >>> (bit & 7);
+    }
+
+    /** Writes the miniblock that follows {@code previous} with a constant difference, and returns its last value. */
+    private static long fillProgression(long previous, long difference, long[] target, int first) {
+        LongVector values = LANE_NUMBERS.mul(difference).add(previous);
+        for (int index = 0; index < MINIBLOCK_SIZE; index += LONGS.length()) {
+            values.add(index * difference).intoArray(target, first + index);
+        }
+        return previous + MINIBLOCK_SIZE * difference;
     }
 }

@@ -58,10 +58,12 @@ final class HuffmanLiterals {
             int streamEnd = stream < STREAM_COUNT - 1
                     ? position + (LittleEndian.getInt(bytes, jumpTable + stream * Short.BYTES) & 0xFFFF)
                     : end - 1;
-            UnaryCode.decodeRanks(bytes, position, streamEnd, targetOffset + getFirstValue(stream, count));
+            int firstValue = getFirstValue(stream, count);
+            UnaryCode.listSetBits(bytes, position, streamEnd, targetOffset + firstValue);
+            UnaryCode.convertPositions(
+                    bytes, codeOffset, targetOffset + firstValue, getFirstValue(stream + 1, count) - firstValue);
             position = streamEnd;
         }
-        UnaryCode.convertRanks(bytes, codeOffset, targetOffset, count);
     }
 
     private static int getFirstValue(int stream, int count) {

@@ -9,6 +9,11 @@ public final class HybridEncoding {
 
     private static final int GROUP_SIZE = 8;
 
+    /** The lowest bit of each of four runs of two bytes. */
+    private static final long EACH_RUN = 0x0001_0001_0001_0001L;
+
+    private static final long LOW_BYTES = 0xFF * EACH_RUN;
+
     private HybridEncoding() {}
 
     public static void encode(long[] codes, int from, int to, ByteSink output) {
@@ -65,7 +70,11 @@ public final class HybridEncoding {
                 int code = LittleEndian.getInt(page, cursor.skip((bitWidth + 7) / 8)) & (1 << bitWidth) - 1;
                 boolean fillsPage =
                         filledCode < 0 && length > 1 && length < MIN_REPEAT_BITS / Byte.SIZE && bitWidth <= Byte.SIZE;
-                Arrays.fill(codes, decoded, fillsPage ? start + count : decoded + length, base + code);
+                if (filledCode < 0) {
+                    DecodeKernels.fillCodes(codes, decoded, fillsPage ? start + count - decoded : length, base + code);
+                } else if (code != filledCode) {
+                    Arrays.fill(codes, decoded, decoded + length, base + code);
+                }
                 decoded += length;
                 filledCode = fillsPage ? code : filledCode;
                 if (filledCode >= 0) {
@@ -87,6 +96,23 @@ public final class HybridEncoding {
         int firstPosition = cursor.skip(0);
         int position = firstPosition;
         int index = start;
+        for (long expected = (filledCode << Byte.SIZE | 2) * EACH_RUN; ; position += Long.BYTES) {
+            long runs = LittleEndian.getLong(page, position);
+            long differences = runs ^ expected;
+            // Bit 8 of a sum is set if its byte differs. A run may differ in its header or in its code.
+            long irregularRuns =
+                    ((differences & LOW_BYTES) + LOW_BYTES) & ((differences >>> 8 & LOW_BYTES) + LOW_BYTES);
+            long runEnds = (runs >>> 1 & 0x3F * EACH_RUN) * EACH_RUN;
+            int nextIndex = index + (int) (runEnds >>> 48);
+            if ((irregularRuns & 0x100 * EACH_RUN | runs & 0x81 * EACH_RUN) != 0 || nextIndex >= end) {
+                break;
+            }
+            codes[index] = base + ((int) runs >>> 8 & 0xFF);
+            codes[index + ((int) runEnds & 0xFF)] = base + ((int) runs >>> 24);
+            codes[index + ((int) runEnds >>> 16)] = base + ((int) (runs >>> 40) & 0xFF);
+            codes[index + ((int) (runEnds >>> 32) & 0xFF)] = base + (int) (runs >>> 56);
+            index = nextIndex;
+        }
         for (; index < end; position += 2) {
             int header = page[position];
             int code = page[position + 1] & 0xFF;

@@ -20,8 +20,8 @@ final class UnaryCode {
     /** The marker, and the bytes in the order of their ranks. */
     static final int STORED_BYTES = 1 + MAXIMUM_VALUE_COUNT;
 
-    /** For each byte of a stream, the number of zeros before each of its set bits, in one byte each. */
-    private static final long[] ZERO_COUNTS = createZeroCounts();
+    /** For each byte of a stream, the positions of its set bits from the most significant on, in one byte each. */
+    private static final long[] BIT_POSITIONS = createBitPositions();
 
     private UnaryCode() {}
 
@@ -52,41 +52,48 @@ final class UnaryCode {
         return code;
     }
 
-    /** Decodes the stream in {@code bytes[start, end)}. It may overwrite 8 bytes after the ranks. */
-    static void decodeRanks(byte[] bytes, int start, int end, int targetOffset) {
-        // The stream's first set bit gives one rank too many.
-        byte previous = bytes[targetOffset - 1];
-        int carriedZeroCount = 0;
-        for (int position = end - 1, offset = targetOffset - 1; position >= start; position--) {
-            int bits = bytes[position] & 0xFF;
-            LittleEndian.putLong(bytes, offset, ZERO_COUNTS[bits] + carriedZeroCount);
-            offset += Integer.bitCount(bits);
-            carriedZeroCount = bits == 0 ? carriedZeroCount + Byte.SIZE : Integer.numberOfTrailingZeros(bits);
+    /**
+     * Stores the position of each set bit of the stream in {@code bytes[start, end)}, modulo 16, which exceeds the length of
+     * every code. The first set bit precedes the values. It may overwrite 8 further bytes.
+     */
+    static void listSetBits(byte[] bytes, int start, int end, int targetOffset) {
+        int offset = targetOffset;
+        for (int position = end - 2; position >= start; position -= 2) {
+            int firstBits = bytes[position + 1] & 0xFF;
+            int secondBits = bytes[position] & 0xFF;
+            LittleEndian.putLong(bytes, offset, BIT_POSITIONS[firstBits]);
+            offset += Integer.bitCount(firstBits);
+            LittleEndian.putLong(bytes, offset, BIT_POSITIONS[secondBits] | 0x0808_0808_0808_0808L);
+            offset += Integer.bitCount(secondBits);
         }
-        bytes[targetOffset - 1] = previous;
+        if (((end - start) & 1) != 0) {
+            LittleEndian.putLong(bytes, offset, BIT_POSITIONS[bytes[start] & 0xFF]);
+        }
     }
 
-    /** Replaces ranks by their bytes. It may overwrite one vector after them. */
-    static void convertRanks(byte[] bytes, int codeOffset, int offset, int count) {
-        ByteVector values = ByteVector.fromArray(BYTES, bytes, codeOffset + 1);
+    /** Replaces the output of {@link #listSetBits} by its {@code count} values. It may overwrite one vector after them. */
+    static void convertPositions(byte[] bytes, int codeOffset, int offset, int count) {
+        // The byte of rank r follows the marker at index r + 1, which is also the length of its code.
+        ByteVector values = ByteVector.fromArray(BYTES, bytes, codeOffset);
         for (int index = 0; index < count; index += BYTES.length()) {
-            ByteVector.fromArray(BYTES, bytes, offset + index)
+            ByteVector.fromArray(BYTES, bytes, offset + index + 1)
+                    .sub(ByteVector.fromArray(BYTES, bytes, offset + index))
+                    .and((byte) 15)
                     .selectFrom(values)
                     .intoArray(bytes, offset + index);
         }
     }
 
-    private static long[] createZeroCounts() {
-        long[] counts = new long[256];
-        for (int bits = 0; bits < counts.length; bits++) {
-            for (int bit = Byte.SIZE - 1, shift = 0; bit >= 0; bit--) {
-                if ((bits >>> bit & 1) == 0) {
-                    counts[bits] += 1L << shift;
-                } else {
+    private static long[] createBitPositions() {
+        long[] positions = new long[256];
+        for (int bits = 0; bits < positions.length; bits++) {
+            for (int position = 0, shift = 0; position < Byte.SIZE; position++) {
+                if ((bits << position & 0x80) != 0) {
+                    positions[bits] |= (long) position << shift;
                     shift += Byte.SIZE;
                 }
             }
         }
-        return counts;
+        return positions;
     }
 }

@@ -11,6 +11,7 @@ import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.skyshard.common.DataType;
+import org.skyshard.common.chunk.CodeMasks;
 import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
@@ -91,6 +93,15 @@ class ChildEncodingTest {
         assertThat(times.readCodes(0, 5000).entries())
                 .isSameAs(times.readCodes(9000, 1).entries());
         assertThat(times.readCodes(0, ROW_COUNT)).isNull();
+        assertThat(times.readCodeMasks(0, isOrdered ? ROW_COUNT : 5000)).isNull();
+        for (int attempt = 0; isOrdered && attempt < 200; attempt++) {
+            int firstRow = random.nextInt(4500);
+            int rowCount = random.nextInt(1, attempt % 2 == 0 ? 4500 : 70);
+            assertThat(lookUpMasks(times.readCodeMasks(firstRow, rowCount)))
+                    .isEqualTo(IntStream.range(firstRow, firstRow + rowCount)
+                            .mapToObj(rows.getColumn(1)::getObject)
+                            .toList());
+        }
         for (int page = 0; page < pages.getPageCount(); page++) {
             assertThat(pages.getPage(0, page).encoding() == PageEntry.CODE_BITMAPS)
                     .isEqualTo(isOrdered);
@@ -135,6 +146,39 @@ class ChildEncodingTest {
                     .toArray();
             assertThat(Arrays.mismatch(actual, codes)).isEqualTo(-1);
         }
+    }
+
+    @Test
+    void decodesSparseNullsBeforeArbitraryBytes() {
+        Random random = new Random(1);
+        for (int attempt = 0; attempt < 2000; attempt++) {
+            int rowCount = random.nextInt(1, attempt % 10 == 0 ? 40_000 : 600);
+            BitSet expected = new BitSet();
+            expected.set(0, rowCount);
+            for (int run = random.nextInt(6); run >= 0; run--) {
+                int row = Math.clamp(random.nextInt(-20, rowCount + 20), 0, rowCount - 1);
+                expected.clear(row, row + 1 + random.nextInt(4) / 3);
+            }
+            long[] words = Arrays.copyOf(expected.toLongArray(), rowCount / Long.SIZE + 1);
+            ByteSink page = new ByteSink();
+            DefinitionLevels.encode(words, 0, rowCount, expected.cardinality(), page);
+            page.writeBytes(attempt % 3 == 0 ? new byte[] {2, 0} : new byte[] {2, 1, 2, 0});
+            long[] actual = new long[words.length];
+            DefinitionLevels.decode(page.getArray(), 0, rowCount, actual);
+            assertThat(BitSet.valueOf(actual).get(0, rowCount)).isEqualTo(expected);
+        }
+    }
+
+    private static List<Object> lookUpMasks(CodeMasks codes) {
+        List<Object> values = new ArrayList<>();
+        for (int index = 0; index < codes.maskCount(); index++) {
+            assertThat(codes.masks()[index]).isNotZero();
+            for (long bits = codes.masks()[index]; bits != 0; bits &= bits - 1) {
+                values.add(codes.entries()
+                        .getObject(Long.SIZE * codes.wordIndexes()[index] + Long.numberOfTrailingZeros(bits)));
+            }
+        }
+        return values;
     }
 
     private static Batch generateRows(int[] offsets, int visitStride, boolean isOrdered, Random random) {
