@@ -126,7 +126,11 @@ public final class ValueKernels {
 
     /** Loads from {@code floats}, or from {@code doubles} if that is empty. */
     public static DoubleVector loadValues(float[] floats, double[] doubles, int index) {
-        return floats.length > 0 ? loadWidened(floats, index) : DoubleVector.fromArray(DOUBLES, doubles, index);
+        // The compiler does not inline a call in a branch that was rare so far, and then allocates each of its vectors.
+        return floats.length > 0
+                ? (DoubleVector)
+                        FloatVector.fromArray(HALF_FLOATS, floats, index).convertShape(VectorOperators.F2D, DOUBLES, 0)
+                : DoubleVector.fromArray(DOUBLES, doubles, index);
     }
 
     public static DoubleVector loadWidened(float[] values, int index) {
