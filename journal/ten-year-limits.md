@@ -18,4 +18,4 @@ A coordinator used at most 1.9 GB of heap in the intervals that we read.
 
 The probable cause is that one JVM simulates 180,000 to 400,000 tasks, and a worker's timer shares a lock with its yields. That is not proven, and a feedback loop between
 stalls and forced yields is not excluded: in the first run, `ChunkBalancer.returnDisplacedChunks` had 42% of a coordinator's samples, since it intersects every task for each
-returning worker. `admission.scan_slots` stays at 360 until this run passes on an idle machine.
+returning worker. [bounded-rebalancing.md](bounded-rebalancing.md) has the loop and its fix.
