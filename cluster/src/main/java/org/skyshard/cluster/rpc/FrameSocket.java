@@ -10,6 +10,7 @@ import io.grpc.Status;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.net.Socket;
@@ -21,6 +22,7 @@ import java.util.Objects;
  * A blocking connection that carries one call at a time. The client sends {@link #PREFACE}, completes any TLS handshake, and sends a
  * NAME frame with the node's ID, which the server acknowledges with the same byte. A call is then a NAME frame with the method
  * and a MESSAGE. The server answers with any number of MESSAGE frames and one CLOSE, also after a CANCEL.
+ * A READ frame has a request for the {@link BlockService}, which answers with BLOCK frames and then one LAST_BLOCK, or a CLOSE with an error.
  *
  * <p>A frame is its kind (1 byte), the payload's length (4 bytes, big-endian) and the payload. One thread reads at a time.
  */
@@ -29,13 +31,16 @@ final class FrameSocket implements AutoCloseable {
     static final int PREFACE = 0xd1;
 
     static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
-    private static final int HEADER_BYTES = 1 + Integer.BYTES;
+    static final int HEADER_BYTES = 1 + Integer.BYTES;
 
     enum Kind {
         NAME,
         MESSAGE,
         CANCEL,
-        CLOSE
+        CLOSE,
+        READ,
+        BLOCK,
+        LAST_BLOCK
     }
 
     record Frame(Kind kind, ByteString payload) {
@@ -79,6 +84,7 @@ final class FrameSocket implements AutoCloseable {
     }
 
     private final Socket transport;
+    private final InputStream unbufferedInput;
     private final DataInputStream input;
     private final OutputStream output;
 
@@ -86,7 +92,8 @@ final class FrameSocket implements AutoCloseable {
     FrameSocket(Socket transport, Socket socket) throws IOException {
         this.transport = transport;
         transport.setTcpNoDelay(true);
-        input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+        unbufferedInput = socket.getInputStream();
+        input = new DataInputStream(new BufferedInputStream(unbufferedInput));
         output = socket.getOutputStream();
     }
 
@@ -117,6 +124,18 @@ final class FrameSocket implements AutoCloseable {
                             .putInt(frame.payload().size()));
         }
         output.write(bytes);
+    }
+
+    /** Writes the frame whose payload is in {@code buffer} after {@link #HEADER_BYTES} spare bytes. */
+    @SuppressWarnings("EnumOrdinal")
+    synchronized void writeFrame(Kind kind, byte[] buffer, int payloadBytes) throws IOException {
+        ByteBuffer.wrap(buffer).put((byte) kind.ordinal()).putInt(payloadBytes);
+        output.write(buffer, 0, HEADER_BYTES + payloadBytes);
+    }
+
+    /** For a caller that never uses {@link #readFrame}. */
+    InputStream getUnbufferedInput() {
+        return unbufferedInput;
     }
 
     /** Does not block, and ends a blocked read or write. */

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.MessageLite;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
@@ -39,7 +40,8 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
 
     private record Target(String nodeId, long incarnation, String host, int port, PriorityClass priorityClass) {}
 
-    private record Connection(ManagedChannel channel, SocketPool sockets, AtomicLong lastReconnectNanos) {}
+    private record Connection(
+            ManagedChannel channel, SocketPool sockets, BlockSocketPool blockSockets, AtomicLong lastReconnectNanos) {}
 
     private final ChannelCredentials channelCredentials;
     private final @Nullable Supplier<SSLContext> socketTls;
@@ -57,10 +59,10 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
     private final BackgroundTask socketExpiry = new BackgroundTask(
             "rpc-socket-expiry",
             Duration.ofSeconds(1),
-            () -> connections
-                    .asMap()
-                    .values()
-                    .forEach(connection -> connection.sockets().closeExpiredSockets()));
+            () -> connections.asMap().values().forEach(connection -> {
+                connection.sockets().closeExpiredSockets();
+                connection.blockSockets().closeIdleSockets();
+            }));
 
     public GrpcChannels(@Nullable NodeCredentials credentials) {
         socketTls = credentials == null ? null : Suppliers.memoize(credentials::createSslContext);
@@ -81,6 +83,14 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
     @Override
     public Channel getChannel(String nodeId, HostAndPort address) {
         return getChannel(new Target(nodeId, 0, address.getHost(), address.getPort(), PriorityClass.BULK));
+    }
+
+    @Override
+    public @Nullable BlockStream tryOpenBlocks(NodeInfo node, MessageLite request, Runnable pollAction) {
+        return connections
+                .get(new Target(node.id(), node.incarnation(), node.host(), node.rpcPort(), PriorityClass.BULK))
+                .blockSockets()
+                .tryOpenBlocks(request, pollAction);
     }
 
     private Channel getChannel(Target target) {
@@ -120,7 +130,7 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
                 .keepAliveTime(10, TimeUnit.SECONDS)
                 .keepAliveTimeout(20, TimeUnit.SECONDS)
                 .build();
-        return new Connection(channel, sockets, new AtomicLong(System.nanoTime()));
+        return new Connection(channel, sockets, new BlockSocketPool(sockets), new AtomicLong(System.nanoTime()));
     }
 
     /** Created on first use, since each event loop holds two file descriptors. */
@@ -136,6 +146,10 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
     public void close() {
         socketExpiry.close();
         connections.asMap().values().forEach(connection -> connection.sockets().closeSockets());
+        connections
+                .asMap()
+                .values()
+                .forEach(connection -> connection.blockSockets().closeSockets());
         connections.asMap().values().forEach(connection -> connection.channel().shutdownNow());
         synchronized (this) {
             if (interactiveEventLoops != null) {

@@ -1,7 +1,9 @@
 package org.skyshard.cluster.rpc;
 
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.MessageLite;
 import io.grpc.Channel;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 
 /** The pool of gRPC channels to other nodes. Thread-safe. */
@@ -20,4 +22,12 @@ public interface RpcChannels {
 
     /** Returns a bulk channel to the server at {@code address}, which must identify itself as {@code nodeId}. */
     Channel getChannel(String nodeId, HostAndPort address);
+
+    /**
+     * Sends a short {@code request} to the node's {@link BlockService}, or returns null if no socket is available. While it connects, it runs
+     * {@code pollAction} as {@link BlockStream#readBytes} does.
+     */
+    default @Nullable BlockStream tryOpenBlocks(NodeInfo node, MessageLite request, Runnable pollAction) {
+        return null;
+    }
 }

@@ -109,6 +109,9 @@ public final class RpcServer implements AutoCloseable {
     public void addDiskBoundService(BindableService service) {
         ServerServiceDefinition definition = service.bindService();
         diskBoundServices.add(definition.getServiceDescriptor().getName());
+        if (service instanceof BlockService blockService) {
+            socketServer.setBlockService(blockService);
+        }
         registry.addService(definition);
     }
 

@@ -1,6 +1,7 @@
 package org.skyshard.cluster.rpc;
 
 import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
 import io.grpc.HandlerRegistry;
 import io.grpc.ServerMethodDefinition;
 import java.io.IOException;
@@ -37,6 +38,7 @@ final class SocketCallServer implements AutoCloseable {
     private final BackgroundTask monitor = new BackgroundTask(
             "rpc-socket-monitor", TAKEOVER_DELAY, () -> connections.forEach(Connection::checkDeadlines));
 
+    private volatile @Nullable BlockService blockService;
     private boolean started;
     private boolean closed;
 
@@ -44,6 +46,10 @@ final class SocketCallServer implements AutoCloseable {
         this.nodeId = nodeId;
         this.registry = registry;
         tls = credentials == null ? null : Suppliers.memoize(credentials::createSslContext);
+    }
+
+    void setBlockService(BlockService service) {
+        blockService = service;
     }
 
     /** Completes the handshake of a connection whose preface has been read. */
@@ -93,6 +99,7 @@ final class SocketCallServer implements AutoCloseable {
 
         private volatile @Nullable SocketServerCall<?, ?> lastCall;
         private volatile long takeoverNanos = System.nanoTime();
+        private @Nullable BlockResponder blockResponder;
 
         Connection(FrameSocket socket) {
             this.socket = socket;
@@ -109,6 +116,8 @@ final class SocketCallServer implements AutoCloseable {
                     Frame frame = socket.readFrame();
                     if (frame.kind() == FrameSocket.Kind.CANCEL) {
                         cancelLastCall();
+                    } else if (frame.kind() == FrameSocket.Kind.READ) {
+                        serveBlocks(frame.payload());
                     } else {
                         hasSuccessor = !serveCall(findMethod(frame.payload().toStringUtf8()));
                     }
@@ -122,6 +131,17 @@ final class SocketCallServer implements AutoCloseable {
                     cancelLastCall();
                 }
             }
+        }
+
+        private void serveBlocks(ByteString request) throws IOException {
+            BlockService service = blockService;
+            if (service == null) {
+                throw new ProtocolException("node " + nodeId + " serves no blocks");
+            }
+            if (blockResponder == null) {
+                blockResponder = new BlockResponder(socket, () -> takeoverNanos = System.nanoTime());
+            }
+            blockResponder.answerRequest(service, request);
         }
 
         private ServerMethodDefinition<?, ?> findMethod(String name) throws ProtocolException {

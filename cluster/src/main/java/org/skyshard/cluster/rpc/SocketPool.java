@@ -116,7 +116,7 @@ public final class SocketPool implements ClientInterceptor {
         }
     }
 
-    private FrameSocket openSocket(Socket transport) throws IOException {
+    FrameSocket openSocket(Socket transport) throws IOException {
         transport.setSendBufferSize(2 * MAXIMUM_REQUEST_BYTES);
         transport.setSoTimeout(FrameSocket.HANDSHAKE_TIMEOUT_MILLIS);
         transport.connect(

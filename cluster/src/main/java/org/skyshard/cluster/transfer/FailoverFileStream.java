@@ -25,7 +25,7 @@ final class FailoverFileStream extends BulkInputStream {
     private final Runnable damageListener;
     private final CRC32C checksum = new CRC32C();
     private final List<String> failures = new ArrayList<>();
-    private @Nullable RemoteFileStream current;
+    private @Nullable BulkInputStream current;
     private String currentHolderId = "";
     private long position;
 

@@ -3,6 +3,7 @@ package org.skyshard.cluster.transfer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Enums;
+import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -32,6 +33,7 @@ import org.skyshard.cluster.proto.ListFilesRequest;
 import org.skyshard.cluster.proto.ReadFileRequest;
 import org.skyshard.cluster.proto.VerifyFileRequest;
 import org.skyshard.cluster.proto.VerifyFileResponse;
+import org.skyshard.cluster.rpc.BlockService;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
@@ -40,7 +42,7 @@ import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
 
 /** Serves a node's file store to its peers. */
-public final class FileService extends FileServiceGrpc.FileServiceImplBase {
+public final class FileService extends FileServiceGrpc.FileServiceImplBase implements BlockService {
     private final LocalFileStore store;
     private final FileFetcher fetcher;
     private final DamageMarkers markers;
@@ -75,6 +77,49 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
         } catch (RuntimeException failure) {
             observer.onError(RpcErrors.toStatusException(failure));
         }
+    }
+
+    /** As {@link #readFile}. */
+    @Override
+    public void sendBlocks(ByteString message, byte[] buffer, BlockSink sink) throws IOException {
+        ReadFileRequest request = ReadFileRequest.parseFrom(message);
+        try {
+            if (request.hasExpected()) {
+                checkExpectedContent(request);
+            }
+            try (FileChannel channel = openChannel(request)) {
+                long offset = request.getOffset();
+                long endOffset = getEndOffset(request, channel);
+                do {
+                    int length = Math.clamp(endOffset - offset, 0, MAXIMUM_BLOCK_BYTES);
+                    int count = readBlock(request, channel, ByteBuffer.wrap(buffer, BLOCK_OFFSET, length), offset);
+                    offset += count;
+                    sink.sendBlock(count, offset >= endOffset);
+                } while (offset < endOffset);
+            }
+        } catch (IOException failure) {
+            throw LocalFileStore.convertFailure(request.getName(), failure);
+        }
+    }
+
+    private FileChannel openChannel(ReadFileRequest request) throws IOException {
+        return DiskFiles.openChannel(
+                store.resolvePath(request.getName()), parseIoClass(request.getIoClass()), StandardOpenOption.READ);
+    }
+
+    private static long getEndOffset(ReadFileRequest request, FileChannel channel) throws IOException {
+        return request.getLength() < 0 ? channel.size() : request.getOffset() + request.getLength();
+    }
+
+    private static int readBlock(ReadFileRequest request, FileChannel channel, ByteBuffer block, long offset)
+            throws IOException {
+        int count = channel.read(block, offset);
+        if (count < 0) {
+            throw new SkyshardException(
+                    ErrorCode.CORRUPT_DATA,
+                    "file " + request.getName() + " ends before byte " + getEndOffset(request, channel));
+        }
+        return count;
     }
 
     private void checkExpectedContent(ReadFileRequest request) throws IOException {
@@ -192,7 +237,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
 
     /** Sends blocks only while the transport is ready, so a slow reader occupies no thread and little memory. */
     private final class BlockSender {
-        private final String name;
+        private final ReadFileRequest request;
         private final ServerCallStreamObserver<FileBlock> observer;
         private final FileChannel channel;
         private final long endOffset;
@@ -200,11 +245,10 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
 
         BlockSender(ReadFileRequest request, ServerCallStreamObserver<FileBlock> observer) throws IOException {
             this.observer = observer;
-            name = request.getName();
+            this.request = request;
             offset = request.getOffset();
-            channel = DiskFiles.openChannel(
-                    store.resolvePath(name), parseIoClass(request.getIoClass()), StandardOpenOption.READ);
-            endOffset = request.getLength() < 0 ? channel.size() : offset + request.getLength();
+            channel = openChannel(request);
+            endOffset = getEndOffset(request, channel);
         }
 
         void start() {
@@ -221,11 +265,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase {
             try {
                 while (offset < endOffset && observer.isReady()) {
                     byte[] data = new byte[(int) Math.min(FileBlocks.BLOCK_BYTES, endOffset - offset)];
-                    int count = channel.read(ByteBuffer.wrap(data), offset);
-                    if (count < 0) {
-                        throw new SkyshardException(
-                                ErrorCode.CORRUPT_DATA, "file " + name + " ends before byte " + endOffset);
-                    }
+                    int count = readBlock(request, channel, ByteBuffer.wrap(data), offset);
                     observer.onNext(FileBlocks.wrapBytes(data, 0, count));
                     offset += count;
                 }

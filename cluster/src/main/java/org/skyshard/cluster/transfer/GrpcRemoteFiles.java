@@ -39,6 +39,9 @@ public final class GrpcRemoteFiles implements RemoteFiles {
     /** The slowest transfer or disk that counts as making progress. */
     private static final long MIN_BYTES_PER_SECOND = 1 << 20;
 
+    /** A shorter read would not repay the handshake of a new socket. */
+    private static final long MIN_SOCKET_READ_BYTES = 1 << 20;
+
     private final RpcChannels channels;
     private final Membership membership;
     private volatile Predicate<NodeInfo> reachabilityFilter = _ -> true;
@@ -56,17 +59,31 @@ public final class GrpcRemoteFiles implements RemoteFiles {
                 .setLength(length)
                 .setIoClass(ioClass.name())
                 .build();
-        return new RemoteFileStream(
-                createStub(node).readFile(request), node, () -> checkAvailable(node), STALL_TIMEOUT);
+        return ioClass == IoClass.RESULT
+                ? openStream(node, request, STALL_TIMEOUT)
+                : openCall(node, request, STALL_TIMEOUT);
     }
 
     /** Streams the bytes of a request with expected contents, which the holder verifies first. */
-    RemoteFileStream openVerified(NodeInfo node, ReadFileRequest request) {
+    BulkInputStream openVerified(NodeInfo node, ReadFileRequest request) {
+        return openStream(node, request, computeTimeout(request.getExpected().getSizeBytes()));
+    }
+
+    private BulkInputStream openStream(NodeInfo node, ReadFileRequest request, Duration firstBlockTimeout) {
+        return request.getLength() >= 0 && request.getLength() < MIN_SOCKET_READ_BYTES
+                ? openCall(node, request, firstBlockTimeout)
+                : new SocketFileStream(
+                        channels,
+                        node,
+                        request,
+                        () -> checkAvailable(node),
+                        firstBlockTimeout,
+                        remainder -> openCall(node, remainder, firstBlockTimeout));
+    }
+
+    private BulkInputStream openCall(NodeInfo node, ReadFileRequest request, Duration firstBlockTimeout) {
         return new RemoteFileStream(
-                createStub(node).readFile(request),
-                node,
-                () -> checkAvailable(node),
-                computeTimeout(request.getExpected().getSizeBytes()));
+                createStub(node).readFile(request), node, () -> checkAvailable(node), firstBlockTimeout);
     }
 
     @Override

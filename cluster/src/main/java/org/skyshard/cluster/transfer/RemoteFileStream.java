@@ -68,7 +68,11 @@ final class RemoteFileStream extends BulkInputStream {
                 throw RpcErrors.toSkyshardException(failure);
             }
         }
-        throw new SkyshardException(
+        throw createStallFailure(node, stallTimeout);
+    }
+
+    static SkyshardException createStallFailure(NodeInfo node, Duration stallTimeout) {
+        return new SkyshardException(
                 ErrorCode.UNAVAILABLE, "node " + node.id() + " sent no data for " + stallTimeout.toSeconds() + " s");
     }
 }
