@@ -3,6 +3,7 @@ package org.skyshard.cluster.transfer;
 import io.grpc.Context;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.ReadFileRequest;
@@ -10,7 +11,6 @@ import org.skyshard.cluster.rpc.BlockStream;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import java.util.function.Function;
 
 /** The bytes of a ReadFile request, from a {@link BlockStream}. If there is no socket or it breaks, the rest comes from a gRPC call. Not thread-safe. */
 final class SocketFileStream extends BulkInputStream {

@@ -42,11 +42,7 @@ public final class BatchCodec {
     public static ByteBuffer encode(Batch batch, @Nullable ByteBuffer reusable) {
         int rowCount = batch.rowCount();
         List<ColumnVector> columns = compactDictionaries(batch).columns();
-        long totalBytes = HEADER_BYTES;
-        for (ColumnVector column : columns) {
-            totalBytes += getEncodedBytes(column, rowCount);
-        }
-        int length = Math.toIntExact(totalBytes);
+        int length = Math.toIntExact(computeEncodedBytes(new Batch(rowCount, columns)));
         ByteBuffer output =
                 reusable != null && reusable.capacity() >= length ? reusable.clear() : ByteBuffer.allocate(length);
         output.order(ByteOrder.LITTLE_ENDIAN)
@@ -58,6 +54,15 @@ public final class BatchCodec {
             writeColumn(output, column, rowCount);
         }
         return output.flip();
+    }
+
+    /** {@code batch} has no unused dictionary entries. */
+    public static long computeEncodedBytes(Batch batch) {
+        long totalBytes = HEADER_BYTES;
+        for (ColumnVector column : batch.columns()) {
+            totalBytes += getEncodedBytes(column, batch.rowCount());
+        }
+        return totalBytes;
     }
 
     /** Returns the batch with the dictionaries that it has after encoding and decoding: without entries that no row uses. */

@@ -1,6 +1,7 @@
 package org.skyshard.coordinator.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.BatchSource;
 
@@ -23,6 +24,11 @@ public interface QueryResult extends AutoCloseable {
 
     /** Streams the batches of {@link #openRows()} that hold a range of rows, with the first and the last cut to it. */
     BatchSource openRows(long firstRow, long rowCount);
+
+    /** Returns null unless some rows are stored as row groups. */
+    default @Nullable RowGroupSource getRowGroups() {
+        return null;
+    }
 
     @Override
     void close();

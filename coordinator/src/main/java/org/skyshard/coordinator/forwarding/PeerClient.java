@@ -5,6 +5,8 @@ import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -22,16 +24,20 @@ import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.RowGroupSource;
 import org.skyshard.coordinator.job.store.StoredTables;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.protocol.ForwardedQuery;
 import org.skyshard.coordinator.protocol.ForwardedRequest;
 import org.skyshard.coordinator.protocol.ForwardingServiceGrpc;
 import org.skyshard.coordinator.protocol.ResultFrame;
+import org.skyshard.coordinator.protocol.ResultHandle;
 import org.skyshard.coordinator.protocol.ResultHeader;
+import org.skyshard.coordinator.protocol.RowGroupRequest;
 import org.skyshard.coordinator.query.StreamedResult;
 import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.memory.MemoryPool;
+import org.skyshard.exchange.protocol.StoredRowGroup;
 import org.skyshard.executor.api.FrameCodec;
 
 /** Obtains results from a {@link PeerService}. A wait fails with UNAVAILABLE when the peer answers no probe. Thread-safe. */
@@ -95,10 +101,45 @@ final class PeerClient {
                     header.getOverflow(),
                     (firstRow, rowCount) -> new RowRangeSource(
                             openRows(peer, header, firstRow, rowCount), header.hasHandle() ? 0 : firstRow, rowCount),
+                    header.getHasRowGroups() ? createRowGroupSource(peer, header.getHandle()) : null,
                     cancellation);
         } catch (RuntimeException failure) {
             cancellation.run();
             throw failure;
+        }
+    }
+
+    private RowGroupSource createRowGroupSource(NodeInfo peer, ResultHandle handle) {
+        return new RowGroupSource() {
+            @Override
+            public List<StoredRowGroup> listRowGroups(long firstRow, long rowCount, int maximumCount) {
+                RowGroupRequest request = RowGroupRequest.newBuilder()
+                        .setHandle(handle.toBuilder().setFirstRow(firstRow).setRowCount(rowCount))
+                        .setMaximumCount(maximumCount)
+                        .build();
+                return readSingleMessage(
+                                peer, createStub(peer, PriorityClass.BULK).listRowGroups(request))
+                        .getRowGroupsList();
+            }
+
+            @Override
+            public void readRowGroup(StoredRowGroup rowGroup, byte[] target) {
+                RowGroupRequest request = RowGroupRequest.newBuilder()
+                        .setHandle(handle)
+                        .setRowGroup(rowGroup)
+                        .build();
+                readSingleMessage(peer, createStub(peer, PriorityClass.BULK).readRowGroup(request))
+                        .getData()
+                        .copyTo(target, 0);
+            }
+        };
+    }
+
+    private <T> T readSingleMessage(NodeInfo peer, BlockingClientCall<?, T> call) {
+        try {
+            return Objects.requireNonNull(readMessage(peer, call, Duration.ZERO));
+        } finally {
+            call.cancel("the call has ended", null);
         }
     }
 

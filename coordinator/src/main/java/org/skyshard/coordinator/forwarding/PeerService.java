@@ -1,11 +1,13 @@
 package org.skyshard.coordinator.forwarding;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -28,6 +30,7 @@ import org.skyshard.coordinator.api.OverloadException;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.coordinator.api.RowGroupSource;
 import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.coordinator.job.store.StoredTables;
 import org.skyshard.coordinator.node.NodeHealth;
@@ -39,10 +42,13 @@ import org.skyshard.coordinator.protocol.ForwardingServiceGrpc;
 import org.skyshard.coordinator.protocol.ResultFrame;
 import org.skyshard.coordinator.protocol.ResultHandle;
 import org.skyshard.coordinator.protocol.ResultHeader;
+import org.skyshard.coordinator.protocol.RowGroupBytes;
+import org.skyshard.coordinator.protocol.RowGroupRequest;
 import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.protocol.LeaseRequest;
 import org.skyshard.exchange.protocol.LeaseResponse;
+import org.skyshard.exchange.protocol.RowGroupList;
 import org.skyshard.executor.api.FrameCodec;
 
 /** Answers for a coordinator that is cut off, which has authenticated the user. It never forwards a request again. */
@@ -129,11 +135,14 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
                             : localJobResults.apply(request.getJobId())) {
                 ResultHeader.Builder header = ResultHeader.newBuilder()
                         .setSupportsRanges(true)
+                        .setHasRowGroups(result.getRowGroups() != null)
                         .setRelease(result.getRelease())
                         .addAllColumns(StoredTables.encodeColumns(result.getColumns()))
                         .setRowCount(result.getRowCount())
                         .setOverflow(result.isOverflow());
-                if (result.getRowCount() <= MAXIMUM_INLINE_ROW_COUNT && tryInlineFrames(result, header)) {
+                if (result.getRowCount() <= MAXIMUM_INLINE_ROW_COUNT
+                        && !header.getHasRowGroups()
+                        && tryInlineFrames(result, header)) {
                     observer.onNext(header.build());
                     return;
                 }
@@ -170,11 +179,7 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
         Semaphore readySignals = new Semaphore(0);
         call.setOnReadyHandler(readySignals::release);
         runUntilCancelled(call, () -> {
-            QueryResult result = openResults.get(handle.getId());
-            if (result == null) {
-                throw new SkyshardException(
-                        ErrorCode.UNAVAILABLE, "the forwarded result " + handle.getId() + " is closed");
-            }
+            QueryResult result = getOpenResult(handle);
             long rowCount =
                     handle.getRowCount() > 0 ? handle.getRowCount() : result.getRowCount() - handle.getFirstRow();
             sendFrames(result.openRows(handle.getFirstRow(), rowCount), frame -> {
@@ -184,6 +189,41 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
                 call.onNext(frame);
             });
         });
+    }
+
+    @Override
+    public void listRowGroups(RowGroupRequest request, StreamObserver<RowGroupList> observer) {
+        ResultHandle handle = request.getHandle();
+        RpcErrors.sendResponse(
+                observer,
+                () -> RowGroupList.newBuilder()
+                        .addAllRowGroups(getRowGroups(handle)
+                                .listRowGroups(handle.getFirstRow(), handle.getRowCount(), request.getMaximumCount()))
+                        .build());
+    }
+
+    @Override
+    public void readRowGroup(RowGroupRequest request, StreamObserver<RowGroupBytes> observer) {
+        RpcErrors.sendResponse(observer, () -> {
+            byte[] bytes =
+                    new byte[Math.toIntExact(request.getRowGroup().getContents().getByteCount())];
+            getRowGroups(request.getHandle()).readRowGroup(request.getRowGroup(), bytes);
+            return RowGroupBytes.newBuilder()
+                    .setData(UnsafeByteOperations.unsafeWrap(bytes))
+                    .build();
+        });
+    }
+
+    private RowGroupSource getRowGroups(ResultHandle handle) {
+        return Objects.requireNonNull(getOpenResult(handle).getRowGroups());
+    }
+
+    private QueryResult getOpenResult(ResultHandle handle) {
+        QueryResult result = openResults.get(handle.getId());
+        if (result == null) {
+            throw new SkyshardException(ErrorCode.UNAVAILABLE, "the forwarded result " + handle.getId() + " is closed");
+        }
+        return result;
     }
 
     private static void sendFrames(BatchSource rows, FrameSink sink) throws InterruptedException {

@@ -19,6 +19,7 @@ import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobUsageMessage;
 import org.skyshard.coordinator.protocol.UserUsage;
 import org.skyshard.exchange.UnitSets;
+import org.skyshard.exchange.partial.Partials;
 import org.skyshard.exchange.protocol.Partial;
 
 /** The limits on the bytes of each user's results, in one replica. Thread-safe. */
@@ -80,7 +81,7 @@ final class ByteQuotas {
             }
             countedUnits.or(units);
             rowCount += partial.getRowCount();
-            byteCount += partial.getByteCount();
+            byteCount += Partials.getDecodedByteCount(partial);
             if (tableQuota != null) {
                 tableQuota.accept(byteCount);
                 return;

@@ -4,8 +4,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.PinnedVersions;
@@ -187,8 +187,11 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
                 .addAllColumns(StoredTables.encodeColumns(output.columns()))
                 .setOverflow(output.overflow())
                 .build();
-        long byteCount = stored.getPartsList().stream()
-                .mapToLong(FileReferenceMessage::getSizeBytes)
+        // Quotas, the number of parts and the memory of a table all depend on the size without compression.
+        long byteCount = IntStream.range(0, stored.getPartsCount())
+                .mapToLong(index -> Math.max(
+                        stored.getParts(index).getSizeBytes(),
+                        stored.getPartIndexes(index).getDecodedByteCount()))
                 .sum();
         boolean prefersFile = tableChange != null || !storage.store().hasQuota(query.user());
         Payload result = storage.files().writeResult(lease.key().getId(), stored, prefersFile);

@@ -8,6 +8,7 @@ import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.ResultBlocks;
 import org.skyshard.coordinator.job.store.ResultLocations;
+import org.skyshard.coordinator.job.store.ResultRowGroups;
 import org.skyshard.coordinator.job.store.SectionRequests;
 import org.skyshard.coordinator.job.store.StoredTables;
 import org.skyshard.coordinator.job.store.TableDirectory;
@@ -28,13 +29,14 @@ record ResultReader(JobStore store, JobFiles files, Membership membership, RpcCh
             return StatementResults.describeCreation(record, record.getTableName());
         }
         JobResult result = files.readResult(record);
+        ResultLocations locations = new ResultLocations(store, files, jobId);
         return new StreamedResult(
                 record.getRelease(),
                 StoredTables.decodeColumns(result.getColumnsList()),
                 record.getRowCount(),
                 result.getOverflow(),
-                (firstRow, rowCount) ->
-                        ResultBlocks.openRows(new ResultLocations(store, files, jobId), result, firstRow, rowCount),
+                (firstRow, rowCount) -> ResultBlocks.openRows(locations, result, firstRow, rowCount),
+                ResultRowGroups.findRowGroups(result, locations),
                 () -> {});
     }
 

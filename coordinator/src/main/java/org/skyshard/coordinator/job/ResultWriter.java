@@ -38,6 +38,7 @@ import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.exchange.partial.FrameIndexer;
 import org.skyshard.exchange.partial.PartialFetcher;
 import org.skyshard.exchange.partial.PartialReader;
+import org.skyshard.exchange.partial.Partials;
 import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
 import org.skyshard.exchange.protocol.FrameIndex;
@@ -190,7 +191,9 @@ final class ResultWriter implements AutoCloseable {
     /** Returns null for a partial that must be packed. */
     private @Nullable CompletableFuture<StoredPart> findOrStartLargePart(Partial partial) {
         NodeInfo holder = membership.findNode(partial.getHolderId()).orElse(null);
-        return holder == null || holder.role() != NodeRole.WORKER || partial.getByteCount() < MINIMUM_UNPACKED_BYTES
+        return holder == null
+                        || holder.role() != NodeRole.WORKER
+                        || Partials.getDecodedByteCount(partial) < MINIMUM_UNPACKED_BYTES
                 ? null
                 : partsByPartialName
                         .computeIfAbsent(partial.getName(), _ -> {
@@ -209,7 +212,7 @@ final class ResultWriter implements AutoCloseable {
         long rowCount = partials.stream().mapToLong(Partial::getRowCount).sum() - excessRowCount;
         return packer.packRows(
                 user,
-                partials.stream().mapToLong(Partial::getByteCount).sum(),
+                partials.stream().mapToLong(Partials::getDecodedByteCount).sum(),
                 () -> {
                     BatchSource allRows = new PartialReader(fetcher, key.getId(), partials, 0);
                     return excessRowCount > 0 ? new RowRangeSource(allRows, 0, rowCount) : allRows;
@@ -244,7 +247,9 @@ final class ResultWriter implements AutoCloseable {
         FileInfo file = new FileInfo(name, response.getSizeBytes(), response.getChecksum());
         return new StoredPart(
                 files.getReplicatedFiles().replicateFile(file, holder.id(), files.getReplicaCount()),
-                response.getIndex());
+                response.getIndex().toBuilder()
+                        .setDecodedByteCount(partial.getDecodedByteCount())
+                        .build());
     }
 
     private PersistPartialResponse persistPartial(Partial partial, NodeInfo holder, String name) {

@@ -2,6 +2,7 @@ package org.skyshard.coordinator.query;
 
 import java.util.List;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.exchange.partial.Partials;
 import org.skyshard.exchange.protocol.Partial;
 
 /** A query's result: the first {@code rowCount} rows of the partials. {@code overflow} tells whether MAXREC cut it. */
@@ -14,15 +15,16 @@ public record QueryOutput(List<ColumnSchema> columns, List<Partial> partials, lo
                 query.rowLimit().orElse(Long.MAX_VALUE));
     }
 
-    /** Of a partial that the row limit cuts, counts the share of its bytes that its remaining rows have. */
+    /** Of a partial that the row limit cuts, counts the share of its decoded bytes that its remaining rows have. */
     public long estimateByteCount() {
         long byteCount = 0;
         long remainingCount = rowCount;
         for (Partial partial : partials) {
             byteCount += partial.getRowCount() <= remainingCount
-                    ? partial.getByteCount()
-                    : Math.round(
-                            (double) partial.getByteCount() * (double) remainingCount / (double) partial.getRowCount());
+                    ? Partials.getDecodedByteCount(partial)
+                    : Math.round((double) Partials.getDecodedByteCount(partial)
+                            * (double) remainingCount
+                            / (double) partial.getRowCount());
             remainingCount -= partial.getRowCount();
         }
         return byteCount;

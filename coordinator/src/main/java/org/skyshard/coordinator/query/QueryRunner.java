@@ -314,7 +314,8 @@ public final class QueryRunner {
                             .toList(),
                     interactive,
                     query.user(),
-                    health.getLocalNode().getProcessName());
+                    health.getLocalNode().getProcessName(),
+                    registration.isJob() && membership.listOutdatedNodes().isEmpty());
             QueryExecution execution = new QueryExecution(
                     specification,
                     interactive ? settings.withHedgeDelay(Duration.ofNanos(hedgeNanos)) : getScanSettings(query),

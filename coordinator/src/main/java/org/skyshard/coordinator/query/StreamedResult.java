@@ -2,9 +2,11 @@ package org.skyshard.coordinator.query;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.RowGroupSource;
 
 /** A result whose rows are read from other nodes each time that they are opened. */
 public final class StreamedResult implements QueryResult {
@@ -18,6 +20,7 @@ public final class StreamedResult implements QueryResult {
     private final long rowCount;
     private final boolean overflow;
     private final RowReader reader;
+    private final @Nullable RowGroupSource rowGroups;
     private final Runnable closeAction;
 
     public StreamedResult(
@@ -27,6 +30,18 @@ public final class StreamedResult implements QueryResult {
             boolean overflow,
             RowReader reader,
             Runnable closeAction) {
+        this(release, columns, rowCount, overflow, reader, null, closeAction);
+    }
+
+    public StreamedResult(
+            String release,
+            List<ColumnSchema> columns,
+            long rowCount,
+            boolean overflow,
+            RowReader reader,
+            @Nullable RowGroupSource rowGroups,
+            Runnable closeAction) {
+        this.rowGroups = rowGroups;
         this.release = release;
         this.columns = columns;
         this.rowCount = rowCount;
@@ -59,6 +74,11 @@ public final class StreamedResult implements QueryResult {
     public BatchSource openRows(long firstRow, long rangeRowCount) {
         Objects.checkFromIndexSize(firstRow, rangeRowCount, rowCount);
         return rangeRowCount == 0 ? BatchSource.of(List.of()) : reader.openRows(firstRow, rangeRowCount);
+    }
+
+    @Override
+    public @Nullable RowGroupSource getRowGroups() {
+        return rowGroups;
     }
 
     @Override

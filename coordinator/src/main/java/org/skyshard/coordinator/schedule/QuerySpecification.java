@@ -12,6 +12,7 @@ import org.skyshard.plan.QueryPlan;
  * @param stageChunks by stage ID, for each stage of kind CHUNKS
  * @param sources by stage ID
  * @param owner the process name of this coordinator
+ * @param storesRowGroups whether the last stage of a scan may write its output as Parquet row groups
  */
 public record QuerySpecification(
         QueryKey key,
@@ -20,7 +21,8 @@ public record QuerySpecification(
         List<StageSource> sources,
         boolean interactive,
         String user,
-        String owner) {
+        String owner,
+        boolean storesRowGroups) {
     /** Describes a query that reads only one release. */
     public QuerySpecification(
             QueryKey key,
@@ -39,7 +41,8 @@ public record QuerySpecification(
                         new StageSource(releaseName, List.of(manifestHash), List.of(), replicas, null)),
                 interactive,
                 "",
-                "");
+                "",
+                false);
     }
 
     StageSource getSource(StageExecution stage) {

@@ -82,6 +82,9 @@ final class TaskRequests {
                 .setElapsedNanos(context.getElapsedNanos())
                 .setInputTimeoutNanos(context.getHolderTimeoutNanos())
                 .setComputesRowChecksum(stage.needsRowChecksum())
+                .setWritesRowGroups(query.storesRowGroups()
+                        && !query.interactive()
+                        && stage.id == query.plan().getStagesCount() - 1)
                 .setIsolated(!query.interactive() && stage.failures.needsIsolation(units))
                 .setInlineByteLimit(Math.min(MAXIMUM_INLINE_BYTES_PER_TASK, inlineBytes));
         int groupSize = stage.getGroupSize();

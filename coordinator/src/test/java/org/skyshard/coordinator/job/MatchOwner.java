@@ -220,7 +220,8 @@ final class MatchOwner implements SchedulerEnvironment {
                         new StageSource("dr1", List.of("hash"), List.of(tableJobId), replicas, null)),
                 false,
                 "user",
-                name);
+                name,
+                false);
     }
 
     private void advanceExecution(QueryExecution attempt) {

@@ -35,7 +35,8 @@ class OutputKeysTest {
                 QueryPlan.newBuilder().addStages(stages.getFirst().stage).build();
         StageSource source = new StageSource("dr1", List.of("hash"), List.of(resultJobId), null, null);
         return OutputKeys.computeKey(
-                new QuerySpecification(QueryKey.getDefaultInstance(), plan, Map.of(), List.of(source), false, "", ""),
+                new QuerySpecification(
+                        QueryKey.getDefaultInstance(), plan, Map.of(), List.of(source), false, "", "", false),
                 stages.getFirst());
     }
 

@@ -13,7 +13,7 @@ import org.skyshard.executor.api.FrameCodec;
 /** Reads one partition of a list of partial results, in list order. A lost one is an {@link UnreadablePartialException}. */
 public final class PartialReader implements BatchSource {
     private final FrameStream stream;
-    private final FrameCodec.Reader decoder = new FrameCodec.Reader();
+    private final ResultFrameReader decoder = new ResultFrameReader();
     private InputStream frames = InputStream.nullInputStream();
 
     /** Reads each partial from its holder. */

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
@@ -51,7 +52,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
     private static final long OVERFLOW_BYTES = 3 << 20;
 
     /** A smaller buffer stays in memory even if the budget is exhausted. */
-    private static final long GUARANTEED_BUFFER_BYTES = 32 << 10;
+    static final long GUARANTEED_BUFFER_BYTES = 32 << 10;
 
     private static final int FRAME_OVERHEAD_BYTES = 160;
     private static final int STREAM_BUFFER_BYTES = 128 << 10;
@@ -59,11 +60,15 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
 
     private record Extent(int partition, long offset, int length) {}
 
+    /** Where frames start in a payload of one partition. */
+    record Position(long row, long offset) {}
+
     private final QueryScope scope;
     private final MemoryBudget memory;
     private final long bufferBytes;
     private final boolean computesRowChecksum;
     private final boolean packsFrames;
+    private final @Nullable RowGroupBuffer rowGroups;
 
     // Guarded by this.
     private Map<Integer, List<ByteString>> bufferedFrames = new TreeMap<>();
@@ -81,6 +86,16 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
     private long fileByteCount;
 
     public PartialWriter(QueryScope scope, int partitionCount, boolean computesRowChecksum) {
+        this(scope, partitionCount, computesRowChecksum, null);
+    }
+
+    /** Creates a writer of one partition, which stores a large payload with these column {@code types} as row groups. */
+    public PartialWriter(QueryScope scope, List<DataType> types) {
+        this(scope, 1, false, types);
+    }
+
+    private PartialWriter(
+            QueryScope scope, int partitionCount, boolean computesRowChecksum, @Nullable List<DataType> types) {
 
         this.scope = scope;
         this.memory = scope.getOutputMemory();
@@ -90,11 +105,14 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
                 MAXIMUM_BUFFER_BYTES);
         this.computesRowChecksum = computesRowChecksum;
         this.packsFrames = partitionCount > 1;
+        this.rowGroups = types == null ? null : new RowGroupBuffer(this, types, memory);
     }
 
     @Override
     public void write(int partition, Batch batch) {
-        if (batch.rowCount() > 0) {
+        if (batch.rowCount() > 0 && rowGroups != null) {
+            rowGroups.addBatch(batch);
+        } else if (batch.rowCount() > 0) {
             writeFrames(
                     partition,
                     packsFrames && batch.rowCount() >= MINIMUM_PACKED_ROW_COUNT
@@ -112,10 +130,12 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         return Arrays.stream(hashes).sum() + hashes.length;
     }
 
-    void writeFrames(int partition, ByteString frames, int frameRowCount, long frameRowChecksum) {
+    Position writeFrames(int partition, ByteString frames, int frameRowCount, long frameRowChecksum) {
+        Position position;
         boolean full;
         boolean due;
         synchronized (this) {
+            position = new Position(rowCount, byteCount);
             bufferedFrames.computeIfAbsent(partition, _ -> new ArrayList<>()).add(frames);
             byteCount += frames.size();
             rowCount += frameRowCount;
@@ -132,7 +152,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         if (full) {
             fileLock.lock();
         } else if (!due || !fileLock.tryLock()) {
-            return;
+            return position;
         }
         try {
             if (isFlushDue()) {
@@ -141,6 +161,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         } finally {
             fileLock.unlock();
         }
+        return position;
     }
 
     private synchronized boolean isFlushDue() {
@@ -164,8 +185,16 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         }
     }
 
+    /** Row groups count with their size before encoding. */
     public long getByteCount() {
-        return byteCount;
+        return rowGroups == null ? byteCount : Math.max(byteCount, rowGroups.getTotalByteCount());
+    }
+
+    /** Writes the rows that wait for a row group, which {@link #getRowCount} omits. Call it after the last write. */
+    public void flushRows() {
+        if (rowGroups != null) {
+            rowGroups.flushRows();
+        }
     }
 
     public long getRowCount() {
@@ -177,6 +206,10 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
      * passes to the query's scope.
      */
     public Partial.Builder seal(Partial.Builder partial, long inlineByteLimit) {
+        flushRows();
+        if (rowGroups != null && rowGroups.hasRowGroups()) {
+            partial.setDecodedByteCount(rowGroups.getTotalByteCount());
+        }
         synchronized (this) {
             partial.setRowCount(partial.getRowCount() + rowCount)
                     .setRowChecksum(partial.getRowChecksum() + rowChecksum)
@@ -184,7 +217,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         }
         fileLock.lock();
         try {
-            if (path == null && byteCount <= Math.max(0, inlineByteLimit)) {
+            if (path == null && partial.getDecodedByteCount() == 0 && byteCount <= Math.max(0, inlineByteLimit)) {
                 drainBuffer(buffer -> buffer.forEach(
                         (partition, frames) -> partial.putInlinePartitions(partition, ByteString.copyFrom(frames))));
                 return partial.setName(scope.createPartialName());
@@ -282,6 +315,9 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
     /** Discards the payload unless it was sealed. */
     @Override
     public void close() {
+        if (rowGroups != null) {
+            rowGroups.discardRows();
+        }
         fileLock.lock();
         try {
             drainBuffer(_ -> {});

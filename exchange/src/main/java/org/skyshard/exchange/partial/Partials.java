@@ -32,6 +32,11 @@ public final class Partials {
                 : UnitSets.decode(partial.getFileNumbers());
     }
 
+    /** Returns the size of the rows without compression. */
+    public static long getDecodedByteCount(Partial partial) {
+        return Math.max(partial.getByteCount(), partial.getDecodedByteCount());
+    }
+
     /** Returns the names of the files whose concatenation is the payload. */
     public static List<String> listFileNames(Partial partial) {
         // A checkpoint of version 0.1.0 names partials without a series.

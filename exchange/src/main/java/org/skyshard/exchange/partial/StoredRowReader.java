@@ -24,7 +24,6 @@ import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.memory.MemoryPriority;
 import org.skyshard.exchange.protocol.StoredRows;
-import org.skyshard.executor.api.FrameCodec;
 
 /** Streams blocks of a stored result. For one thread. */
 public final class StoredRowReader implements BatchSource {
@@ -49,7 +48,7 @@ public final class StoredRowReader implements BatchSource {
     private final MemoryPool memory;
     private final Queue<StoredRows.Block> unopenedBlocks;
     private final Queue<CompletableFuture<InputStream>> openedBlocks = new ArrayDeque<>();
-    private final FrameCodec.Reader decoder = new FrameCodec.Reader();
+    private final ResultFrameReader decoder = new ResultFrameReader();
     private InputStream input = InputStream.nullInputStream();
 
     StoredRowReader(List<StoredRows.Block> blocks, RangeOpener files, MemoryPool memory) {

@@ -24,6 +24,7 @@ import org.skyshard.executor.api.FragmentContext;
 import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.PlanCodec;
+import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
 import org.slf4j.Logger;
@@ -79,7 +80,9 @@ public final class RunningTask implements FragmentContext {
     }
 
     public PartialWriter createWriter() {
-        return new PartialWriter(scope, stage.getOutput().getPartitionCount(), request.getComputesRowChecksum());
+        return request.getWritesRowGroups()
+                ? new PartialWriter(scope, PlanTypes.getOutputTypes(stage.getRoot()))
+                : new PartialWriter(scope, stage.getOutput().getPartitionCount(), request.getComputesRowChecksum());
     }
 
     /** Returns how long a scan should fold chunks into one partial. */
@@ -109,6 +112,7 @@ public final class RunningTask implements FragmentContext {
     }
 
     private TaskEvent.Builder createPartialEvent(PartialWriter writer, RoaringBitmap units, long executionNanos) {
+        writer.flushRows();
         permits.releaseIsolationPermit();
         sealInterval.recordPartial(units.getCardinality(), writer.getByteCount(), System.nanoTime() - startNanos);
         long limit;

@@ -99,7 +99,7 @@ class PartialDirectoriesTest {
         }
     }
 
-    private static QueryScopes openScopes(List<Path> disks, long incarnation) {
+    static QueryScopes openScopes(List<Path> disks, long incarnation) {
         return openScopes(disks, incarnation, NodeRole.WORKER, 0);
     }
 

@@ -18,7 +18,8 @@ import org.skyshard.common.vector.BlockCodec;
  * The format of partial results, result parts, stored uploads and spill files: a sequence of frames, so that
  * concatenation keeps it valid. A frame is a big-endian 32-bit length, the CRC32C of the body, and a body in
  * {@link BatchCodec}'s versioned format.
- * In a shuffle, the body can instead be the version byte 2 and a {@link BlockCodec} block.
+ * In a shuffle, the body can instead be the version byte 2 and a {@link BlockCodec} block. Versions 3 and 4 occur only in the
+ * results of jobs; see {@code RowGroupFrames}.
  */
 public final class FrameCodec {
     private static final int HEADER_BYTES = 8;
@@ -46,26 +47,51 @@ public final class FrameCodec {
         return UnsafeByteOperations.unsafeWrap(header.array()).concat(UnsafeByteOperations.unsafeWrap(body));
     }
 
+    public static ByteString wrapBody(ByteString body) {
+        ByteBuffer header =
+                ByteBuffer.allocate(HEADER_BYTES).putInt(body.size()).putInt(computeChecksum(body));
+        return UnsafeByteOperations.unsafeWrap(header.array()).concat(body);
+    }
+
+    /** Returns the CRC32C. */
+    public static int computeChecksum(ByteString bytes) {
+        CRC32C checksum = new CRC32C();
+        bytes.asReadOnlyByteBufferList().forEach(checksum::update);
+        return (int) checksum.getValue();
+    }
+
+    /** Decodes the result of {@link Reader#readVerifiedBody}. */
+    public static Batch decodeBody(ByteBuffer body) {
+        int bodyOffset = body.arrayOffset();
+        return body.get(0) == PACKED_VERSION
+                ? BlockCodec.decode(body.array(), bodyOffset + 1)
+                : BatchCodec.decode(body);
+    }
+
     /** Decodes frames through one buffer. For one thread. */
     public static final class Reader {
         private byte[] body = new byte[0];
 
         /** Returns the next batch, or null if the stream ends at a frame boundary. */
         public @Nullable Batch readFrame(InputStream input) {
+            ByteBuffer verifiedBody = readVerifiedBody(input);
+            return verifiedBody == null ? null : decodeBody(verifiedBody);
+        }
+
+        /** As {@link #readFrame}, but returns the body, which is not empty and which the next call overwrites. */
+        public @Nullable ByteBuffer readVerifiedBody(InputStream input) {
             try {
                 ByteBuffer header = ByteBuffer.wrap(input.readNBytes(HEADER_BYTES));
                 if (!header.hasRemaining()) {
                     return null;
                 }
                 int length = header.remaining() == HEADER_BYTES ? header.getInt() : -1;
-                if (length < 0
+                if (length <= 0
                         || readBody(input, length) != length
                         || computeChecksum(ByteBuffer.wrap(body, 0, length)) != header.getInt()) {
                     throw createCorruption();
                 }
-                return length > 0 && body[0] == PACKED_VERSION
-                        ? BlockCodec.decode(body, 1)
-                        : BatchCodec.decode(ByteBuffer.wrap(body, 0, length));
+                return ByteBuffer.wrap(body, 0, length);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -38,6 +38,9 @@ public final class ParquetAssembler {
     private long rowCount;
     private boolean footerOmitted;
 
+    /** The bytes of the described row groups, which are in the file but not in {@link #output}. */
+    private long describedBytes;
+
     /** Writes the file's header. {@code metadata} goes into the footer. */
     public ParquetAssembler(OutputStream output, List<ColumnSchema> columns, Map<String, String> metadata)
             throws IOException {
@@ -61,7 +64,9 @@ public final class ParquetAssembler {
         if (footerOmitted) {
             chunks.clear();
         } else if (encoder.endsRowGroup()) {
-            addRowGroup(new RowGroup(chunks, output.getCount() - rowGroupOffset, encoder.getRowCount()));
+            RowGroupEncoder.shiftOffsets(chunks, describedBytes);
+            addRowGroup(
+                    new RowGroup(chunks, output.getCount() + describedBytes - rowGroupOffset, encoder.getRowCount()));
             chunks.clear();
         }
     }
@@ -69,16 +74,27 @@ public final class ParquetAssembler {
     /** Writes one row group by itself, a column at a time, and returns its metadata for {@link #addDescribedRowGroup}. */
     public static ByteString describeRowGroup(RowGroupEncoder encoder, List<Batch> batches, OutputStream output)
             throws IOException {
+        return describeRowGroup(encoder, batches, output, new ArrayList<>());
+    }
+
+    /** Also adds each column's chunk to {@code writtenChunks}. */
+    static ByteString describeRowGroup(
+            RowGroupEncoder encoder,
+            List<Batch> batches,
+            OutputStream output,
+            List<ColumnChunkWriter.WrittenChunk> writtenChunks)
+            throws IOException {
         CountingOutputStream bytes = new CountingOutputStream(output);
         List<ColumnChunk> chunks = new ArrayList<>();
         for (int column = 0; column < batches.getFirst().columns().size(); column++) {
             encoder.encodeColumns(batches, column, column + 1);
             chunks.addAll(encoder.writeTo(bytes));
+            writtenChunks.addAll(encoder.getChunks());
         }
         return serializeRowGroup(new RowGroup(chunks, bytes.getCount(), encoder.getRowCount()));
     }
 
-    /** Adds a row group to the footer without its bytes. An alternative to {@link #appendColumns}. */
+    /** Adds a row group to the footer without its bytes, under this file's column names. */
     public void addDescribedRowGroup(ByteString description) throws IOException {
         RowGroup rowGroup = new RowGroup();
         try {
@@ -86,6 +102,13 @@ public final class ParquetAssembler {
         } catch (TException e) {
             throw new IOException(e);
         }
+        for (int column = 0; column < columns.size(); column++) {
+            rowGroup.getColumns()
+                    .get(column)
+                    .getMeta_data()
+                    .setPath_in_schema(ParquetTypes.getPath(columns.get(column)));
+        }
+        describedBytes += rowGroup.getTotal_byte_size();
         RowGroupEncoder.shiftOffsets(rowGroup.getColumns(), rowGroupOffset);
         addRowGroup(rowGroup);
     }

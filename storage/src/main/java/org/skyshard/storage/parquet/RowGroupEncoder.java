@@ -26,7 +26,7 @@ public final class RowGroupEncoder {
     private final ByteSink bytes = new ByteSink();
     private final CountingOutputStream output = new CountingOutputStream(bytes);
     private final ColumnChunkWriter chunkWriter;
-    private List<ColumnChunk> chunks = List.of();
+    private List<ColumnChunkWriter.WrittenChunk> chunks = List.of();
     private int rowCount;
     private boolean endsRowGroup;
 
@@ -59,9 +59,7 @@ public final class RowGroupEncoder {
             for (Batch batch : batches) {
                 values.appendRange(batch.getColumn(column), 0, batch.rowCount());
             }
-            chunks.add(chunkWriter
-                    .writeChunk(columns.get(column), values.getVector(), rowCount)
-                    .metadata());
+            chunks.add(chunkWriter.writeChunk(columns.get(column), values.getVector(), rowCount));
         }
     }
 
@@ -85,8 +83,15 @@ public final class RowGroupEncoder {
 
     /** Writes the columns once, at the end of {@code file}, and returns their chunks with their offsets there. */
     List<ColumnChunk> writeTo(CountingOutputStream file) throws IOException {
-        shiftOffsets(chunks, file.getCount() - startOffset);
+        List<ColumnChunk> metadata =
+                chunks.stream().map(ColumnChunkWriter.WrittenChunk::metadata).toList();
+        shiftOffsets(metadata, file.getCount() - startOffset);
         bytes.writeTo(file);
+        return metadata;
+    }
+
+    /** The offsets of the pages count all bytes that this encoder has produced. */
+    List<ColumnChunkWriter.WrittenChunk> getChunks() {
         return chunks;
     }
 

@@ -61,6 +61,11 @@ public final class DownloadPacer {
         }
 
         @Override
+        public void announceLength(long byteCount) {
+            output.announceLength(byteCount);
+        }
+
+        @Override
         public void writeErrorMarker(ByteBuffer bytes) throws IOException {
             output.writeErrorMarker(bytes);
         }

@@ -35,7 +35,7 @@ record EncodingPlan(
     private static final int MAX_ROW_GROUP_BYTES = 256 << 20;
     private static final int TARGET_ROW_GROUP_COUNT = 2000;
     private static final int MIN_ROW_GROUPS_PER_SECTION = 8;
-    private static final int TARGET_COLUMN_CHUNK_COUNT = 500_000;
+    static final int TARGET_COLUMN_CHUNK_COUNT = 500_000;
     private static final int FOOTER_BYTES_PER_COLUMN_CHUNK = 80;
     private static final int COLUMN_TASK_INPUT_BYTES = 8 << 20;
 

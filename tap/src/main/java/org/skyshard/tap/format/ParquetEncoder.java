@@ -8,6 +8,7 @@ import java.util.List;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.exchange.protocol.MeasuredRowGroup;
 import org.skyshard.storage.parquet.ParquetAssembler;
 import org.skyshard.storage.parquet.ParquetWriter;
 import org.skyshard.storage.parquet.RowGroupEncoder;
@@ -48,6 +49,11 @@ final class ParquetEncoder implements ResultEncoder {
                 assembler.appendColumns(rowGroup);
             }
         };
+    }
+
+    /** Adds a row group to the footer. The caller writes its bytes. */
+    void addStoredRowGroup(MeasuredRowGroup rowGroup) throws IOException {
+        assembler.addDescribedRowGroup(rowGroup.getMetadata());
     }
 
     @Override

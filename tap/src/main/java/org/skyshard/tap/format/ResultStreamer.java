@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.coordinator.api.QueryResult;
@@ -36,6 +37,9 @@ public final class ResultStreamer implements AutoCloseable {
     /** Receives the bytes, one call at a time but on any thread, and must be done with each buffer when it returns. */
     public interface Output {
         void writeBytes(ByteBuffer bytes, boolean last) throws IOException;
+
+        /** Receives the total length before the first bytes, if it is known by then. */
+        default void announceLength(long byteCount) {}
 
         /** Receives the format's error marker. A resumable download omits it, since it would remain in the client's file. */
         default void writeErrorMarker(ByteBuffer bytes) throws IOException {}
@@ -80,8 +84,26 @@ public final class ResultStreamer implements AutoCloseable {
             return layout;
         }
         try (SegmentPipeline.Run run = pipeline.reserveRun(user, createPlan(result, format))) {
+            if (RowGroupRelay.isApplicable(result, format)) {
+                RowGroupRelay relay = new RowGroupRelay(result, 0, result.getRowCount(), run, output);
+                if (relay.hasRowGroups()) {
+                    return relay.writeFile();
+                }
+            }
             OutputBuffer buffer = new OutputBuffer();
             return streamSegments(result, run, format.createEncoder(result, List.of(), buffer), buffer, output);
+        }
+    }
+
+    /** Returns the layout that {@link #streamResult} would, if the file contains stored row groups. */
+    public Optional<ResultLayout> measureStoredRowGroups(String user, QueryResult result, ResultFormat format)
+            throws IOException {
+        if (!RowGroupRelay.isApplicable(result, format)) {
+            return Optional.empty();
+        }
+        try (SegmentPipeline.Run run = pipeline.reserveRun(user, createPlan(result, format))) {
+            RowGroupRelay relay = new RowGroupRelay(result, 0, result.getRowCount(), run, (_, _) -> {});
+            return relay.hasRowGroups() ? Optional.of(relay.measureFile()) : Optional.empty();
         }
     }
 
@@ -99,9 +121,13 @@ public final class ResultStreamer implements AutoCloseable {
             long endOffset,
             Output output)
             throws IOException {
-        RangeWriter range =
-                new RangeWriter(layout, firstOffset, endOffset, (bytes, last) -> writeSlices(bytes, output, last));
-        if (range.getRowCount() > 0) {
+        RangeWriter range = createRangeWriter(layout, firstOffset, endOffset, output);
+        if (range.getRowCount() > 0 && layout.getHasStoredRowGroups()) {
+            try (SegmentPipeline.Run run = pipeline.reserveRun(user, createPlan(result, format))) {
+                new RowGroupRelay(result, range.getFirstSeekPoint().getRowIndex(), range.getRowCount(), run, output)
+                        .writeRows(range);
+            }
+        } else if (range.getRowCount() > 0) {
             try (SegmentPipeline.Run run = pipeline.reserveRun(user, createPlan(result, format))) {
                 OutputBuffer buffer = new OutputBuffer();
                 ResultEncoder encoder = format.createEncoder(result, layout.getColumnsList(), buffer);
@@ -118,6 +144,10 @@ public final class ResultStreamer implements AutoCloseable {
             }
         }
         range.finishRange();
+    }
+
+    static RangeWriter createRangeWriter(ResultLayout layout, long firstOffset, long endOffset, Output output) {
+        return new RangeWriter(layout, firstOffset, endOffset, (bytes, last) -> writeSlices(bytes, output, last));
     }
 
     /** Writes nothing, and returns null, if the values are too long for one segment. */
@@ -221,11 +251,15 @@ public final class ResultStreamer implements AutoCloseable {
             }
         });
         ResultLayout layout = recorder.buildLayout(totalRowCount);
+        writeTrailer(layout, output);
+        return layout;
+    }
+
+    static void writeTrailer(ResultLayout layout, Output output) throws IOException {
         for (ByteBuffer bytes : layout.getTrailer().asReadOnlyByteBufferList()) {
             writeSlices(bytes, output, false);
         }
         output.writeBytes(ByteBuffer.allocate(0), true);
-        return layout;
     }
 
     private static EncodingPlan createPlan(QueryResult result, ResultFormat format) {

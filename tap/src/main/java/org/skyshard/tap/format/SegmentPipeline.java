@@ -141,7 +141,7 @@ final class SegmentPipeline implements AutoCloseable {
                 Listener listener)
                 throws IOException {
             try (BatchSource source = result.openRows(firstRow, rowCount);
-                    BackgroundWriter writer = new BackgroundWriter(reservation, stallTimeout, output)) {
+                    BackgroundWriter writer = createWriter(output)) {
                 SegmentReader reader =
                         new SegmentReader(source, firstRow, rowCount, plan.segmentBytes(), plan.sectionRowCount());
                 for (boolean last = false; !last; ) {
@@ -149,6 +149,14 @@ final class SegmentPipeline implements AutoCloseable {
                 }
                 writer.waitForWrites(0);
             }
+        }
+
+        BackgroundWriter createWriter(ResultStreamer.Output output) {
+            return new BackgroundWriter(reservation, stallTimeout, output);
+        }
+
+        int getTaskCount() {
+            return taskCount;
         }
 
         /** Returns true for the last segment. */
@@ -200,7 +208,7 @@ final class SegmentPipeline implements AutoCloseable {
         }
     }
 
-    private static void waitForTask(Future<?> task) {
+    static void waitForTask(Future<?> task) {
         try {
             Uninterruptibles.getUninterruptibly(task);
         } catch (ExecutionException e) {

@@ -108,9 +108,10 @@ final class ResultLayouts {
     private ResultLayout measureLayout(String user, ResultFile file) {
         QueryResult jobResult = file.jobResult().get();
         try (QueryResult result = file.part().selectRows(jobResult)) {
-            Optional<ResultLayout> layout = file.format() == ResultFormat.PARQUET
-                    ? measureOnWorkers(user, file, file.part().getFirstRow(jobResult.getRowCount()), result)
-                    : Optional.empty();
+            Optional<ResultLayout> layout = streamer.measureStoredRowGroups(user, result, file.format());
+            if (layout.isEmpty() && file.format() == ResultFormat.PARQUET) {
+                layout = measureOnWorkers(user, file, file.part().getFirstRow(jobResult.getRowCount()), result);
+            }
             return layout.isPresent() ? layout.get() : streamer.streamResult(user, result, file.format(), (_, _) -> {});
         } catch (IOException e) {
             throw SkyshardException.classify(e);

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.RowGroupSource;
 import org.skyshard.coordinator.query.StreamedResult;
 
 /**
@@ -52,12 +53,14 @@ record ResultPart(int number, int count) {
     /** Closing the returned result closes {@code source}. */
     QueryResult selectRows(QueryResult source) {
         long partFirstRow = getFirstRow(source.getRowCount());
+        RowGroupSource rowGroups = source.getRowGroups();
         return new StreamedResult(
                 source.getRelease(),
                 source.getColumns(),
                 getRowCount(source.getRowCount()),
                 source.isOverflow(),
                 (firstRow, rowCount) -> source.openRows(partFirstRow + firstRow, rowCount),
+                rowGroups == null ? null : rowGroups.skipRows(partFirstRow),
                 source::close);
     }
 }

@@ -122,6 +122,11 @@ public final class ResultSender {
                     private boolean prefetched = file.format() == ResultFormat.PARQUET;
 
                     @Override
+                    public void announceLength(long byteCount) {
+                        call.setHeader("Content-Length", Long.toString(byteCount));
+                    }
+
+                    @Override
                     public void writeBytes(ByteBuffer bytes, boolean last) throws IOException {
                         long startNanos = System.nanoTime();
                         call.writeBody(bytes, last);

@@ -17,10 +17,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
+import org.skyshard.common.client.TapResult;
 import org.skyshard.coordinator.release.GenerateRequest;
 import org.skyshard.coordinator.release.LoadOptions;
 import org.skyshard.testing.ProcessCluster;
@@ -86,9 +92,11 @@ class LargeResultTest {
     }
 
     private String runExtraction() {
-        return client.waitForJob(client.submitJob(new TapQuery(EXTRACTION, "csv")))
-                .checkCompleted()
-                .id();
+        return runJob(new TapQuery(EXTRACTION, "csv"));
+    }
+
+    private String runJob(TapQuery query) {
+        return client.waitForJob(client.submitJob(query)).checkCompleted().id();
     }
 
     private List<Path> listReplicas(String workerId, String jobId) {
@@ -167,34 +175,87 @@ class LargeResultTest {
                 .allMatch(part -> part.toString().endsWith("-of-0000" + parts.size() + ".parquet"));
     }
 
-    /** The range comes first, and from another coordinator, so the workers must have measured the bytes of the download. */
+    /** The coordinator rewrites a partial that MAXREC cuts without row groups, so the workers must measure its bytes. */
     @ParameterizedTest
     @ValueSource(strings = {"result?FORMAT=parquet", "parts/part-00002-of-00002.parquet"})
     void servesTheFirstRangeOfAParquetFileOfSeveralSections(String name) throws Exception {
+        String jobId =
+                runJob(new TapQuery(createWideQuery("(SELECT TOP 20000 * FROM detection ORDER BY detection_id)"), "csv")
+                        .withParameter("MAXREC", "499999"));
+        long sectionCount = countMeasuredSections();
+        downloadAfterRange(jobId, name, 1);
+        assertThat(countMeasuredSections()).isGreaterThan(sectionCount);
+    }
+
+    @Test
+    void relaysStoredRowGroupsPastADamagedReplica(@TempDir Path directory) throws Exception {
+        TapQuery query = new TapQuery(createWideQuery("detection"), "parquet");
+        try (TapResult result = client.executeQuery(query)) {
+            Files.copy(result.body(), directory.resolve("expected.parquet"));
+        }
+        String jobId = runJob(query);
+        for (Path replica : listReplicas("worker-0", jobId)) {
+            if (replica.toString().contains("/result-")) {
+                byte[] bytes = Files.readAllBytes(replica);
+                bytes[bytes.length / 3] ^= 1;
+                Files.write(replica, bytes, StandardOpenOption.WRITE);
+            }
+        }
+        long sectionCount = countMeasuredSections();
+        Files.write(directory.resolve("whole.parquet"), downloadAfterRange(jobId, "result", 1_000_000));
+        for (int number = 1; number <= 3; number++) {
+            String name = "part-0000" + number + "-of-00003.parquet";
+            Files.write(directory.resolve(name), downloadAfterRange(jobId, "parts/" + name, number * 100_000));
+        }
+        assertThat(countMeasuredSections()).isEqualTo(sectionCount);
+
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement()) {
+            for (String name : List.of("whole", "part-*")) {
+                try (ResultSet differences = statement.executeQuery(
+                        "WITH a AS (FROM '%s/expected.parquet'), b AS (FROM '%s/%s.parquet') (FROM a EXCEPT ALL FROM b) UNION ALL (FROM b EXCEPT ALL FROM a)"
+                                .formatted(directory, directory, name))) {
+                    assertThat(differences.next()).as(name).isFalse();
+                }
+            }
+        }
+    }
+
+    private static String createWideQuery(String detections) {
         String flags = IntStream.range(0, 28)
                 .mapToObj(bit -> ", MOD(d.detection_id, %d) = 0 AS f%d".formatted(bit + 2, bit))
                 .collect(Collectors.joining());
-        String sql = EXTRACTION
+        return EXTRACTION
                 .replace("TOP 80", "TOP 25")
+                .replace("FROM detection", "FROM " + detections)
                 .replace("d.mjd", "d.psf_flux, d.band, CAST(d.object_id AS VARCHAR) AS label" + flags);
-        String path = "/tap/async/"
-                + client.waitForJob(client.submitJob(new TapQuery(sql, "csv")))
-                        .checkCompleted()
-                        .id() + "/results/" + name;
+    }
+
+    private long countMeasuredSections() {
+        return Pattern.compile("\"measured_sections\" ?: ?(\\d+)")
+                .matcher(client.getText("/admin/counters"))
+                .results()
+                .mapToLong(match -> Long.parseLong(match.group(1)))
+                .sum();
+    }
+
+    /** The range comes first, and from another coordinator, which therefore has not seen the bytes of the download. */
+    private byte[] downloadAfterRange(String jobId, String name, int offset) throws Exception {
+        String path = "/tap/async/" + jobId + "/results/" + name;
         try (HttpClient http = HttpClient.newHttpClient()) {
             HttpResponse<byte[]> range = http.send(
                     HttpRequest.newBuilder(URI.create(cluster.getUrl(1) + path))
-                            .header("Range", "bytes=1-")
+                            .header("Range", "bytes=" + offset + "-")
                             .build(),
                     HttpResponse.BodyHandlers.ofByteArray());
             assertThat(range.statusCode()).isEqualTo(206);
-            try (InputStream expected = client.openStream(path)) {
-                expected.skipNBytes(1);
-                assertThat(Arrays.mismatch(range.body(), expected.readAllBytes()))
+            try (InputStream download = client.openStream(path)) {
+                byte[] bytes = download.readAllBytes();
+                assertThat(Arrays.mismatch(range.body(), Arrays.copyOfRange(bytes, offset, bytes.length)))
                         .isEqualTo(-1);
+                return bytes;
             }
         }
-        assertThat(client.getText("/admin/counters")).containsPattern("\"measured_sections\" ?: ?[1-9]");
     }
 
     @Test

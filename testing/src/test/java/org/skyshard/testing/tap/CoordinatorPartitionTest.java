@@ -12,6 +12,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -155,12 +156,19 @@ class CoordinatorPartitionTest {
         String jobId = client.submitJob(new TapQuery(EXTRACTION, "csv"));
         client.waitForJob(jobId).checkCompleted();
         List<List<String>> expectedRows = client.openResult(jobId).readCsvRows();
+        String storedId = client.submitJob(new TapQuery(
+                "SELECT d.*, v.visit_id + 0 AS v FROM detection AS d, (SELECT TOP 8 visit_id FROM visit) AS v",
+                "parquet"));
+        client.waitForJob(storedId).checkCompleted();
+        byte[] expectedBytes = client.openResult(storedId).body().readAllBytes();
 
         isUnreachable = nodeId -> nodeId.startsWith("worker");
         assertClientsAreServed("forwarded_requests");
         assertThat(client.fetchRows(EXTRACTION)).isEqualTo(expectedRows);
         long forwardedCount = getCount("forwarded_requests");
         assertThat(client.openResult(jobId).readCsvRows()).isEqualTo(expectedRows);
+        assertThat(Arrays.mismatch(client.openResult(storedId).body().readAllBytes(), expectedBytes))
+                .isEqualTo(-1);
         assertThat(getCount("forwarded_requests")).isGreaterThan(forwardedCount);
     }
 
