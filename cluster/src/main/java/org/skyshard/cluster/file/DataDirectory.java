@@ -8,6 +8,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,9 +19,16 @@ public final class DataDirectory {
     /** Distinguishes the node's entries in {@code tmp} from those of other programs. */
     private static final String TEMPORARY_PREFIX = "skyshard-";
 
+    public static final String JOBS_DIRECTORY = "jobs";
+
     private static final String TEMPORARY_NAME_PATTERN = "[1-9][0-9]*|probe";
 
     final Path root;
+
+    /** Once this directory is durable, the files of jobs need no sync of the root. */
+    private final Path jobsDirectory;
+
+    private volatile boolean isJobsDirectoryDurable;
     private final Path temporaryDirectory;
     private final Path path;
     private volatile boolean writable = true;
@@ -30,6 +38,7 @@ public final class DataDirectory {
     public DataDirectory(Path directory) {
         path = directory.toAbsolutePath().normalize();
         root = path.resolve("files");
+        jobsDirectory = root.resolve(JOBS_DIRECTORY);
         temporaryDirectory = path.resolve("tmp");
     }
 
@@ -70,6 +79,34 @@ public final class DataDirectory {
         for (Path entry : MoreFiles.listFiles(temporaryDirectory)) {
             if (entry.getFileName().toString().matches(namePattern)) {
                 LocalFileStore.deleteTree(entry);
+            }
+        }
+    }
+
+    /** Creates the missing ancestors of {@code file}. */
+    void createParents(Path file) throws IOException {
+        Path parent = Objects.requireNonNull(file.getParent());
+        if (!Files.isDirectory(parent)) {
+            if (parent.equals(jobsDirectory)) {
+                isJobsDirectoryDurable = false;
+            }
+            createParents(parent);
+            Files.createDirectories(parent);
+        }
+    }
+
+    /** Syncs them up to the root, because a concurrent writer may have created one without having synced it yet. */
+    void syncAncestors(Path file) throws IOException {
+        for (Path directory = file.getParent();
+                directory != null && !directory.equals(root);
+                directory = directory.getParent()) {
+            LocalFileStore.syncPath(directory);
+        }
+        boolean isJobFile = file.startsWith(jobsDirectory);
+        if (!isJobFile || !isJobsDirectoryDurable) {
+            LocalFileStore.syncPath(root);
+            if (isJobFile) {
+                isJobsDirectoryDurable = true;
             }
         }
     }

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
@@ -182,6 +183,37 @@ public final class LocalFileStore implements FileStore {
         }
     }
 
+    /**
+     * As {@link #writeFile}, but a new file is created in place, without a rename. A failure can leave it incomplete, so it suits only a name that
+     * nothing refers to before the write has returned.
+     */
+    public FileInfo writeUnreferencedFile(String name, byte[] data) {
+        DataDirectory disk = chooseDirectory();
+        // The directories of an absent disk must not be created under its mount point.
+        if (containsFile(name) || !disk.isPresent()) {
+            return writeFile(name, data);
+        }
+        Path path = resolvePath(disk, name);
+        try {
+            disk.createParents(path);
+            try (FileChannel channel =
+                    FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+                Channels.newOutputStream(channel).write(data);
+                channel.force(true);
+            }
+            disk.syncAncestors(path);
+            return FileInfo.describeBytes(name, data);
+        } catch (FileAlreadyExistsException | NoSuchFileException _) {
+            // Another attempt has created the file, or the collector has deleted an empty directory.
+            return writeFile(name, data);
+        } catch (IOException failure) {
+            failedSyncNames.add(name);
+            throw convertFailure(name, failure);
+        } finally {
+            writeListener.accept(name);
+        }
+    }
+
     @Override
     public Path createTemporaryPath() {
         long number = temporaryFileCount.incrementAndGet();
@@ -215,10 +247,10 @@ public final class LocalFileStore implements FileStore {
     }
 
     /** Repeats the move if {@link #deleteEmptyDirectories} removes a parent directory first. */
-    private static void moveWithParents(Path source, Path destination) throws IOException {
+    private static void moveWithParents(DataDirectory disk, Path source, Path destination) throws IOException {
         for (int attempt = 1; ; attempt++) {
             try {
-                Files.createDirectories(destination.getParent());
+                disk.createParents(destination);
                 Files.move(source, destination, StandardCopyOption.ATOMIC_MOVE);
                 return;
             } catch (NoSuchFileException | FileAlreadyExistsException failure) {
@@ -235,7 +267,7 @@ public final class LocalFileStore implements FileStore {
         }
         DataDirectory disk = findDirectory(temporaryPath);
         Path destination = resolvePath(disk, name);
-        moveWithParents(temporaryPath, destination);
+        moveWithParents(disk, temporaryPath, destination);
         if (!deletesCopies) {
             currentDirectories.put(name, disk);
             return;
@@ -540,11 +572,8 @@ public final class LocalFileStore implements FileStore {
         syncAncestors(resolvePath(findDirectory(source), name));
     }
 
-    /** Syncs all of them, because a concurrent writer may have created one without having synced it yet. */
     private void syncAncestors(Path path) throws IOException {
-        for (Path directory : listAncestors(path)) {
-            syncPath(directory);
-        }
+        findDirectory(path).syncAncestors(path);
     }
 
     private List<Path> listAncestors(Path path) {

@@ -20,6 +20,11 @@ public interface ReplicatedFiles extends WholeFileAccess {
     /** Writes a file that may use the disks' reserves, such as a checkpoint. */
     FileReference writeFile(String name, byte[] data, int replicaCount);
 
+    /** As {@link #writeFile(String, byte[], int)} for a small file with a fresh name, but cheaper. A failure can leave incomplete replicas. */
+    default FileReference writeUnreferencedFile(String name, byte[] data, int replicaCount) {
+        return writeFile(name, data, replicaCount);
+    }
+
     /** Writes a file only to disks that have room for it outside their reserves. */
     FileReference writeOutsideReserve(String name, byte[] data, int replicaCount);
 

@@ -3,6 +3,7 @@ package org.skyshard.cluster.rpc;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -27,6 +28,11 @@ public final class NodeCalls {
     public static <T> T callWhileAvailable(Runnable availabilityCheck, Callable<T> call) {
         FutureTask<T> task = new FutureTask<>(call);
         Thread.startVirtualThread(task);
+        return waitWhileAvailable(availabilityCheck, task);
+    }
+
+    /** As {@link #callWhileAvailable}, for a call that has started, and which needs no thread. */
+    public static <T> T waitWhileAvailable(Runnable availabilityCheck, Future<T> task) {
         try {
             while (true) {
                 try {

@@ -158,6 +158,13 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
         return Enums.getIfPresent(IoClass.class, name).or(IoClass.RESULT);
     }
 
+    private void checkSpace(FileBlock firstBlock) {
+        checkSpace(
+                firstBlock.getName(),
+                firstBlock.getRequiredBytes(),
+                firstBlock.getUsesRepairReserve() ? store.getRepairBytes() : store.getAvailableBytes());
+    }
+
     private static void checkSpace(String name, long requiredBytes, long availableBytes) {
         if (requiredBytes > availableBytes) {
             throw new SkyshardException(
@@ -170,6 +177,15 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
     @Override
     public StreamObserver<FileBlock> putFile(StreamObserver<FileReferenceMessage> observer) {
         return new BlockReceiver(observer);
+    }
+
+    @Override
+    public void putUnreferencedFile(FileBlock block, StreamObserver<FileReferenceMessage> observer) {
+        RpcErrors.sendResponse(observer, () -> {
+            return store.writeUnreferencedFile(
+                            block.getName(), FileBlocks.verifyBlock(block).toByteArray())
+                    .toMessage();
+        });
     }
 
     @Override
@@ -304,10 +320,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
             }
             try {
                 if (file == null) {
-                    checkSpace(
-                            block.getName(),
-                            block.getRequiredBytes(),
-                            block.getUsesRepairReserve() ? store.getRepairBytes() : store.getAvailableBytes());
+                    checkSpace(block);
                     file = store.createFile(block.getName());
                 }
                 FileBlocks.verifyBlock(block).writeTo(file);

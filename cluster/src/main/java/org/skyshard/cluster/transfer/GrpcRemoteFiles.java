@@ -4,11 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.grpc.Context;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.skyshard.cluster.file.FileBlocks;
 import org.skyshard.cluster.file.FileInfo;
@@ -28,6 +32,7 @@ import org.skyshard.cluster.proto.VerifyFileResponse;
 import org.skyshard.cluster.rpc.NodeCalls;
 import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
+import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.IoClass;
@@ -103,6 +108,7 @@ public final class GrpcRemoteFiles implements RemoteFiles {
                 .setRequiredBytes(requiredBytes)
                 .setUsesRepairReserve(usesRepairReserve)
                 .build();
+
         FileInfo stored = FileInfo.fromMessage(NodeCalls.callWhileAvailable(
                 () -> checkAvailable(node),
                 () -> sendBlocks(
@@ -113,6 +119,30 @@ public final class GrpcRemoteFiles implements RemoteFiles {
                         pieces)));
         file.checkContent(stored);
         return stored;
+    }
+
+    /** See {@link WorkerReplicatedFiles#writeUnreferencedFile}. */
+    void putUnreferencedFile(NodeInfo node, FileInfo file, byte[] data) {
+        if (node.formatLevel() == 0) {
+            // During a rolling upgrade, the node lacks the method.
+            var _ = putFile(node, file, List.of(data), 0, true);
+            return;
+        }
+        FileBlock block = FileBlocks.wrapBytes(data, 0, data.length).toBuilder()
+                .setName(file.name())
+                .build();
+        file.checkContent(FileInfo.fromMessage(callNode(node, STALL_TIMEOUT, stub -> stub.putUnreferencedFile(block))));
+    }
+
+    private <T> T callNode(
+            NodeInfo node, Duration timeout, Function<FileServiceGrpc.FileServiceFutureStub, Future<T>> method) {
+        FileServiceGrpc.FileServiceFutureStub stub = FileServiceGrpc.newFutureStub(
+                        channels.getChannel(node, PriorityClass.BULK))
+                .withExecutor(MoreExecutors.directExecutor())
+                .withDeadlineAfter(timeout);
+        // The call must not end with an RPC that the calling thread serves.
+        return NodeCalls.waitWhileAvailable(
+                () -> checkAvailable(node), RpcErrors.invokeCall(Context.ROOT.wrap(() -> method.apply(stub))));
     }
 
     static FileReferenceMessage sendBlocks(
@@ -142,9 +172,7 @@ public final class GrpcRemoteFiles implements RemoteFiles {
                 .addAllSources(Lists.transform(sources, NodeInfo::toMessage))
                 .build();
         Duration timeout = computeTimeout(file.sizeBytes()).multipliedBy(sources.size() + 1L);
-        NodeCalls.callWhileAvailable(
-                () -> checkAvailable(target),
-                () -> createStub(target).withDeadlineAfter(timeout).copyFile(request));
+        callNode(target, timeout, stub -> stub.copyFile(request));
     }
 
     @Override
@@ -163,26 +191,20 @@ public final class GrpcRemoteFiles implements RemoteFiles {
                 .setVerifyChecksum(verifyChecksum)
                 .build();
         Duration timeout = computeTimeout(verifyChecksum ? file.sizeBytes() : 0);
-        return NodeCalls.callWhileAvailable(
-                () -> checkAvailable(node),
-                () -> createStub(node).withDeadlineAfter(timeout).verifyFile(request));
+        return callNode(node, timeout, stub -> stub.verifyFile(request));
     }
 
     @Override
     public void deleteByPrefix(NodeInfo node, String prefix) {
         DeleteFilesRequest request =
                 DeleteFilesRequest.newBuilder().setPrefix(prefix).build();
-        NodeCalls.callWhileAvailable(
-                () -> checkAvailable(node),
-                () -> createStub(node).withDeadlineAfter(STALL_TIMEOUT).deleteFiles(request));
+        callNode(node, STALL_TIMEOUT, stub -> stub.deleteFiles(request));
     }
 
     FileListing listFiles(NodeInfo node, String directory) {
         ListFilesRequest request =
                 ListFilesRequest.newBuilder().setDirectory(directory).build();
-        return NodeCalls.callWhileAvailable(
-                () -> checkAvailable(node),
-                () -> createStub(node).withDeadlineAfter(STALL_TIMEOUT).listFiles(request));
+        return callNode(node, STALL_TIMEOUT, stub -> stub.listFiles(request));
     }
 
     @Override

@@ -100,6 +100,13 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
     }
 
     @Override
+    public FileReference writeUnreferencedFile(String name, byte[] data, int replicaCount) {
+        FileInfo file = FileInfo.describeBytes(name, data);
+        return addReplicas(
+                file, List.of(), replicaCount, target -> remoteFiles.putUnreferencedFile(target, file, data));
+    }
+
+    @Override
     public FileReference writeOutsideReserve(String name, byte[] data, int replicaCount) {
         return addReplicas(
                 FileInfo.describeBytes(name, data),

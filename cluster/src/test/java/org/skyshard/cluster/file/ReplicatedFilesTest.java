@@ -76,6 +76,19 @@ class ReplicatedFilesTest {
     }
 
     @Test
+    void replacesTheIncompleteReplicaOfAnUnreferencedFile() {
+        String name = "results/a/part";
+        byte[] expected = Arrays.copyOf(data, 1000);
+        cluster.getNode("worker-0").getFileStore().writeFile(name, Arrays.copyOf(data, 10));
+
+        FileReference reference = files.writeUnreferencedFile(name, expected, 4);
+        assertThat(reference.holderIds())
+                .hasSize(4)
+                .allSatisfy(id -> assertThat(cluster.getNode(id).getFileStore().resolvePath(name))
+                        .hasBinaryContent(expected));
+    }
+
+    @Test
     void resumesStreamOnAnotherHolder() throws IOException {
         FileReference reference = files.writeFile("part", data, 4);
         try (InputStream input = files.openFile(reference)) {

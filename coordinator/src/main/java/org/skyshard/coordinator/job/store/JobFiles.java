@@ -122,7 +122,7 @@ public final class JobFiles {
 
     public FileReference writePart(String name, byte[] frames) {
         FileReference part = frames.length < MINIMUM_UNRESERVED_PART_BYTES
-                ? files.writeFile(name, frames, replicaCount)
+                ? files.writeUnreferencedFile(name, frames, replicaCount)
                 : files.writeOutsideReserve(name, frames, replicaCount);
         if (frames.length <= MAXIMUM_BUFFERED_PART_BYTES) {
             bufferedParts.put(name, frames);
