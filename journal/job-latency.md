@@ -63,3 +63,29 @@ stored again if one of its holders has left or restarted. The parts of a crashed
 A queued job reported its position but never an estimated completion, although the manual promised one. It is now
 `duration x (1 + position / running scans)`, where the duration is the moving average of ended scans, or twice the mean age of the
 running ones if that is longer. Its accuracy has not been measured.
+
+## Files of a small result
+Counted by reading the code, a small job makes these requests from its submission to its deletion:
+
+| | count | why it stays |
+| --- | --- | --- |
+| HTTP requests | 4 or more | The protocol: submit, wait, download, delete. |
+| metadata writes until the download | 4 | The record; EXECUTING, which pins the sources before the first task; COMPLETED; and the download's barrier, which shows a deletion through another coordinator. |
+| metadata writes afterwards | 2 | The tombstone and its removal. |
+| file calls | 2 for each of 3 replicas | The write and the deletion. |
+
+In a profile of 295433e3 with 16 clients and one-row results, writing those files took 51% of the workers' samples. The rename that was rejected above has therefore gone for
+parts under 64 KiB. Nothing refers to a part before its write returns, every read verifies it, and the collector deletes what a failed write leaves.
+
+| for each replica | before | after |
+| --- | --- | --- |
+| request messages | 2 and the stream's end | 1 |
+| directories and files created | 2 and 1, the file in the shared temporary directory | 2 and 1 |
+| renames | 1 | 0 |
+| syncs | the file, and 4 directories after the rename | the file and 3 directories; the root only once in a process |
+
+The share fell to 29% (one profile each, on a shared machine, with other changes in between). The whole job's processor time showed no gain through that machine's noise. By itself, writing and
+deleting a 2 kB file from 16 threads took 4.5, 3.3, 3.6, 1.2 and 1.6 ms of processor time with the rename, and 2.8, 1.8, 1.7, 1.0 and 1.7 ms in place (alternating, load 140).
+
+Writing uploads in place too failed `FailedSubmissionTest`: a cancelled upload must leave no directory. Most of the remaining time creates and deletes three inodes. Only a shared log of
+small results on each worker would remove that, and repair, scrubbing and collection all assume files.
