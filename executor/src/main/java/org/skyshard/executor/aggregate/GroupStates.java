@@ -137,7 +137,7 @@ final class GroupStates {
         for (int first = 0; first < getGroupCount(); ) {
             StateWriter[] writers = new StateWriter[accumulators.length];
             Arrays.setAll(writers, _ -> new StateWriter());
-            int limit = Math.min(getGroupCount(), first + Batch.TARGET_ROW_COUNT);
+            int limit = Math.min(getGroupCount(), first + getBatchGroupCount());
             int end = first;
             for (long bytes = 0; end < limit && bytes < TARGET_BATCH_BYTES; end++) {
                 bytes = 0;
@@ -155,9 +155,10 @@ final class GroupStates {
     /** Passes the keys and results downstream, until it is satisfied. */
     void emitResults(Operator downstream, ExecutionContext context) {
         drainCells();
-        for (int first = 0; first < getGroupCount() && !downstream.isSatisfied(); first += Batch.TARGET_ROW_COUNT) {
+        int batchGroupCount = getBatchGroupCount();
+        for (int first = 0; first < getGroupCount() && !downstream.isSatisfied(); first += batchGroupCount) {
             context.checkCancelled();
-            int[] groups = Indexes.createSequence(first, Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - first));
+            int[] groups = Indexes.createSequence(first, Math.min(batchGroupCount, getGroupCount() - first));
             downstream.consume(new ResultBatch(groups.length, layout.getOutputColumnCount()) {
                 @Override
                 public ColumnVector computeColumn(int index, Selection rows) {
@@ -170,6 +171,12 @@ final class GroupStates {
                 }
             });
         }
+    }
+
+    /** Returns the maximum number of groups in an output batch, which copies their keys. */
+    private int getBatchGroupCount() {
+        return Math.clamp(
+                8L * TARGET_BATCH_BYTES * getGroupCount() / (table.getRetainedBytes() + 1), 1, Batch.TARGET_ROW_COUNT);
     }
 
     private void reserveGroups() {

@@ -36,7 +36,9 @@ final class SortingWindowOperator extends ForwardingOperator {
     private final WindowEvaluator evaluator;
     private final RowComparator partitionComparator;
     /** The size from which a partition is evaluated from a spill file. */
-    private final int maximumRowCount;
+    private int maximumRowCount;
+
+    private final boolean hasArrays;
 
     private final ExternalSorter sorter;
     private final ClusterAligner aligner;
@@ -55,6 +57,7 @@ final class SortingWindowOperator extends ForwardingOperator {
         keys.addAll(window.getOrderKeysList());
         sorter = new ExternalSorter(types, keys, context);
         this.node = node;
+        hasArrays = types.stream().anyMatch(DataType::isArray);
         evaluator = new WindowEvaluator(node, context);
         aligner =
                 new ClusterAligner(types, window.getPartitionColumnsList(), context.getMemory(), this::emitPartitions);
@@ -75,6 +78,12 @@ final class SortingWindowOperator extends ForwardingOperator {
         Batch batch = sorted.readBatch();
         while (batch != null && !downstream.isSatisfied()) {
             context.checkCancelled();
+            if (hasArrays) {
+                maximumRowCount = Math.clamp(
+                        WIDE_BUFFER_BYTES * batch.rowCount() / (Batches.getByteSize(batch) + 1),
+                        BLOCKS_PER_ROW_LIMIT,
+                        maximumRowCount);
+            }
             aligner.addBatch(new PlainRowBatch(batch));
             batch = aligner.getBufferedRowCount() > maximumRowCount ? emitLargePartition(sorted) : sorted.readBatch();
         }

@@ -75,7 +75,7 @@ public final class ManifestFormatter {
     private static Map<String, Object> describeColumn(ColumnSchema column) {
         Map<String, Object> entry = new LinkedHashMap<>();
         entry.put("name", column.name());
-        entry.put("type", Objects.toString(column.geometryType(), column.type().name()));
+        entry.put("type", Objects.toString(column.geometryType(), column.type().toString()));
         entry.put("unit", column.unit());
         entry.put("ucd", column.ucd());
         Coordinate coordinate = column.coordinate();

@@ -280,6 +280,10 @@ public final class ManifestParser {
     }
 
     private static DataType parseType(ManifestValue value) {
+        if (value.text().matches("[^\\[]+\\[]")) {
+            return parseType(new ManifestValue(value.text().replace("[]", "").strip(), value.location()))
+                    .getArrayType();
+        }
         return switch (value.text().toUpperCase(Locale.ROOT).replace(" ", "")) {
             case "BOOL" -> DataType.BOOLEAN;
             case "SHORT", "INT16" -> DataType.SMALLINT;

@@ -361,7 +361,7 @@ public final class SchemaResolver {
                 0,
                 List.of(),
                 ownIdColumn,
-                resolveDistinctColumns(table.orderColumns(), "order_by"),
+                resolveOrderColumns(),
                 resolveIndexes(List.of(idColumn, ownIdColumn)),
                 List.of());
     }
@@ -381,6 +381,16 @@ public final class SchemaResolver {
         }
         indexes.removeIf(index -> index.size() == 1 && idColumns.containsAll(index));
         return indexes;
+    }
+
+    private List<Integer> resolveOrderColumns() {
+        for (ManifestValue name : table.orderColumns()) {
+            DataType type = columns.get(findColumn(name)).type();
+            if (type.isArray()) {
+                throw name.createError("the order_by column '" + name.text() + "' is " + type + ", but must be scalar");
+            }
+        }
+        return resolveDistinctColumns(table.orderColumns(), "order_by");
     }
 
     private void checkIndexType(ManifestValue name) {

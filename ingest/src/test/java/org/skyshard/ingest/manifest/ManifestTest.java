@@ -127,6 +127,14 @@ class ManifestTest {
     }
 
     @Test
+    void resolvesArrayTypesExceptInOrderColumns() throws IOException {
+        String manifest = VALID.replace("type: real", "type: 'float32[]'");
+        assertThat(resolveSchemas(manifest).getLast().columns().get(1).type()).isEqualTo(DataType.REAL_ARRAY);
+        assertThatThrownBy(() -> resolveSchemas(manifest + "    order_by: flux"))
+                .hasMessageContaining("the order_by column 'flux' is REAL[], but must be scalar");
+    }
+
+    @Test
     void resolvesIndexesOtherThanThatOfTheParentId() throws IOException {
         assertThat(resolveSchemas(VALID + "    indexes: [NOTE, star_id, [note, star_id]]")
                         .getLast()
@@ -177,6 +185,7 @@ class ManifestTest {
                 "parent: Star | parent: Star~    indexes: [[note, NOTE]] | an index lists the column 'NOTE' twice",
                 "parent: Star | parent: Star~    indexes: [note, [note]] | indexes lists the index on [note] twice",
                 "parent: Star | parent: Star~    indexes: [[]] | line 8, column 15: the list is empty, but needs a column of an index",
+                "type: real | type: 'real[][]' | unknown type 'real[][]'",
                 "type: real | type: money | line 9, column 34: unknown type 'money'",
                 "*.csv | *.fits | line 6, column 13: no file matches 'epoch/*.fits'",
                 "[star.csv] | [star.csv, epoch/../s*.csv] | line 3, column 55: the file star.csv is listed twice",

@@ -102,6 +102,12 @@ public final class Decorrelator {
             return Relations.join(
                     type, left, pulled.relation(), Scalars.conjoin(Scalars.conjoin(pulled.conjuncts()), condition));
         }
+        if (type == JoinType.LEFT
+                && condition.equals(Constant.TRUE)
+                && right instanceof Relation.Unnest unnest
+                && unnest.input().equals(Relations.SINGLE_ROW)) {
+            return unnestOuter(left, unnest);
+        }
         boolean isInner = type == JoinType.INNER;
         Relation extended = isInner || (type == JoinType.LEFT && condition.equals(Constant.TRUE))
                 ? appendSingleRow(left, right, isInner)
@@ -138,6 +144,28 @@ public final class Decorrelator {
         Relation result = stored == null ? joined : new Relation.Let(left, joined, stored.key());
         Relations.checkSize(result);
         return result;
+    }
+
+    /** Plans a LEFT JOIN with UNNEST without a join: an additional array of one element keeps the rows that have no elements. */
+    private static Relation unnestOuter(Relation left, Relation.Unnest unnest) {
+        Map<Column, Scalar> arrays = new LinkedHashMap<>(unnest.arrays());
+        arrays.put(
+                new Column(ValueType.BOOLEAN),
+                Call.of(Function.ARRAY_CONSTRUCT, ValueType.BOOLEAN_ARRAY, Constant.TRUE));
+        Column position = new Column(ValueType.BIGINT);
+        Scalar hasElements = Scalars.combine(
+                Function.OR,
+                unnest.getScalars().stream()
+                        .<Scalar>map(array -> Scalars.createPredicate(
+                                Function.GREATER,
+                                Call.of(Function.CARDINALITY, ValueType.BIGINT, array),
+                                Constant.of(0L)))
+                        .toList());
+        return Relations.extend(
+                new Relation.Unnest(left, arrays, position),
+                Map.of(
+                        unnest.position(),
+                        Scalars.createCase(hasElements, position, Constant.createNull(ValueType.BIGINT))));
     }
 
     /** Filters by the guards in order. One that needs a skipped column of {@code leftColumns} is omitted, as are later ones that can fail. */

@@ -1,6 +1,7 @@
 package org.skyshard.planner.typing;
 
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -171,6 +172,9 @@ public final class Coercions {
     }
 
     static Scalar castExplicitly(Scalar value, ValueType type) {
+        if (isUntypedArray(value) && Types.isArray(type)) {
+            return convertImplicitly(value, type);
+        }
         ValueType source = value.type();
         if (!canCast(source, type)) {
             throw new InvalidCallException("cannot cast " + Types.getName(source) + " to " + Types.getName(type));
@@ -193,7 +197,12 @@ public final class Coercions {
     private static List<Scalar> unify(String name, List<Scalar> values, boolean forComparison) {
         ValueType type = Types.NULL;
         boolean hasStringLiteral = false;
+        boolean hasTypedArray =
+                values.stream().anyMatch(value -> Types.isArray(value.type()) && !isUntypedArray(value));
         for (Scalar value : values) {
+            if (hasTypedArray && isUntypedArray(value)) {
+                continue;
+            }
             if (findStringLiteral(value) != null) {
                 hasStringLiteral = true;
                 continue;
@@ -225,7 +234,19 @@ public final class Coercions {
         return source instanceof Constant literal && literal.type() == ValueType.VARCHAR ? literal : null;
     }
 
+    /** Returns true for {@code ARRAY[]} and a constructor of only NULLs, which convert to every array type. */
+    private static boolean isUntypedArray(Scalar value) {
+        return value.type() == ValueType.INTEGER_ARRAY
+                && ((value instanceof Constant(var _, ByteBuffer elements) && !elements.hasRemaining())
+                        || (value instanceof Call call
+                                && call.function() == Function.ARRAY_CONSTRUCT
+                                && call.arguments().stream().allMatch(Constant.createNull(ValueType.INTEGER)::equals)));
+    }
+
     static Scalar convertImplicitly(Scalar value, ValueType type) {
+        if (isUntypedArray(value) && type != value.type()) {
+            return Simplifier.simplify(Scalars.cast(Scalars.cast(value, ValueType.VARCHAR), type));
+        }
         Constant literal = findStringLiteral(value);
         // The conversion also validates the literal of a nullable copy.
         Scalar converted = literal == null ? null : convertLiteral(literal, type);
