@@ -3,12 +3,13 @@
 
 import argparse
 import os
+import shutil
 import signal
 import sys
-import threading
 import time
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from goals.cached import download_table
@@ -16,8 +17,6 @@ from goals.peak_cluster import PeakCluster
 from launcher import LAUNCHER
 from run_files import Record
 from verify_answers import verify_run
-
-FAULT_DELAY_SECONDS = 15
 
 
 def describe_run(report: Record) -> str:
@@ -56,21 +55,25 @@ def measure_survey_day(cluster: PeakCluster) -> None:
     print("survey day:", describe_run(cluster.run_benchmark(scans=480, warmup=0)))
 
 
+def kill_during_run(cluster: PeakCluster, node_id: str) -> Record:
+    """Run the peak load, and kill the node once a fifth of the scans have their results."""
+    pid = next(node["pid"] for node in cluster.list_nodes() if node["id"] == node_id)
+    shutil.rmtree(cluster.run_directory)
+    with ThreadPoolExecutor() as executor:
+        run = executor.submit(run_peak_load, cluster, 5)
+        while len(list(cluster.run_directory.glob("results/*"))) < cluster.arguments.concurrency:
+            if wait([run], timeout=0.1).done:
+                sys.exit(f"the run ended before {node_id} was killed: {describe_run(run.result())}")
+        os.kill(pid, signal.SIGKILL)
+        return run.result()
+
+
 def measure_faults(cluster: PeakCluster) -> None:
     """the peak day while a worker, a coordinator or the metadata leader is killed"""
     for role in ("metadata", "worker", "coordinator"):
         warm_up_cluster(cluster)
         node_id = cluster.find_metadata_leader() if role == "metadata" else f"{role}-1"
-        pid = next(node["pid"] for node in cluster.list_nodes() if node["id"] == node_id)
-        timer = threading.Timer(FAULT_DELAY_SECONDS, os.kill, (pid, signal.SIGKILL))
-        timer.start()
-        try:
-            report = run_peak_load(cluster, 5)
-            if timer.is_alive():
-                sys.exit(f"the scans ended within {FAULT_DELAY_SECONDS} s, before the fault; increase --objects")
-        finally:
-            timer.cancel()
-        print(f"{role} killed:", describe_run(report))
+        print(f"{role} killed:", describe_run(kill_during_run(cluster, node_id)))
         cluster.start_nodes()
         cluster.is_warm = role == "metadata"
 
