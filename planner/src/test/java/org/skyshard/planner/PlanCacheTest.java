@@ -65,7 +65,7 @@ class PlanCacheTest {
             String sql = (String) arguments.get()[0];
             for (int round = 0; round < Integer.getInteger("fuzz.rounds", 12); round++) {
                 differentCount += compareWithUncachedPlanning(
-                                round % 6 < 2 ? sql : NumberMutator.mutateNumbers(sql, random), context)
+                                round % 6 < 2 ? sql : LiteralMutator.mutateLiterals(sql, random), context)
                         ? 0
                         : 1;
             }
@@ -78,6 +78,8 @@ class PlanCacheTest {
     @ValueSource(
             strings = {
                 "SELECT * FROM object WHERE object_id = 1000#",
+                "SELECT ra, 'constant' FROM object WHERE class = 'ZTF#' AND object_id = 1000#",
+                "SELECT mjd FROM detection WHERE band IN ('a#', 'b #', 'c') AND object_id = 1000#",
                 "SELECT 31.4 - 2.5 * LOG10(flux) FROM object WHERE object_id IN (100000000000#, 200000000000#, -3000#)",
                 "SELECT d.mjd FROM detection d JOIN visit v ON v.visit_id = d.visit_id WHERE d.object_id = 1000# AND d.band = 'g' ORDER BY 1",
                 "SELECT ra FROM object WHERE 1 = CONTAINS(POINT('ICRS', ra, dec), CIRCLE('ICRS', 20.1#, -30.1#, 5 / 3600.))",
@@ -99,6 +101,25 @@ class PlanCacheTest {
                     .isTrue();
         }
         assertThat(hitCount.sum()).isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT object_id + 9223372036854775810 FROM object WHERE class = '922337203685477581#'",
+                "SELECT 'g0' FROM detection WHERE band = 'g#'",
+                "SELECT ra FROM object WHERE object_id = '#'",
+                "SELECT ra FROM object WHERE class LIKE '#%'",
+                "SELECT ra FROM object WHERE class = 'a''#'",
+                "SELECT ra FROM object WHERE class = 'a#' AND class = 'a0'",
+                "SELECT ra FROM object WHERE 'a0' = 'a#'",
+                "SELECT ra FROM object WHERE class = 'a#' || 'b'"
+            })
+    void replacesAStringOnlyWhereThePlanStaysValid(String template) {
+        for (String digit : List.of("0", "0", "0", "1", "2", "3", "0")) {
+            assertThat(compareWithUncachedPlanning(template.replace("#", digit), context))
+                    .isTrue();
+        }
     }
 
     @Test

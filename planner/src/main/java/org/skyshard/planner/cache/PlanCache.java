@@ -23,14 +23,14 @@ import org.skyshard.planner.syntax.QueryText;
 public final class PlanCache {
     private static final int MAXIMUM_TEMPLATES_PER_KEY = 8;
 
-    /** One in this many misses of a new key is traced, in case the shape's fixed numbers were fixed only by coincidence. */
+    /** One in this many misses of a new key is traced, in case the shape's fixed literals were fixed only by coincidence. */
     private static final int TRACING_INTERVAL = 64;
 
-    private record Key(String shapeText, List<String> fixedNumbers) {}
+    private record Key(String shapeText, List<String> fixedLiterals) {}
 
     private final Planner planner;
 
-    /** The indexes of the numbers that each shape's latest template has fixed. */
+    /** The indexes of the literals that each shape's latest template has fixed. */
     private final Cache<String, BitSet> fixedIndexesByShape;
 
     private final Cache<Key, List<PlanTemplate>> templatesByKey;
@@ -50,7 +50,7 @@ public final class PlanCache {
                 .maximumWeight(byteLimit - byteLimit / 16)
                 .<Key, List<PlanTemplate>>weigher(
                         (key, templates) -> Ints.saturatedCast(estimateKeyBytes(key.shapeText())
-                                + 64L * key.fixedNumbers().size()
+                                + 64L * key.fixedLiterals().size()
                                 + templates.stream()
                                         .mapToLong(PlanTemplate::estimateHeapBytes)
                                         .sum()))
@@ -112,10 +112,10 @@ public final class PlanCache {
     }
 
     private static Key createKey(QueryShape shape, BitSet fixedIndexes) {
-        List<String> fixedNumbers = new ArrayList<>();
+        List<String> fixedLiterals = new ArrayList<>();
         for (int index = fixedIndexes.nextSetBit(0); index >= 0; index = fixedIndexes.nextSetBit(index + 1)) {
-            fixedNumbers.add(shape.numbers().get(index));
+            fixedLiterals.add(shape.literals().get(index));
         }
-        return new Key(shape.text(), fixedNumbers);
+        return new Key(shape.text(), fixedLiterals);
     }
 }

@@ -11,13 +11,16 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.executor.expression.Literals;
 import org.skyshard.plan.Call;
 import org.skyshard.plan.Expression;
+import org.skyshard.plan.Filter;
 import org.skyshard.plan.Literal;
 import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.ScanConstraint;
+import org.skyshard.plan.Stage;
 
 /** Copies a message of a plan with some literals and constraints replaced. It shares all other parts with the original. */
 interface PlanPatch {
-    /** The keys of {@code replacements} are the Long or Double values of literals, and constraints. */
+    /** The keys of {@code replacements} are the Long, Double or String values of literals, and constraints. */
     Message applyReplacements(Map<Object, Object> replacements);
 
     /** {@code index} is ignored unless the field is repeated. */
@@ -30,9 +33,12 @@ interface PlanPatch {
                     ? replacements -> (Message) Objects.requireNonNull(replacements.get(message))
                     : null;
         } else if (message instanceof Literal literal) {
-            Object key = literal.hasLongValue()
-                    ? (Object) literal.getLongValue()
-                    : literal.hasDoubleValue() ? (Object) literal.getDoubleValue() : literal;
+            Object key = switch (literal.getValueCase()) {
+                case LONG_VALUE -> literal.getLongValue();
+                case DOUBLE_VALUE -> literal.getDoubleValue();
+                case STRING_VALUE -> literal.getStringValue();
+                default -> literal;
+            };
             return keys.contains(key) ? replacements -> Literals.toLiteral(replacements.get(key)) : null;
         }
         List<FieldPatch> patches = new ArrayList<>();
@@ -67,6 +73,16 @@ interface PlanPatch {
             expression.setLiteral(literal);
         } else if (builder instanceof PlanNode.Builder node && value instanceof PlanNode input) {
             node.setInputs(patch.index(), input);
+        } else if (builder instanceof PlanNode.Builder node && value instanceof Filter filter) {
+            node.setFilter(filter);
+        } else if (builder instanceof Filter.Builder filter && value instanceof Expression condition) {
+            filter.setCondition(condition);
+        } else if (builder instanceof Stage.Builder stage && value instanceof PlanNode root) {
+            stage.setRoot(root);
+        } else if (builder instanceof Stage.Builder stage && value instanceof ScanConstraint constraint) {
+            stage.setConstraints(patch.index(), constraint);
+        } else if (builder instanceof QueryPlan.Builder plan && value instanceof Stage stage) {
+            plan.setStages(patch.index(), stage);
         } else if (patch.field().isRepeated()) {
             builder.setRepeatedField(patch.field(), patch.index(), value);
         } else {

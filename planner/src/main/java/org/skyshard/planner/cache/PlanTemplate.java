@@ -2,11 +2,11 @@ package org.skyshard.planner.cache;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ import org.skyshard.planner.scalar.ParameterTrace;
 import org.skyshard.planner.syntax.QueryText;
 import org.skyshard.planner.typing.InvalidCallException;
 
-/** A plan with the conditions under which it serves other numbers and contexts. Thread-safe. */
+/** A plan with the conditions under which it serves other literals and contexts. Thread-safe. */
 final class PlanTemplate {
     private static final int MAXIMUM_PLAN_BYTES = 32 << 10;
 
@@ -26,7 +26,7 @@ final class PlanTemplate {
     private final ParameterTrace trace;
     private final List<Predicate<PlanningContext>> contextChecks;
 
-    /** The token number of each of the shape's numbers. */
+    /** The token number of each of the shape's literals. */
     private final int[] tokenNumbers;
 
     private final BitSet fixedIndexes = new BitSet();
@@ -38,16 +38,22 @@ final class PlanTemplate {
         this.query = query;
         this.trace = trace;
         contextChecks = context.getChecks();
-        SortedMap<Integer, String> images = text.getNumberImages();
+        SortedMap<Integer, String> images = text.getLiteralImages();
         tokenNumbers = Ints.toArray(images.keySet());
         BitSet fixedTokenNumbers = trace.getFixedTokenNumbers();
+        BitSet boundTokenNumbers = trace.getBoundTokenNumbers();
         for (int index = 0; index < tokenNumbers.length; index++) {
-            fixedIndexes.set(index, fixedTokenNumbers.get(tokenNumbers[index]) || text.wasRead(tokenNumbers[index]));
+            // The syntax tree hides only the numbers, so planning may have read any string that is not a parameter.
+            boolean isUntraced = !boundTokenNumbers.get(tokenNumbers[index])
+                    && QueryText.isPlainString(Objects.requireNonNull(images.get(tokenNumbers[index])));
+            fixedIndexes.set(
+                    index,
+                    isUntraced || fixedTokenNumbers.get(tokenNumbers[index]) || text.wasRead(tokenNumbers[index]));
         }
         Map<Object, Object> identities = context.isReusable()
                         && query.tableChange() == null
                         && query.plan().getSerializedSize() <= MAXIMUM_PLAN_BYTES
-                        && Iterables.elementsEqual(images.values(), shape.numbers())
+                        && Iterables.elementsEqual(images.values(), shape.literals())
                 ? findReplacements(shape)
                 : null;
         isReusable = identities != null;
@@ -58,7 +64,7 @@ final class PlanTemplate {
         return isReusable;
     }
 
-    /** Returns the indexes of the numbers that must not change. The caller must not modify them. */
+    /** Returns the indexes of the literals that must not change. The caller must not modify them. */
     BitSet getFixedIndexes() {
         return fixedIndexes;
     }
@@ -93,16 +99,13 @@ final class PlanTemplate {
 
     private @Nullable Map<Object, Object> findReplacements(QueryShape statement) {
         for (int index = fixedIndexes.nextSetBit(0); index >= 0; index = fixedIndexes.nextSetBit(index + 1)) {
-            if (!statement.numbers().get(index).equals(shape.numbers().get(index))) {
+            if (!statement.literals().get(index).equals(shape.literals().get(index))) {
                 return null;
             }
         }
         try {
-            return trace.findReplacements(tokenNumber -> {
-                BigDecimal number = new BigDecimal(
-                        statement.numbers().get(Arrays.binarySearch(tokenNumbers, Math.abs(tokenNumber))));
-                return tokenNumber < 0 ? number.negate() : number;
-            });
+            return trace.findReplacements(
+                    tokenNumber -> statement.literals().get(Arrays.binarySearch(tokenNumbers, tokenNumber)));
         } catch (InvalidCallException | NumberFormatException _) {
             // Planning reports the invalid number with its position.
             return null;

@@ -4,20 +4,21 @@ import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.planner.syntax.QueryText;
 
 /**
- * A statement's text with its numbers taken out, which costs a small part of lexing it.
+ * A statement's text with its numbers and plain strings taken out, which costs a small part of lexing it.
  *
- * @param text has a control character in the position of each number, which tells whether it is an integer
+ * @param text has a control character in the position of each literal, which tells whether it is an integer, another number or a string
  */
-record QueryShape(String text, List<String> numbers) {
+record QueryShape(String text, List<String> literals) {
     private static final int MAXIMUM_NUMBER_LENGTH = 40;
     private static final String SEPARATORS = " \t\r\n(),=<>+-*/%;&|!";
 
     /** Returns null unless the lexer is sure to find the same numbers: for comments, and for numbers that touch a word. */
     static @Nullable QueryShape findShape(String sql) {
         StringBuilder text = new StringBuilder(sql.length());
-        List<String> numbers = new ArrayList<>();
+        List<String> literals = new ArrayList<>();
         int copiedIndex = 0;
         for (int index = 0; index < sql.length(); ) {
             char first = sql.charAt(index);
@@ -31,7 +32,7 @@ record QueryShape(String text, List<String> numbers) {
                     return null;
                 }
                 text.append(sql, copiedIndex, index).append(endIndex == integerEndIndex ? '\0' : '\1');
-                numbers.add(sql.substring(index, endIndex));
+                literals.add(sql.substring(index, endIndex));
                 copiedIndex = endIndex;
             } else if (isLetter(first)) {
                 while (isLetter(getCharacter(sql, endIndex)) || isDigit(getCharacter(sql, endIndex))) {
@@ -39,6 +40,14 @@ record QueryShape(String text, List<String> numbers) {
                 }
             } else if (first == '\'' || first == '"') {
                 endIndex = skipQuotedText(sql, index);
+                if (endIndex > 0
+                        && isSeparator(sql, index - 1)
+                        && getCharacter(sql, endIndex) != first
+                        && QueryText.isPlainString(sql.substring(index, endIndex))) {
+                    text.append(sql, copiedIndex, index).append('\2');
+                    literals.add(sql.substring(index, endIndex));
+                    copiedIndex = endIndex;
+                }
             } else if ((first != '.' && !isSeparator(sql, index))
                     || startsComment(first, getCharacter(sql, endIndex))) {
                 return null;
@@ -48,7 +57,7 @@ record QueryShape(String text, List<String> numbers) {
             }
             index = endIndex;
         }
-        return new QueryShape(text.append(sql, copiedIndex, sql.length()).toString(), numbers);
+        return new QueryShape(text.append(sql, copiedIndex, sql.length()).toString(), literals);
     }
 
     /** Returns -1 if the text has no end, a backslash or a control character. */

@@ -37,10 +37,10 @@ public record Constant(ValueType type, @Nullable Object value) implements Scalar
                 : Double.NaN;
     }
 
-    /** Reading a number makes a cached plan valid for that number only; see {@link ParameterTrace}. */
+    /** Reading a number or string makes a cached plan valid for that value only; see {@link ParameterTrace}. */
     @Override
     public @Nullable Object value() {
-        if (value instanceof Number) {
+        if (value instanceof Number || value instanceof String) {
             ParameterTrace.recordRead(this, value);
         }
         return value;
@@ -69,7 +69,7 @@ public record Constant(ValueType type, @Nullable Object value) implements Scalar
     }
 
     private @Nullable Object getComparedValue() {
-        if (value instanceof Number) {
+        if (value instanceof Number || value instanceof String) {
             ParameterTrace.recordComparison(this, value);
         }
         return value;

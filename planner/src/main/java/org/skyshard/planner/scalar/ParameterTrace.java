@@ -1,6 +1,7 @@
 package org.skyshard.planner.scalar;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -15,21 +16,22 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.syntax.QueryText;
 
 /**
- * Records how one run of the planner depends on the numbers in its statement, so that its plan can be proved valid for other numbers.
+ * Records how one run of the planner depends on the numbers and strings in its statement, so that its plan can be proved valid for others.
  *
- * <p>A <em>parameter</em> is a {@link Constant} object that comes from such a number. The planner can learn about it in three ways:
+ * <p>A <em>parameter</em> is a {@link Constant} object that comes from such a literal. The planner can learn about it in three ways:
  *
  * <ul>
- * <li>{@link Constant#value} <em>fixes</em> the value: the plan is valid only while that number is unchanged. Code that does not
+ * <li>{@link Constant#value} <em>fixes</em> the value: the plan is valid only while that literal is unchanged. Code that does not
  *     know this class therefore makes a plan less reusable, but never wrong.
  * <li>Equality and hashing. Equal parameters must stay equal, and different ones must differ from each other and from all other constants.
- * <li>{@link #deriveConstant} and {@link #evaluateGuarded}, whose functions run again for the new numbers.
+ * <li>{@link #deriveConstant} and {@link #evaluateGuarded}, whose functions run again for the new literals.
  * </ul>
  *
  * <p>The static methods record nothing outside {@link #runTraced}. After that call, a trace is immutable and thread-safe.
@@ -37,7 +39,7 @@ import org.skyshard.planner.syntax.QueryText;
 public final class ParameterTrace {
     private static final ScopedValue<ParameterTrace> CURRENT = ScopedValue.newInstance();
 
-    /** {@code tokenNumbers} are the numbers of the statement from which the parameter derives. */
+    /** {@code tokenNumbers} are the literals of the statement from which the parameter derives. */
     private record Parameter(ValueType type, Object value, BitSet tokenNumbers, Function<Binding, Scalar> formula) {}
 
     private enum Mode {
@@ -63,7 +65,8 @@ public final class ParameterTrace {
     static void recordRead(Constant constant, Object value) {
         ParameterTrace trace = findActiveTrace();
         if (trace != null && (trace.mode == Mode.RECORDING || !trace.parameterIndexes.containsKey(constant))) {
-            trace.fixedValues.add(value);
+            // A plan encodes a DECIMAL as a string, which must not be replaced together with an equal text.
+            trace.fixedValues.add(value instanceof BigInteger ? value.toString() : value);
         }
     }
 
@@ -92,14 +95,30 @@ public final class ParameterTrace {
             BitSet tokenNumbers = new BitSet();
             tokenNumbers.set(Math.abs(tokenNumber));
             if (trace.tryAddParameter(
-                    constant, tokenNumbers, binding -> conversion.apply(binding.numbers.apply(tokenNumber)))) {
+                    constant, tokenNumbers, binding -> conversion.apply(binding.parseNumber(tokenNumber)))) {
                 return constant;
             }
         }
         return conversion.apply(text.getNumber(literal));
     }
 
-    /** Applies a pure function, whose result is a parameter if it is a number and {@code source} has parameters. A BOOLEAN result is guarded. */
+    /** Converts a string literal to a constant, which is a parameter if the string may be a lookup's key. */
+    public static Scalar bindString(QueryText text, SqlLiteral literal) {
+        Constant constant = Constant.of(literal.getValueAs(String.class));
+        ParameterTrace trace = findActiveTrace();
+        int tokenNumber = trace == null ? 0 : text.findKeyTokenNumber(literal);
+        if (trace != null && tokenNumber != 0) {
+            BitSet tokenNumbers = new BitSet();
+            tokenNumbers.set(tokenNumber);
+            trace.tryAddParameter(
+                    constant,
+                    tokenNumbers,
+                    binding -> Constant.of(QueryText.unquoteString(binding.images.apply(tokenNumber))));
+        }
+        return constant;
+    }
+
+    /** Applies a pure function, whose result is a parameter if it is a number or string and {@code source} has parameters. A BOOLEAN result is guarded. */
     public static Scalar deriveConstant(Scalar source, UnaryOperator<Scalar> function) {
         ParameterTrace trace = findActiveTrace();
         BitSet tokenNumbers = trace == null ? null : trace.findTokenNumbers(source);
@@ -177,7 +196,7 @@ public final class ParameterTrace {
             return false;
         }
         Object value = constant.peekValue();
-        if (!(value instanceof Long || value instanceof Double)) {
+        if (!(value instanceof Long || value instanceof Double || value instanceof String)) {
             return false;
         }
         parameterIndexes.put(constant, parameters.size());
@@ -200,6 +219,12 @@ public final class ParameterTrace {
         }
     }
 
+    public BitSet getBoundTokenNumbers() {
+        BitSet tokenNumbers = new BitSet();
+        parameters.forEach(parameter -> tokenNumbers.or(parameter.tokenNumbers()));
+        return tokenNumbers;
+    }
+
     public BitSet getFixedTokenNumbers() {
         BitSet tokenNumbers = new BitSet();
         parameters.stream()
@@ -211,10 +236,10 @@ public final class ParameterTrace {
     /**
      * Returns the replacement of each literal value and replaceable part that is not fixed, or null if the plan may be invalid.
      *
-     * @param numbers replaces {@link QueryText#getNumber(int)}
+     * @param images returns the new text of the literal with a token number
      */
-    public @Nullable Map<Object, Object> findReplacements(IntFunction<BigDecimal> numbers) {
-        Binding binding = new Binding(numbers);
+    public @Nullable Map<Object, Object> findReplacements(IntFunction<String> images) {
+        Binding binding = new Binding(images);
         for (Parameter parameter : parameters) {
             if (!(parameter.formula().apply(binding) instanceof Constant constant)
                     || constant.type() != parameter.type()
@@ -232,13 +257,19 @@ public final class ParameterTrace {
     }
 
     private final class Binding {
-        final IntFunction<BigDecimal> numbers;
+        final IntFunction<String> images;
         final List<Constant> constants = new ArrayList<>(parameters.size());
         final Map<Object, Object> replacements = new HashMap<>();
         private final Set<Object> newValues = new HashSet<>();
 
-        Binding(IntFunction<BigDecimal> numbers) {
-            this.numbers = numbers;
+        Binding(IntFunction<String> images) {
+            this.images = images;
+        }
+
+        /** Replaces {@link QueryText#getNumber(int)}. */
+        BigDecimal parseNumber(int tokenNumber) {
+            BigDecimal number = new BigDecimal(images.apply(Math.abs(tokenNumber)));
+            return tokenNumber < 0 ? number.negate() : number;
         }
 
         /** Returns false unless the replacements stay one-to-one and keep all fixed values. */

@@ -1,11 +1,14 @@
 package org.skyshard.planner.syntax;
 
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.APPROX_NUMERIC_LITERAL;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COMMA;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DECIMAL_NUMERIC_LITERAL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DQID;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.EOF;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.EQ;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.GT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IDENTIFIER;
+import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.IN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LEFTSHIFT;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.QUOTED_STRING;
@@ -13,6 +16,7 @@ import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.RPAREN;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.SEMICOLON;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.UNSIGNED_INTEGER_LITERAL;
 
+import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -24,6 +28,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
@@ -40,6 +45,8 @@ import org.skyshard.common.SkyshardException;
  */
 public final class QueryText {
     private static final int MAXIMUM_NUMBER_LENGTH = 1_000;
+    private static final CharMatcher PLAIN_CHARACTER =
+            CharMatcher.inRange(' ', '~').and(CharMatcher.noneOf("'\\"));
 
     /** The most tokens whose planning fits into about half of this process's heap. */
     public static final long MAXIMUM_TOKEN_COUNT = Runtime.getRuntime().maxMemory() / 512;
@@ -71,11 +78,35 @@ public final class QueryText {
         return literal.getValueAs(BigDecimal.class).intValue();
     }
 
-    /** Returns the text of each number by its token number. */
-    public SortedMap<Integer, String> getNumberImages() {
+    /** Returns true if {@code image} is a quoted string that is valid and means itself, whatever its characters are. */
+    public static boolean isPlainString(String image) {
+        return image.startsWith("'") && PLAIN_CHARACTER.matchesAllOf(unquoteString(image));
+    }
+
+    public static String unquoteString(String plainImage) {
+        return plainImage.substring(1, plainImage.length() - 1);
+    }
+
+    /** Returns the token number of a plain string that follows "=" or is in an IN list of strings, as a text ID is, and otherwise 0. */
+    public int findKeyTokenNumber(SqlLiteral string) {
+        int tokenNumber = string.getParserPosition().getColumnNum();
+        String image = getToken(tokenNumber).image;
+        int previousNumber = tokenNumber - 1;
+        while (getToken(previousNumber).kind == COMMA && getToken(previousNumber - 1).kind == QUOTED_STRING) {
+            previousNumber -= 2;
+        }
+        boolean isKey = getToken(tokenNumber - 1).kind == EQ
+                || (getToken(previousNumber).kind == LPAREN && getToken(previousNumber - 1).kind == IN);
+        return isKey && isPlainString(image) && unquoteString(image).equals(string.getValueAs(String.class))
+                ? tokenNumber
+                : 0;
+    }
+
+    /** Returns the text of each number and plain string by its token number. */
+    public SortedMap<Integer, String> getLiteralImages() {
         SortedMap<Integer, String> images = new TreeMap<>();
         for (int number = 1; number <= tokens.size(); number++) {
-            if (isNumber(getToken(number))) {
+            if (isNumber(getToken(number)) || isPlainString(getToken(number).image)) {
                 images.put(number, getToken(number).image);
             }
         }

@@ -10,6 +10,7 @@ import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.ParameterTrace;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Simplifier;
@@ -120,8 +121,12 @@ public final class Coercions {
         return cast != null
                 ? isNanLiteral(cast.getArgument(0))
                 : value.type() == ValueType.VARCHAR
-                        && value instanceof Constant(var _, String text)
-                        && text.strip().equalsIgnoreCase("NaN");
+                        && value instanceof Constant
+                        && ParameterTrace.evaluateGuarded(
+                                value,
+                                constant -> constant instanceof Constant(var _, String text)
+                                        && text.strip().equalsIgnoreCase("NaN"),
+                                Boolean::equals);
     }
 
     /** As {@link #compare}, for the operations in which a NaN literal means NULL. */

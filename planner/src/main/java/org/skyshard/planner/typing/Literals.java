@@ -43,7 +43,7 @@ public final class Literals {
         return switch (literal.getTypeName()) {
             case NULL -> Constant.createNull(Types.NULL);
             case BOOLEAN -> literal.getValue() == null ? Constant.UNKNOWN : Constant.of(literal.booleanValue());
-            case CHAR -> Constant.of(literal.getValueAs(String.class));
+            case CHAR -> ParameterTrace.bindString(text, literal);
             default ->
                 throw new InvalidCallException("literals of type " + literal.getTypeName() + " are not supported");
         };

@@ -10,7 +10,7 @@ import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.planner.InMemoryRelease;
-import org.skyshard.planner.NumberMutator;
+import org.skyshard.planner.LiteralMutator;
 import org.skyshard.planner.PlanRunner;
 import org.skyshard.planner.Planner;
 import org.skyshard.planner.SharedPlanRunner;
@@ -62,7 +62,7 @@ final class InProcessEngine implements FuzzEngine {
         String statement = uploadsTargets ? FuzzCatalog.referToUploadedTargets(sql) : sql;
         PlanningContext context = release.createPlanningContext(1 + random.nextInt(3), sql.hashCode() % 2 == 0);
         PlanCache cache = new PlanCache(planner, 1 << 28, new LongAdder());
-        String similarStatement = NumberMutator.mutateNumbers(statement, new SplittableRandom(sql.hashCode()));
+        String similarStatement = LiteralMutator.mutateLiterals(statement, new SplittableRandom(sql.hashCode()));
         try {
             // The second planning stores a template, which the statement then uses if it is valid for it.
             var _ = cache.planQuery(similarStatement, context);

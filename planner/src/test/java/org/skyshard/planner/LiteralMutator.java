@@ -4,12 +4,16 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Changes some of the numbers of a statement, often to values that the planner treats specially. */
-public final class NumberMutator {
+/** Changes some of the numbers and strings of a statement, often to values that the planner treats specially. */
+public final class LiteralMutator {
     private static final Pattern NUMBER = Pattern.compile("'[^']*'|(?<![\\w.])(\\d+)(\\.\\d*)?(?![\\w.])");
+    private static final Pattern STRING = Pattern.compile("'[^']*'");
+    private static final List<String> STRINGS = List.of(
+            "''", "'g'", "'r'", "'star'", "'NaN'", "'1'", "'%'", "'it''s'", "'2025-01-01'", "'9223372036854775808'");
     private static final List<String> INTEGERS = List.of(
             "0",
             "1",
@@ -26,9 +30,24 @@ public final class NumberMutator {
             "9223372036854775807",
             "9223372036854775808");
 
-    private NumberMutator() {}
+    private LiteralMutator() {}
 
-    public static String mutateNumbers(String sql, SplittableRandom random) {
+    public static String mutateLiterals(String sql, SplittableRandom random) {
+        String mutation = mutateNumbers(sql, random);
+        return random.nextInt(3) == 0 ? mutateStrings(random.nextBoolean() ? sql : mutation, random) : mutation;
+    }
+
+    private static String mutateStrings(String sql, SplittableRandom random) {
+        List<String> strings =
+                STRING.matcher(sql).results().map(MatchResult::group).toList();
+        return STRING.matcher(sql).replaceAll(match -> {
+            List<String> choices = random.nextInt(3) == 0 ? strings : STRINGS;
+            return Matcher.quoteReplacement(
+                    random.nextInt(strings.size()) > 1 ? match.group() : choices.get(random.nextInt(choices.size())));
+        });
+    }
+
+    private static String mutateNumbers(String sql, SplittableRandom random) {
         List<String> integers = NUMBER.matcher(sql)
                 .results()
                 .map(match -> match.group(1))
