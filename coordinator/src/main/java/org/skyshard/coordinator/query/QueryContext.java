@@ -18,6 +18,7 @@ import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.api.QueryRequest;
 import org.skyshard.coordinator.api.UserRole;
+import org.skyshard.exchange.task.StartLimiter;
 import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.storage.pruning.ChunkPruner;
 
@@ -92,6 +93,7 @@ record QueryContext(
 
     @Override
     public AttachedTable pinUserTable(String schemaName, String tableName) {
+        StartLimiter.releaseSlot();
         AttachedTable table = sources.userTables
                 .computeIfAbsent(schemaName + "." + tableName.toLowerCase(Locale.ROOT), name -> {
                     String earlierJobId = earlierVersions.resultJobIds().get(name);
@@ -106,6 +108,9 @@ record QueryContext(
 
     @Override
     public List<AttachedTable> getAttachedTables(String schemaName) {
+        if (schemaName.equals(SchemaNames.TAP_SCHEMA)) {
+            StartLimiter.releaseSlot();
+        }
         List<AttachedTable> tables = schemaName.equals(SchemaNames.TAP_SCHEMA)
                 ? tapSchema.getTables(
                         userTables.listPersonalTables(request.user(), request.role(), mayReadColumnList()))

@@ -15,6 +15,8 @@ public final class StartLimiter {
     /** A start that takes longer is waiting for its input or for a permit, or is costly, and must not delay the others. */
     private static final long SLOT_MILLIS = 250;
 
+    private static final ScopedValue<AdmissionQueue.Ticket> CURRENT = ScopedValue.newInstance();
+
     private final AdmissionQueue slots;
 
     public StartLimiter(int coreCount) {
@@ -32,10 +34,17 @@ public final class StartLimiter {
         runWithTicket(admission.join(), work);
     }
 
+    /** Gives up the calling thread's slot, if it has one, before a wait for another node. */
+    public static void releaseSlot() {
+        if (CURRENT.isBound()) {
+            CURRENT.get().close();
+        }
+    }
+
     private static void runWithTicket(AdmissionQueue.Ticket ticket, Runnable work) {
         Future<?> timeout = ForkJoinPool.commonPool().schedule(ticket::close, SLOT_MILLIS, TimeUnit.MILLISECONDS);
         try (ticket) {
-            work.run();
+            ScopedValue.where(CURRENT, ticket).run(work);
         } finally {
             timeout.cancel(false);
         }
