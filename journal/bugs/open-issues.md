@@ -1,11 +1,10 @@
-# K8, K18, K24 and K33
+# K8, K24 and K33
 
 | ID | found by | cause | state |
 | --- | --- | --- | --- |
 | K8 | the project's own measurements | A new JVM has not compiled its code yet. | Open. Failing `/health/ready` during the warm-up would turn seconds of slow lookups into a longer outage after a restart of all nodes. |
-| K18 | the project's own measurements | At three times the peak rate, two thirds of the lookups must wait or be refused, and both count as misses. | Open, and unavoidable by that argument. The first 10 s are queued so that a burst loses nothing. |
 
-`QueryGateTest.admitsOrRefusesAQueryWithinTwoSecondsOfAnOverload` shows K18. K8 has no test, since it depends on a machine's speed.
+K8 has no test, since it depends on a machine's speed.
 In one of seven survey days on cold nodes of 1 GB, at a load average of 113 on 32 cores, 13 lookups exceeded their 10 s deadlines and failed with "no reachable replica of the ID index". That was not reproduced.
 
 K24 is deliberate: without credentials a node listens only on loopback, where it cannot tell local accounts apart, and an operator is trusted with the nodes' files.

@@ -2,6 +2,7 @@ package org.skyshard.coordinator.query;
 
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import jdk.management.VirtualThreadSchedulerMXBean;
@@ -11,20 +12,36 @@ import org.skyshard.exchange.AdmissionQueue;
 /**
  * A coordinator's policy for new synchronous queries. Only a few at once may wait for a processor, fairly between
  * users, so that an overload queues here and not in front of the steps of running queries. A burst may fill a long queue.
- * In a lasting overload the queue is short, and the excess is refused on arrival. Thread-safe.
+ * In a lasting overload the queue is short, and the excess is refused on arrival. No query waits longer than the queue timeout. Thread-safe.
  */
 final class QueryGate {
     /** Each waiting query holds a connection, 7 kB of heap and an input buffer of 8 kB. */
-    private static final int MAXIMUM_WAITING_COUNT = 4000;
+    private static final int HEAP_BYTES_PER_WAITING_QUERY = 256 << 10;
 
-    static final Duration BURST_DURATION = Duration.ofSeconds(10);
+    private static final int MINIMUM_QUEUE_CAPACITY = 4000;
+    private static final int QUEUE_CAPACITY_PER_SLOT = 1000;
+
+    /**
+     * The gate admits about one query for each slot and processor wait. It adds slots while that wait is shorter than this, since
+     * jobs, which do not pass the gate, would otherwise take the processors from lookups.
+     */
+    private static final Duration TARGET_PROCESSOR_WAIT = Duration.ofMillis(10);
+
+    private static final int MAXIMUM_SLOT_MULTIPLE = 32;
+
+    /** Leaves an admitted lookup a quarter of its 2 s. */
+    static final Duration QUEUE_TIMEOUT = Duration.ofMillis(1500);
+
+    private static final Duration BURST_DURATION = Duration.ofSeconds(10);
     private static final int BURST_TO_OVERLOAD_QUEUE_RATIO = 10;
 
     private final AdmissionQueue slots;
+    private final int minimumSlotCount;
+    private final AtomicInteger slotCount;
     private final BooleanSupplier hasProcessorBacklog;
     private final Runnable processorWait;
     private final int maximumWaitingCount;
-    private final Duration burstDuration;
+    private final Duration queueTimeout;
     private final LongAdder refusalCount;
     private volatile long burstEndNanos = System.nanoTime();
 
@@ -38,25 +55,30 @@ final class QueryGate {
     private QueryGate(VirtualThreadSchedulerMXBean scheduler, int slotCount, LongAdder refusalCount) {
         this(
                 slotCount,
-                MAXIMUM_WAITING_COUNT,
-                BURST_DURATION,
+                Math.clamp(
+                        Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WAITING_QUERY,
+                        MINIMUM_QUEUE_CAPACITY,
+                        QUEUE_CAPACITY_PER_SLOT * slotCount),
+                QUEUE_TIMEOUT,
                 () -> scheduler.getQueuedVirtualThreadCount() > 0,
                 Thread::yield,
                 refusalCount);
     }
 
     QueryGate(
-            int slotCount,
+            int minimumSlotCount,
             int maximumWaitingCount,
-            Duration burstDuration,
+            Duration queueTimeout,
             BooleanSupplier hasProcessorBacklog,
             Runnable processorWait,
             LongAdder refusalCount) {
         this.hasProcessorBacklog = hasProcessorBacklog;
         this.processorWait = processorWait;
-        this.slots = new AdmissionQueue(() -> slotCount, Integer.MAX_VALUE);
+        this.minimumSlotCount = minimumSlotCount;
+        this.slotCount = new AtomicInteger(minimumSlotCount);
+        this.slots = new AdmissionQueue(slotCount::get, Integer.MAX_VALUE);
         this.maximumWaitingCount = maximumWaitingCount;
-        this.burstDuration = burstDuration;
+        this.queueTimeout = queueTimeout;
         this.refusalCount = refusalCount;
     }
 
@@ -65,7 +87,7 @@ final class QueryGate {
         int waitingCount = slots.getWaitingCount();
         long nanos = System.nanoTime();
         if (waitingCount == 0) {
-            burstEndNanos = nanos + burstDuration.toNanos();
+            burstEndNanos = nanos + BURST_DURATION.toNanos();
             if (!hasProcessorBacklog.getAsBoolean()) {
                 return true;
             }
@@ -85,9 +107,13 @@ final class QueryGate {
 
     private boolean awaitSlot(String user) {
         try (AdmissionQueue.Ticket ticket = slots.enqueue(user)) {
-            boolean admitted = ticket.awaitAdmission(burstDuration);
+            boolean admitted = ticket.awaitAdmission(queueTimeout);
             if (admitted) {
+                long startNanos = System.nanoTime();
                 processorWait.run();
+                int step = System.nanoTime() - startNanos < TARGET_PROCESSOR_WAIT.toNanos() ? 1 : -1;
+                slotCount.updateAndGet(count ->
+                        Math.clamp((long) count + step, minimumSlotCount, MAXIMUM_SLOT_MULTIPLE * minimumSlotCount));
             }
             return admitted;
         } catch (InterruptedException e) {

@@ -7,10 +7,10 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueryGateTest {
     private final LongAdder refusalCount = new LongAdder();
@@ -60,12 +60,34 @@ class QueryGateTest {
         assertThat(admittedCount.sum()).isZero();
     }
 
-    /** The processors stay busy, so the query waits for all of {@code BURST_DURATION} on any machine. */
     @Test
-    @ExpectedToFail(value = "K18", withExceptions = AssertionError.class)
+    void addsSlotsWhileProcessorWaitsAreShort() {
+        AtomicBoolean isBlocking = new AtomicBoolean();
+        QueryGate gate = new QueryGate(
+                4,
+                10,
+                Duration.ofHours(1),
+                () -> true,
+                () -> {
+                    if (isBlocking.get()) {
+                        waitForProcessor();
+                    }
+                },
+                refusalCount);
+        for (int index = 0; index < 200; index++) {
+            assertThat(gate.awaitTurn("flooder")).isTrue();
+        }
+        isBlocking.set(true);
+        submitQueries(gate, 50);
+        await().until(() -> admittedCount.sum() == 50);
+        assertThat(refusalCount.sum()).isZero();
+    }
+
+    /** The processors stay busy, so the query waits for all of {@code QUEUE_TIMEOUT} on any machine. */
+    @Test
     void admitsOrRefusesAQueryWithinTwoSecondsOfAnOverload() {
         QueryGate gate =
-                new QueryGate(4, 10, QueryGate.BURST_DURATION, () -> true, this::waitForProcessor, refusalCount);
+                new QueryGate(4, 10, QueryGate.QUEUE_TIMEOUT, () -> true, this::waitForProcessor, refusalCount);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         long startNanos = System.nanoTime();
