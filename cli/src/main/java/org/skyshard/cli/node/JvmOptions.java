@@ -12,6 +12,7 @@ import org.skyshard.common.SkyshardException;
 public final class JvmOptions {
     static final int MAX_REGION_MEGABYTES = 16;
 
+    private static final int MIN_ZGC_HEAP_MEGABYTES = 4096;
     private static final long MIN_HEAP_BYTES = 64 << 20;
     private static final long FIXED_NATIVE_BYTES = 256 << 20;
 
@@ -43,22 +44,13 @@ public final class JvmOptions {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Xmx" + heapMegabytes + "m",
-                // G1 would otherwise shrink the young generation and the heap under scan load, and collect ten times as
-                // long.
-                "-XX:InitialHeapSize=" + Math.max(32, heapMegabytes / 3) + "m",
                 "-XX:MinHeapSize=32m",
-                "-XX:NewSize=" + heapMegabytes / 4 + "m",
                 "-XX:MaxDirectMemorySize=" + heapMegabytes + "m",
                 "-XX:ActiveProcessorCount=" + coreCount,
                 // Vector API code is up to 700 times slower until it is compiled.
                 "-XX:CICompilerCount=" + Math.clamp(coreCount, 2, 16),
                 // The collections of an idle node would otherwise unload its compiled code (journal/cold-start.md).
                 "-XX:NmethodSweepActivity=0",
-                "-XX:+UseG1GC",
-                "-XX:MaxGCPauseMillis=15",
-                // Column buffers below half a region are allocated in the young generation.
-                "-XX:G1HeapRegionSize=" + Math.clamp(Long.highestOneBit(heapMegabytes / 256), 1, MAX_REGION_MEGABYTES)
-                        + "m",
                 "-XX:MinHeapFreeRatio=30",
                 "-XX:TrimNativeHeapInterval=20000",
                 // Writes to the mapped statistics file can stall a safepoint behind a busy disk.
@@ -70,6 +62,7 @@ public final class JvmOptions {
                 "-Dio.grpc.netty.shaded.io.netty.allocator.numDirectArenas=" + Math.clamp(coreCount / 4, 2, 8),
                 "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
                 "-Djdk.virtualThreadScheduler.parallelism=" + computeCarrierCount(role, coreCount));
+        options.addAll(createCollectorOptions(role, coreCount, heapMegabytes));
         if (role == NodeRole.METADATA) {
             // A full collection could outlast an election timeout, so an idle member shrinks its heap concurrently.
             options.addAll(List.of("-XX:G1PeriodicGCInterval=20000", "-XX:MaxHeapFreeRatio=60"));
@@ -88,6 +81,23 @@ public final class JvmOptions {
             options.add("-XX:+UseTransparentHugePages");
         }
         return options;
+    }
+
+    /** A hedge avoids a paused worker, but not a paused coordinator. ZGC needs spare cores and heap (journal/peak-day-tail.md). */
+    private static List<String> createCollectorOptions(NodeRole role, int coreCount, long heapMegabytes) {
+        if (role == NodeRole.COORDINATOR && coreCount >= 4 && heapMegabytes >= MIN_ZGC_HEAP_MEGABYTES) {
+            return List.of("-XX:+UseZGC", "-XX:InitialHeapSize=1g", "-XX:ZUncommitDelay=60");
+        }
+        return List.of(
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=15",
+                // G1 would otherwise shrink the young generation and the heap under scan load, and collect ten times as
+                // long.
+                "-XX:InitialHeapSize=" + Math.max(32, heapMegabytes / 3) + "m",
+                "-XX:NewSize=" + heapMegabytes / 4 + "m",
+                // Column buffers below half a region are allocated in the young generation.
+                "-XX:G1HeapRegionSize=" + Math.clamp(Long.highestOneBit(heapMegabytes / 256), 1, MAX_REGION_MEGABYTES)
+                        + "m");
     }
 
     /**

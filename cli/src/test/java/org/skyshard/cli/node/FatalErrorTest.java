@@ -112,14 +112,26 @@ class FatalErrorTest {
     }
 
     @Test
+    void selectsZgcOnlyForLargeCoordinators() {
+        assertThat(JvmOptions.createOptions(NodeRole.COORDINATOR, 8, 4L << 30))
+                .contains("-XX:+UseZGC")
+                .doesNotContain("-XX:+UseG1GC");
+        assertThat(JvmOptions.createOptions(NodeRole.COORDINATOR, 8, 1L << 30)).contains("-XX:+UseG1GC");
+        assertThat(JvmOptions.createOptions(NodeRole.WORKER, 8, 4L << 30)).contains("-XX:+UseG1GC");
+    }
+
+    @Test
     void reportsOnlySustainedFullCollections() {
         HeapWatchdog watchdog = new HeapWatchdog();
         long pauseMillis = 600_000;
-        watchdog.checkCollectionTime(pauseMillis);
-        for (int interval = 0; interval < HeapWatchdog.FATAL_INTERVAL_COUNT; interval++) {
-            watchdog.checkCollectionTime(pauseMillis + interval * HeapWatchdog.INTERVAL.toMillis());
+        for (int interval = 0; interval <= 2 * HeapWatchdog.FATAL_INTERVAL_COUNT; interval++) {
+            watchdog.checkCollectionTime(interval * HeapWatchdog.INTERVAL.toMillis(), true);
         }
-        assertThatThrownBy(() -> watchdog.checkCollectionTime(2 * pauseMillis))
+        watchdog.checkCollectionTime(pauseMillis, false);
+        for (int interval = 0; interval < HeapWatchdog.FATAL_INTERVAL_COUNT; interval++) {
+            watchdog.checkCollectionTime(pauseMillis + interval * HeapWatchdog.INTERVAL.toMillis(), false);
+        }
+        assertThatThrownBy(() -> watchdog.checkCollectionTime(2 * pauseMillis, false))
                 .hasMessageContaining("heap is exhausted");
     }
 
