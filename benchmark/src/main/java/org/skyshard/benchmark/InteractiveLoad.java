@@ -25,7 +25,7 @@ final class InteractiveLoad {
     /** Starting a request can take 30 microseconds, so higher rates need several threads. */
     private static final int RATE_PER_SCHEDULER = 10_000;
 
-    private static final int MAX_PLATFORM_THREAD_COUNT = 256;
+    private static final int PLATFORM_THREAD_COUNT = 256;
     private static final int RETAINED_ANSWER_COUNT = 1000;
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
 
@@ -44,9 +44,9 @@ final class InteractiveLoad {
     private final ExecutorService virtualThreads = Executors.newVirtualThreadPerTaskExecutor();
 
     /** A response wakes one platform thread, but a virtual one only through two pollers. So only a backlog uses virtual threads. */
-    private final ExecutorService requests = new ThreadPoolExecutor(
-            0,
-            MAX_PLATFORM_THREAD_COUNT,
+    private final ThreadPoolExecutor requests = new ThreadPoolExecutor(
+            PLATFORM_THREAD_COUNT,
+            PLATFORM_THREAD_COUNT,
             1,
             TimeUnit.MINUTES,
             new SynchronousQueue<>(),
@@ -55,14 +55,14 @@ final class InteractiveLoad {
 
     private final Map<Thread, PendingQuery> pendingQueries = new ConcurrentHashMap<>();
     private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_COUNT);
-    private final long startNanos = System.nanoTime();
+    private final long startNanos;
     private final List<Timing> timings = new ArrayList<>();
     private final List<Answer> answers = new ArrayList<>();
     private final Random reservoirRandom = new Random(0);
     private final List<Thread> schedulers;
 
     /** Guarded by the generator. */
-    private long lastScheduledNanos = startNanos;
+    private long lastScheduledNanos;
 
     private volatile boolean stopping;
 
@@ -70,6 +70,10 @@ final class InteractiveLoad {
     InteractiveLoad(Coordinators coordinators, InteractiveGenerator generator, double rate, Problems problems) {
         this.coordinators = coordinators;
         this.problems = problems;
+        // Starting a thread waits until it has run, which on a busy machine would delay the schedule.
+        requests.prestartAllCoreThreads();
+        startNanos = System.nanoTime();
+        lastScheduledNanos = startNanos;
         schedulers = Stream.generate(() -> Thread.ofPlatform()
                         .daemon()
                         .name("interactive-schedule")
