@@ -47,5 +47,30 @@ Coordinators of 4 cores or more get 4 carriers for each core. Workers of 4 cores
 8 cores were measured; smaller and dedicated workers keep nice 12, because of the priority inversion in [interactive-lane.md](interactive-lane.md).
 Lookups take a third or more of the machine, so serving them first can cost scans.
 
-G1 stays. Its pauses of up to 108 ms are much of the remaining tail, but `HeapWatchdog` and the heap sizing depend on it, and the single runs above differ more by host load than by collector.
-ZGC for large heaps is the next thing to compare.
+## The collector
+One machine, 1 million objects, and two successive runs on a new cluster for each row. Pauses are those of all safepoints, summed over a role's processes.
+
+| ZGC on | thousand scans per hour | worst p99, ms | pauses of coordinators, ms | of the client | of workers |
+| --- | --- | --- | --- | --- | --- |
+| nothing * | 231, 257 | 680, 477 | 550, 505 | 294, 219 | 1,408, 996 |
+| **coordinators and the client** | 251, 297 | 185, 195 | 212, 57 | 10, 6 | 1,333, 1,209 |
+| also workers | 222, 256 | 329, 441 | 139, 162 | 75, 9 | 573, 195 |
+
+The host took 3 to 4% of the processor time in the first row, and under 1% in the others. Coordinators and the client were not changed separately. The coordinators' processor time was the same with both collectors.
+
+Coordinators with 4 cores and 4 GB of heap or more use ZGC. Smaller ones keep G1, since ZGC has no compressed pointers and collects on spare cores. Workers keep G1: a hedge avoids a paused one, and ZGC cost them 16 to 19% more processor time.
+`HeapWatchdog` counts ZGC's major cycles only while the old generation fills 80% of the heap.
+
+In the second row, the slowest 2% of the queries in a coordinator's log took 23 and 44 ms on average, far less than the client's p99. That sample omits the run's first second or two. The rest of the tail is therefore
+at the start, in the client, or before a request's handler. The client now starts its threads before its schedule; the effect was not measured.
+
+## Faults
+Single runs, with the kill after a fifth of 2,000 scans.
+
+| killed | ZGC on | p99 of the worst 10 s, ms | failed queries |
+| --- | --- | --- | --- |
+| a worker | coordinators and the client | 291 | 0 |
+| a coordinator | also workers | 1,308 | 463; the first was refused as overloaded |
+
+On the surviving coordinator the slowest 2% waited 273 ms at the gate, but executed in 5 ms. At 35,000 single rows per second without scans, those were 113 and 4 ms. The gate admits about one query for each slot and wait for a carrier,
+so one user's 12 slots limit the rate once jobs, which do not pass the gate, make that wait a few milliseconds. The gate now adds slots, up to 32 times as many, while the wait is under 10 ms, and its queue grows with the heap.

@@ -35,4 +35,9 @@ All but 13 equalled the uncached plan; those 13 returned the same rows. The in-p
 In the interactive mix, 99.7% of 156,160 queries were hits. Planning fell to 8% of the coordinator's profile, for one row by ID and for the mix. What remains is
 mostly cache misses in copying the plan's messages and in extracting the constraints.
 
-Strings, spacing and the length of a list are part of the shape. Lookups by a text ID therefore gain only when an ID repeats.
+Spacing and the length of a list are part of the shape.
+
+## Strings
+A lookup by a new text ID missed both this cache and that of syntax trees. An ASCII string after `=` or in an `IN` list is now a parameter too. Other strings stay fixed, because the syntax tree
+does not hide them as it hides numbers, and the parser and binder read some without a `Constant`. A plan encodes a DECIMAL as a string, so its digits count as a fixed value.
+The only code that read a text ID was the check for `'NaN'`, which is now a guard.
