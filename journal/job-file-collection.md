@@ -5,8 +5,8 @@ survived long enough to make it. FAIL38 was the remainder: a coordinator that st
 To find leftovers, a coordinator also listed the directory of each job that had run for a second, unless it was known to be clean, on every worker.
 
 **Design.** Only a worker knows which files it has, so it reports them (`JobFileCollector`), and any coordinator compares them with the
-records (`JobFileClassifier`, `FileRetention`). The cost follows the pairs of a job and a worker that has a file of it. The collector has no
-persistent state. These options were compared by reasoning, not by measurement:
+records (`JobFileClassifier`, `FileRetention`). The cost follows the pairs of a job and a worker that has a file of it. The collector persists
+only [a receipt](bugs/old-metadata-disks-delete-job-files.md). These options were compared by reasoning, not by measurement:
 
 | question | rejected | chosen |
 | --- | --- | --- |

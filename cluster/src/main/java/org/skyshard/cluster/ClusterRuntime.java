@@ -144,6 +144,7 @@ public class ClusterRuntime implements AutoCloseable {
                 deletions.startWithRun();
                 resources.push(JobFileCollector.startCollector(
                         configuration.id(),
+                        configuration.dataDirectory(),
                         files,
                         settings.getValue(NodeSettings.REPAIR_DELETION_DELAY),
                         membership,

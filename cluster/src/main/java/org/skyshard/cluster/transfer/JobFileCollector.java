@@ -3,6 +3,7 @@ package org.skyshard.cluster.transfer;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -103,16 +104,22 @@ public final class JobFileCollector {
     /** Collects in the background until the result is closed. */
     public static Subscription startCollector(
             String workerId,
+            Path dataDirectory,
             LocalFileStore store,
             Duration deletionDelay,
             Membership membership,
             RpcChannels channels) {
+        ReceiptFile receiptFile = new ReceiptFile(dataDirectory);
         JobFileCollector collector = new JobFileCollector(
                 store,
                 deletionDelay,
                 () -> membership.getWorkers().size(),
-                report -> sendReport(
-                        membership, channels, report.setWorkerId(workerId).build()),
+                report -> {
+                    report.setWorkerId(workerId).setReceipt(receiptFile.getReceipt());
+                    JobFileVerdict verdict = sendReport(membership, channels, report.build());
+                    receiptFile.saveReceipt(verdict.getReceipt());
+                    return verdict;
+                },
                 System::nanoTime);
         // A round that blocks on a hung disk keeps its thread, and later rounds skip that disk.
         ExecutorService threads = Executors.newCachedThreadPool(

@@ -65,7 +65,7 @@ final class JobFileClassifier extends JobFileServiceGrpc.JobFileServiceImplBase 
                     .collect(Collectors.groupingBy(
                             name -> JobFiles.findJobId(name).orElse("")));
             Map<String, List<String>> namesByAbsentId = new HashMap<>();
-            storage.store().awaitWriteBarrier();
+            verdict.setReceipt(storage.store().getGeneration().recordReport(report.getWorkerId(), report.getReceipt()));
             namesById.forEach((id, names) -> {
                 try {
                     storage.store()

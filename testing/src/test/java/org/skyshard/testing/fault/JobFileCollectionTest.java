@@ -7,12 +7,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.coordinator.job.store.JobIds;
@@ -81,10 +84,34 @@ class JobFileCollectionTest {
         assertThat(NodeDisks.listFiles(getJobDirectory(jobId))).isNotEmpty();
     }
 
+    /** Must precede any forced start, after which each election replaces the generation. */
+    private void checkStartFromOldDisks() throws IOException {
+        List<String> memberIds = cluster.listNodeIds(NodeRole.METADATA);
+        cluster.killAllNodes();
+        for (String id : memberIds) {
+            NodeDisks.replaceContents(
+                    cluster.getNode(id).getDataDirectory(), Files.createDirectory(backupDirectory.resolve(id)));
+        }
+        runCommand("cluster", "start");
+        String laterId = completeJob();
+        awaitCollectionOfDeletedJob();
+        cluster.killAllNodes();
+        for (String id : memberIds) {
+            NodeDisks.replaceContents(
+                    backupDirectory.resolve(id), cluster.getNode(id).getDataDirectory());
+        }
+        runCommand("cluster", "start");
+        Path receiptFile = cluster.getNode("worker-0").getDataDirectory().resolve("skyshard-report-receipt");
+        byte[] receipt = Files.readAllBytes(receiptFile);
+        await().atMost(TIMEOUT).until(() -> !Arrays.equals(receipt, Files.readAllBytes(receiptFile)));
+        checkLostJobKeepsFiles(laterId);
+    }
+
     @Test
     void collectsFilesOfDeletedJobsButNotOfJobsThatARecoveryHasLost() throws IOException {
         cluster = ProcessCluster.startCluster(directory, 3, 1, 1, Map.of("repair.deletion_delay", "0s"));
         awaitCollectionOfDeletedJob();
+        checkStartFromOldDisks();
         Path memberDirectory = cluster.getNode("metadata-2").getDataDirectory();
         cluster.stopNodes("metadata-2");
         String omittedId = await().atMost(TIMEOUT).ignoreExceptions().until(this::completeJob, _ -> true);
