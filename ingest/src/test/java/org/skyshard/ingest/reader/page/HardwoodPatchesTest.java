@@ -39,6 +39,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.ArrayText;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -204,7 +207,15 @@ class HardwoodPatchesTest {
                 new FileMetaData(1, schema, rowCount, List.of(new RowGroup(List.of(chunk), pages.length, rowCount))),
                 footer);
         byte[] file = Bytes.concat(magic, pages, footer.toByteArray(), encodeIntegers(footer.size()), magic);
-        return TableFiles.readTable(TableFile.wrapBytes(file, "t"), Long.MAX_VALUE).batches().stream()
+        var table = TableFiles.readTable(TableFile.wrapBytes(file, "t"), Long.MAX_VALUE);
+        boolean isArray = path.getFirst().getRepetition_type() == FieldRepetitionType.REPEATED;
+        return table.batches().stream()
+                .map(batch -> isArray
+                        ? new Batch(
+                                batch.rowCount(),
+                                List.of(ArrayText.formatArrays(
+                                        batch.columns().getFirst(), DataType.INTEGER_ARRAY, batch.rowCount())))
+                        : batch)
                 .flatMap(batch -> Batches.toRows(batch).stream())
                 .map(List::getFirst)
                 .toList();
