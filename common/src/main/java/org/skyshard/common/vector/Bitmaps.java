@@ -38,8 +38,9 @@ public final class Bitmaps {
         while (copied < count) {
             int from = sourceRow + copied;
             int to = targetRow + copied;
-            int bitCount = Math.min(count - copied, 64 - Math.max(from & 63, to & 63));
-            target[to >>> 6] |= (source[from >>> 6] >>> from & -1L >>> -bitCount) << to;
+            int bitCount = Math.min(count - copied, 64 - (to & 63));
+            long bits = source[from >>> 6] >>> from | source[(from + bitCount - 1) >>> 6] << -from;
+            target[to >>> 6] |= (bits & -1L >>> -bitCount) << to;
             copied += bitCount;
         }
     }

@@ -71,7 +71,12 @@ public final class PageDirectory {
     }
 
     public int findPage(int row) {
-        return findInterval(shape.pageFirstRows(), row);
+        int[] firstRows = shape.pageFirstRows();
+        // Most files have pages of one size, and the branches of a binary search are unpredictable.
+        int page = firstRows.length < 2 || row < 0 ? 0 : row / Math.max(1, firstRows[1]);
+        return page < firstRows.length - 1 && firstRows[page] <= row && row < firstRows[page + 1]
+                ? page
+                : findInterval(firstRows, row);
     }
 
     public int findRowGroup(int page) {
