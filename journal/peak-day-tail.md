@@ -74,3 +74,4 @@ Single runs, with the kill after a fifth of 2,000 scans.
 
 On the surviving coordinator the slowest 2% waited 273 ms at the gate, but executed in 5 ms. At 35,000 single rows per second without scans, those were 113 and 4 ms. The gate admits about one query for each slot and wait for a carrier,
 so one user's 12 slots limit the rate once jobs, which do not pass the gate, make that wait a few milliseconds. The gate now adds slots, up to 32 times as many, while the wait is under 10 ms, and its queue grows with the heap.
+The gate's [monitor](bugs/k18-overload-exceeds-two-seconds.md) may explain those waits too.

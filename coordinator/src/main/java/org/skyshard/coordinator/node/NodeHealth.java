@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -53,7 +54,7 @@ public final class NodeHealth {
     private final StalledWorkers stalledWorkers;
     private final TaskStreams taskStreams;
     private volatile long answerNanos = System.nanoTime();
-    private int hedgeTokenCount = MAXIMUM_TOKEN_COUNT;
+    private final AtomicInteger hedgeTokenCount = new AtomicInteger(MAXIMUM_TOKEN_COUNT);
 
     public NodeHealth(
             NodeConfiguration configuration,
@@ -151,16 +152,13 @@ public final class NodeHealth {
     /** Probes a node that is slow to answer, and returns true if the hedging budget allows asking another. */
     public boolean reportSlowRequest(String nodeId) {
         startProbing(nodeId, Duration.ZERO);
-        synchronized (this) {
-            boolean allowed = hedgeTokenCount >= TOKENS_PER_HEDGE;
-            hedgeTokenCount -= allowed ? TOKENS_PER_HEDGE : 0;
-            return allowed;
-        }
+        return hedgeTokenCount.getAndUpdate(count -> count >= TOKENS_PER_HEDGE ? count - TOKENS_PER_HEDGE : count)
+                >= TOKENS_PER_HEDGE;
     }
 
     /** Counts an interactive request towards the hedging budget, which keeps an overload from amplifying itself. */
-    public synchronized void recordRequest() {
-        hedgeTokenCount = Math.min(MAXIMUM_TOKEN_COUNT, hedgeTokenCount + 1);
+    public void recordRequest() {
+        hedgeTokenCount.updateAndGet(count -> Math.min(MAXIMUM_TOKEN_COUNT, count + 1));
     }
 
     /** Sends a lease request, which may be empty, and waits briefly for the answer. */

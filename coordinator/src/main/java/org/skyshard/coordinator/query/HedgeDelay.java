@@ -5,6 +5,7 @@ import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -36,26 +37,28 @@ final class HedgeDelay {
     }
 
     private final long maximumNanos;
-    private volatile long nanos;
+    private final AtomicLong nanos;
 
     /** The delay starts at its maximum. */
     HedgeDelay(Duration maximum) {
         maximumNanos = maximum.toNanos();
-        nanos = maximumNanos;
+        nanos = new AtomicLong(maximumNanos);
     }
 
     long getNanos() {
-        return nanos;
+        return nanos.get();
     }
 
-    synchronized void recordLatency(long latencyNanos) {
-        double factor = Math.exp(STEP * (latencyNanos > nanos ? QUANTILE : QUANTILE - 1));
-        nanos = Math.clamp(Math.round(nanos * factor), Math.min(MINIMUM_NANOS, maximumNanos), maximumNanos);
+    void recordLatency(long latencyNanos) {
+        nanos.updateAndGet(oldNanos -> {
+            double factor = Math.exp(STEP * (latencyNanos > oldNanos ? QUANTILE : QUANTILE - 1));
+            return Math.clamp(Math.round(oldNanos * factor), Math.min(MINIMUM_NANOS, maximumNanos), maximumNanos);
+        });
     }
 
     /** Records a request that was cancelled at this age, which says nothing unless it was already late. */
     void recordCancellation(long ageNanos) {
-        if (ageNanos > nanos) {
+        if (ageNanos > nanos.get()) {
             recordLatency(ageNanos);
         }
     }

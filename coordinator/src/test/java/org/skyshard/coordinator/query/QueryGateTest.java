@@ -26,7 +26,7 @@ class QueryGateTest {
 
     @Test
     void refusesOnlyTheExcessOfTheFloodingUser() {
-        QueryGate gate = new QueryGate(4, 10, Duration.ofHours(1), () -> true, this::waitForProcessor, refusalCount);
+        QueryGate gate = new QueryGate(4, 10, Duration.ofHours(1), 0, () -> true, this::waitForProcessor, refusalCount);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         // One at a time, since simultaneous arrivals may exceed the limit.
@@ -44,7 +44,8 @@ class QueryGateTest {
 
     @Test
     void refusesAQueryAtItsTimeoutAndRecovers() {
-        QueryGate gate = new QueryGate(4, 10, Duration.ofMillis(20), () -> true, this::waitForProcessor, refusalCount);
+        QueryGate gate =
+                new QueryGate(4, 10, Duration.ofMillis(20), 0, () -> true, this::waitForProcessor, refusalCount);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         assertRefused(gate);
@@ -55,7 +56,8 @@ class QueryGateTest {
 
     @Test
     void admitsWithoutWaitingWhileProcessorsAreFree() {
-        QueryGate gate = new QueryGate(4, 10, Duration.ofHours(1), () -> false, this::waitForProcessor, refusalCount);
+        QueryGate gate =
+                new QueryGate(4, 10, Duration.ofHours(1), 0, () -> false, this::waitForProcessor, refusalCount);
         assertThat(gate.awaitTurn("user")).isTrue();
         assertThat(admittedCount.sum()).isZero();
     }
@@ -67,6 +69,7 @@ class QueryGateTest {
                 4,
                 10,
                 Duration.ofHours(1),
+                0,
                 () -> true,
                 () -> {
                     if (isBlocking.get()) {
@@ -83,11 +86,33 @@ class QueryGateTest {
         assertThat(refusalCount.sum()).isZero();
     }
 
+    @Test
+    void exemptsOnlyTheFirstQueriesOfAProcessFromTheTimeout() {
+        QueryGate gate =
+                new QueryGate(4, 10, Duration.ofMillis(20), 4, () -> true, this::waitForProcessor, refusalCount);
+        submitQueries(gate, 3);
+        await().until(() -> admittedCount.sum() == 3);
+        Thread thread = Thread.startVirtualThread(() -> gate.awaitTurn("flooder"));
+        await().until(() -> thread.getState() == Thread.State.TIMED_WAITING);
+        assertRefused(gate);
+        finishQueries();
+        await().until(() -> admittedCount.sum() == 4);
+        assertThat(refusalCount.sum()).isOne();
+    }
+
+    @Test
+    void losesNoSlotAmongConcurrentQueries() {
+        QueryGate gate = new QueryGate(1, 100_000, Duration.ofMinutes(1), 0, () -> true, Thread::yield, refusalCount);
+        submitQueries(gate, 20_000);
+        finishQueries();
+        assertThat(refusalCount.sum()).isZero();
+    }
+
     /** The processors stay busy, so the query waits for all of {@code QUEUE_TIMEOUT} on any machine. */
     @Test
     void admitsOrRefusesAQueryWithinTwoSecondsOfAnOverload() {
         QueryGate gate =
-                new QueryGate(4, 10, QueryGate.QUEUE_TIMEOUT, () -> true, this::waitForProcessor, refusalCount);
+                new QueryGate(4, 10, QueryGate.QUEUE_TIMEOUT, 0, () -> true, this::waitForProcessor, refusalCount);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         long startNanos = System.nanoTime();
