@@ -6,13 +6,13 @@ import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.kernel.numeric.LogarithmBinKernel;
 import org.skyshard.plan.Function;
 
-/** A function that differs from {@code scale * log2(x) + offset} by {@code error} at most, for any positive REAL x. */
+/** A function that differs from {@code scale * log2(x) + offset} by {@code error} at most, for any positive x in the range of REAL. */
 record LogarithmicFunction(double scale, double offset, double error) {
     private static final double RELATIVE_STEP_ERROR = 0x1p-49;
 
-    /** Returns the node for FLOOR of the value, or null unless the value is such a function of a REAL. */
+    /** Returns the node for FLOOR of the value, or null unless the value is such a function of a REAL or DOUBLE. */
     static @Nullable Node createFloor(Node value) {
-        MonotoneFunction exact = MonotoneFunction.find(value);
+        MonotoneFunction exact = MonotoneFunction.findIgnoringRounding(value);
         LogarithmicFunction linear = exact == null ? null : find(value);
         if (exact == null || linear == null) {
             return null;

@@ -25,7 +25,12 @@ record MonotoneFunction(Node input, float lowestInput, boolean isIncreasing, Dou
 
     /** Returns null if the node is not such a function. */
     static @Nullable MonotoneFunction find(Node node) {
-        return node.type == DataType.DOUBLE ? find(node, MAXIMUM_DEPTH) : null;
+        return node.type == DataType.DOUBLE ? find(node, MAXIMUM_DEPTH, false) : null;
+    }
+
+    /** As {@link #find(Node)}, but the input may be the DOUBLE argument of a logarithm. {@link #findPreimage} is then invalid. */
+    static @Nullable MonotoneFunction findIgnoringRounding(Node node) {
+        return node.type == DataType.DOUBLE ? find(node, MAXIMUM_DEPTH, true) : null;
     }
 
     /** Returns the inputs whose results are in the closed range; its minimum exceeds its maximum if there is none. */
@@ -35,7 +40,7 @@ record MonotoneFunction(Node input, float lowestInput, boolean isIncreasing, Dou
         return first < end ? new FloatingRange(toValue(first), toValue(end - 1)) : new FloatingRange(1, 0);
     }
 
-    private static @Nullable MonotoneFunction find(Node node, int depth) {
+    private static @Nullable MonotoneFunction find(Node node, int depth, boolean allowsDoubleInput) {
         if (node.arguments.length != 1 || depth == 0 || node instanceof ParentNode) {
             return null;
         }
@@ -44,9 +49,11 @@ record MonotoneFunction(Node input, float lowestInput, boolean isIncreasing, Dou
             return new MonotoneFunction(argument, Float.NEGATIVE_INFINITY, true, DoubleUnaryOperator.identity());
         }
         Node source = Conversions.removeWidening(argument);
-        if (source.type == DataType.REAL && (node.signature == Function.LN || node.signature == Function.LOG10)) {
+        if ((source.type == DataType.REAL || allowsDoubleInput)
+                && (node.signature == Function.LN || node.signature == Function.LOG10)) {
             Logarithm logarithm = node.signature == Function.LN ? Logarithm.NATURAL : Logarithm.DECIMAL;
-            return new MonotoneFunction(source, Float.MIN_VALUE, true, logarithm::compute);
+            return new MonotoneFunction(
+                    source.type == DataType.REAL ? source : argument, Float.MIN_VALUE, true, logarithm::compute);
         }
         // A zero or infinite constant can turn an infinite or zero operand into NaN.
         if (!(node.signature instanceof WithConstant(Function function, double constant))
@@ -54,7 +61,7 @@ record MonotoneFunction(Node input, float lowestInput, boolean isIncreasing, Dou
                 || Double.isInfinite(constant)) {
             return null;
         }
-        MonotoneFunction inner = find(argument, depth - 1);
+        MonotoneFunction inner = find(argument, depth - 1, allowsDoubleInput);
         if (inner == null) {
             return null;
         }

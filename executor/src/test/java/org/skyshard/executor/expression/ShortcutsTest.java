@@ -12,11 +12,14 @@ import static org.skyshard.plan.ValueType.REAL;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.sky.SkyPolygon;
 import org.skyshard.common.sky.Sphere;
@@ -73,9 +76,10 @@ class ShortcutsTest {
         }
     }
 
-    @Test
-    void binsALogarithmExactlyAtTheEdgesOfItsBins() {
-        Expression flux = createCast(createColumn(0, REAL), DOUBLE);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void binsALogarithmExactlyAtTheEdgesOfItsBins(boolean hasDoubleInput) {
+        Expression flux = hasDoubleInput ? createColumn(0, DOUBLE) : createCast(createColumn(0, REAL), DOUBLE);
         for (int trial = 0; trial < 600; trial++) {
             double offset = random.nextGaussian() * Math.pow(10, random.nextInt(-1, 4));
             double scale = random.nextGaussian() * Math.pow(10, random.nextInt(-2, 3));
@@ -90,16 +94,22 @@ class ShortcutsTest {
                     trial % 3 == 0
                             ? createCall(DOUBLE, Function.DIVIDE, shifted, 1 / scale)
                             : createCall(DOUBLE, Function.MULTIPLY, shifted, scale));
-            float[] values = createExtremeFloats();
+            float[] floats = createExtremeFloats();
+            double[] doubles = new double[ROW_COUNT];
+            // Some of these underflow or overflow as floats.
+            Arrays.setAll(
+                    doubles, row -> Math.scalb((double) floats[row], random.nextInt(-3, 4) << random.nextInt(10)));
             for (int row = 0; row < ROW_COUNT; row += 2) {
                 double edge = Math.rint((offset - random.nextDouble(-38, 38)) * scale);
-                float atEdge = (float) Math.pow(trial % 2 == 0 ? 10 : Math.E, offset - edge / scale);
-                values[row] = atEdge + Math.ulp(atEdge) * (random.nextInt(-2, 3) << random.nextInt(10));
+                double atEdge = Math.pow(trial % 2 == 0 ? 10 : Math.E, offset - edge / scale);
+                floats[row] = (float) atEdge + Math.ulp((float) atEdge) * (random.nextInt(-2, 3) << random.nextInt(10));
+                doubles[row] = atEdge + Math.scalb(Math.ulp(atEdge) * random.nextInt(-2, 3), random.nextInt(40));
             }
+            ColumnVector values = hasDoubleInput ? new DoubleColumn(doubles) : new FloatColumn(floats);
             verifyRows(
                     bin,
-                    new Batch(ROW_COUNT, List.of(new FloatColumn(values))),
-                    row -> Float.isNaN(values[row]) ? null : ReferenceEvaluator.evaluate(bin, List.of(values[row])));
+                    new Batch(ROW_COUNT, List.of(values)),
+                    row -> ReferenceEvaluator.evaluate(bin, Collections.singletonList(values.getObject(row))));
         }
     }
 

@@ -15,7 +15,7 @@ import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.kernel.VectorBuffer;
 
 /**
- * The key of a magnitude histogram: FLOOR of a linear function of the logarithm of a REAL. It approximates the function
+ * The key of a magnitude histogram: FLOOR of a linear function of the logarithm of a REAL or DOUBLE. It approximates the function
  * in single precision, and computes it exactly only where the approximation is within its error of an integer, so every
  * result has the bits of the exact computation.
  */
@@ -32,8 +32,8 @@ public final class LogarithmBinKernel implements Kernel {
 
     private static final float SERIES_SCALE = (float) (2 / Math.log(2));
 
-    /** The truncation of the series, 1.9e-6, and its rounding errors. */
-    private static final double SERIES_ERROR = 4e-6;
+    /** The truncation of the series, 1.9e-6, its rounding errors, and 1e-7 for rounding a DOUBLE argument to a float. */
+    private static final double SERIES_ERROR = 4.1e-6;
 
     /** With a larger error, the exact computation is needed too often. */
     private static final double MAXIMUM_ERROR = 0.005;
@@ -64,29 +64,51 @@ public final class LogarithmBinKernel implements Kernel {
 
     @Override
     public ColumnVector apply(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
-        float[] values = ((FloatColumn) arguments[0]).values();
+        ColumnVector argument = arguments[0];
         VectorBuffer scratch = output.createScratch();
         float[] bins = scratch.getFloats(rowCount);
         long[] uncertainRows = scratch.getBitmap(rowCount);
         int vectorEnd = rowCount & -Long.SIZE;
-        approximateBins(values, vectorEnd, bins, uncertainRows);
+        if (argument instanceof DoubleColumn(double[] values)) {
+            narrowDoubles(values, vectorEnd, bins);
+            // A positive value may have been rounded to zero.
+            approximateBins(bins, -Float.MIN_NORMAL, vectorEnd, bins, uncertainRows);
+        } else {
+            approximateBins(((FloatColumn) argument).values(), 0, vectorEnd, bins, uncertainRows);
+        }
         double[] results = output.getDoubles(rowCount);
         Casts.widenFloats(bins, vectorEnd, results);
         for (int word = 0; word < vectorEnd >>> 6; word++) {
             for (long bits = uncertainRows[word]; bits != 0; bits &= bits - 1) {
                 int row = (word << 6) + Long.numberOfTrailingZeros(bits);
-                results[row] = Math.floor(exactFunction.applyAsDouble(values[row]));
+                results[row] = computeExactBin(argument, row);
             }
         }
         for (int row = vectorEnd; row < rowCount; row++) {
-            results[row] = Math.floor(exactFunction.applyAsDouble(values[row]));
+            results[row] = computeExactBin(argument, row);
         }
         scratch.release();
         return new DoubleColumn(results);
     }
 
-    /** The series is that of {@link Logarithm}. A subnormal or infinite value is always uncertain. */
-    private void approximateBins(float[] values, int endRow, float[] bins, long[] uncertainRows) {
+    private double computeExactBin(ColumnVector argument, int row) {
+        double value = argument instanceof DoubleColumn(double[] values)
+                ? values[row]
+                : ((FloatColumn) argument).values()[row];
+        return value > 0 ? Math.floor(exactFunction.applyAsDouble(value)) : Double.NaN;
+    }
+
+    private static void narrowDoubles(double[] values, int count, float[] results) {
+        for (int row = 0; row < count; row++) {
+            results[row] = (float) values[row];
+        }
+    }
+
+    /**
+     * The series is that of {@link Logarithm}. A value of at most {@code nullLimit} gives NaN. Any other value that is zero,
+     * subnormal or infinite is uncertain.
+     */
+    private void approximateBins(float[] values, float nullLimit, int endRow, float[] bins, long[] uncertainRows) {
         FloatVector scales = FloatVector.broadcast(FLOATS, scale);
         FloatVector offsets = FloatVector.broadcast(FLOATS, centeredOffset);
         float tolerance = (float) (0.5 - error);
@@ -109,13 +131,13 @@ public final class LogarithmBinKernel implements Kernel {
                     .mul(ratio);
             FloatVector centered = logarithm.fma(scales, exponent.fma(scales, offsets));
             FloatVector bin = centered.add(INTEGER_BIAS).sub(INTEGER_BIAS);
-            VectorMask<Float> isPositive = value.compare(VectorOperators.GT, 0);
-            FloatVector.broadcast(FLOATS, Float.NaN).blend(bin, isPositive).intoArray(bins, row);
+            VectorMask<Float> mayBePositive = value.compare(VectorOperators.GT, nullLimit);
+            FloatVector.broadcast(FLOATS, Float.NaN).blend(bin, mayBePositive).intoArray(bins, row);
             long lanes = centered.sub(bin)
                     .abs()
                     .compare(VectorOperators.GT, tolerance)
                     .or(exponent.abs().compare(VectorOperators.GT, Float.MAX_EXPONENT - 2))
-                    .and(isPositive)
+                    .and(mayBePositive)
                     .toLong();
             word = word >>> FLOATS.length() | lanes << -FLOATS.length();
             uncertainRows[row >>> 6] = word;
