@@ -143,6 +143,9 @@ final class SampleAccumulator implements ValueRetainingAccumulator {
                 }
                 columns[index] = column;
             }
+            if (function == SampleFunction.MAD && rowCount > MedianDeviation.MAXIMUM_SORTED_COUNT) {
+                return new double[] {MedianDeviation.computeMad(columns[0], rowCount)};
+            }
             if (function.needsSortedRows()) {
                 SampleSorter.sortRows(columns, rowCount);
             }
@@ -153,13 +156,16 @@ final class SampleAccumulator implements ValueRetainingAccumulator {
     private void appendRows(int group, double[][] columns, long[] valid, int start, int end) {
         long[] keys = values.reserveKeys((end - start) * columns.length);
         int keyCount = values.getKeyCount();
-        for (int index = 0; index < columns.length; index++) {
-            double[] column = columns[index];
-            keyCount = values.getKeyCount();
-            for (int i = start; i < end; i++) {
-                keys[keyCount + index] = Double.doubleToRawLongBits(column[i] + 0.0);
-                keyCount += columns.length & -((int) (valid[i >>> 6] >>> i) & 1);
+        for (int first = start; first < end; first += Long.SIZE) {
+            long validBits = ExtremumKernels.extractBits(valid, first, end);
+            for (int index = 0; index < columns.length; index++) {
+                double[] column = columns[index];
+                int key = keyCount + index;
+                for (long bits = validBits; bits != 0; bits &= bits - 1, key += columns.length) {
+                    keys[key] = Double.doubleToRawLongBits(column[first + Long.numberOfTrailingZeros(bits)] + 0.0);
+                }
             }
+            keyCount += Long.bitCount(validBits) * columns.length;
         }
         values.commitKeys(group, keyCount);
     }

@@ -21,7 +21,7 @@ public final class KeyKernels {
     private KeyKernels() {}
 
     /** Applies {@link OrderedKeys#encodeDouble} to each value, and clears the bit in {@code valid} of each NaN. */
-    static void encodeDoubles(double[] values, int count, long[] valid, long[] keys) {
+    public static void encodeDoubles(double[] values, int count, long[] valid, long[] keys) {
         for (int start = 0; start < count; start += Long.SIZE) {
             long numbers = 0;
             for (int i = 0; i < Long.SIZE; i += LANES) {

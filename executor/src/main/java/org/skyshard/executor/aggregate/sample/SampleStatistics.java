@@ -130,7 +130,7 @@ public final class SampleStatistics {
         return radius;
     }
 
-    private static double computeMidpoint(double lower, double upper) {
+    public static double computeMidpoint(double lower, double upper) {
         return Math.clamp(0.5 * lower + 0.5 * upper, lower, upper);
     }
 }
