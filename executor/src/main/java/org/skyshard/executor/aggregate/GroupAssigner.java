@@ -47,6 +47,7 @@ final class GroupAssigner {
     private final AggregateLayout layout;
     private final CachedGroupTable table;
 
+    private final CodeCells codeCells;
     private final Runnable groupReserver;
     private final boolean prefersCells;
     private @Nullable CellGroups cellGroups;
@@ -61,6 +62,7 @@ final class GroupAssigner {
         prefersCells = layout.getPassesSavedOverCells() < SORT_PASS_COUNT;
         this.layout = layout;
         this.table = table;
+        codeCells = new CodeCells(layout.getKeyColumns(), table, groupReserver);
     }
 
     /** Valid until the lease is closed. */
@@ -82,8 +84,9 @@ final class GroupAssigner {
         if (rowRuns != null) {
             return rowRuns;
         }
-        CodeBitmaps codes =
-                CodeBitmaps.divideRows(batch, keyColumns, LOOKUP_PASS_COUNT + layout.getPassesSavedByRuns(), lease);
+        CodeBitmaps codes = layout.getKeyTypes().getFirst().isBytes()
+                ? CodeBitmaps.divideRows(batch, keyColumns, LOOKUP_PASS_COUNT + layout.getPassesSavedByRuns(), lease)
+                : null;
         if (codes != null) {
             expectsRuns = true;
             return new ByGroup(
@@ -95,6 +98,12 @@ final class GroupAssigner {
             InputRows rows = InputRows.createFromSelection(batch.getSelection(), batch.getRowCount());
             return new ByGroup(rows, assignRuns(batch, rows, lease));
         }
+        if (count >= MINIMUM_PACKED_ROW_COUNT
+                && codeCells.assignCells(batch, prefersCells, lease)
+                        instanceof CodeCells.CodeBatch(int[] rowCodes, CellBatch codeBatch, boolean packsSums)) {
+            expectsRuns = startsWithLongRuns(rowCodes, count);
+            return packsSums ? new ByCell(codeBatch) : arrangeRows(batch, codeBatch.resolveGroupIds(lease), lease);
+        }
         KeyCells cells = prefersCells && count >= MINIMUM_PACKED_ROW_COUNT
                 ? table.findCells(
                         RowCopier.viewColumns(batch, keyColumns),
@@ -104,7 +113,7 @@ final class GroupAssigner {
                         lease)
                 : null;
         int[] ids = cells == null ? insertRows(batch, keyColumns, lease) : cells.cells();
-        expectsRuns = count >= SAMPLED_ROW_COUNT && countChanges(ids) * 2 * MINIMUM_RUN_LENGTH < SAMPLED_ROW_COUNT;
+        expectsRuns = startsWithLongRuns(ids, count);
         return cells == null ? arrangeRows(batch, ids, lease) : assignCells(batch, cells, lease);
     }
 
@@ -124,7 +133,7 @@ final class GroupAssigner {
     }
 
     long getRetainedBytes() {
-        return cellGroups == null ? 0 : cellGroups.getRetainedBytes();
+        return codeCells.getRetainedBytes() + (cellGroups == null ? 0 : cellGroups.getRetainedBytes());
     }
 
     private int[] insertListedRows(RowBatch batch, int[] rows, int count, ArrayLease lease) {
@@ -209,6 +218,10 @@ final class GroupAssigner {
         table.insertRows(keys, firstRows, runs.count(), groupIds);
         expectsRuns = runs.count() * MINIMUM_RUN_LENGTH <= rows.getCount();
         return Grouping.createFromSegments(runs, groupIds, lease);
+    }
+
+    private static boolean startsWithLongRuns(int[] ids, int count) {
+        return count >= SAMPLED_ROW_COUNT && countChanges(ids) * 2 * MINIMUM_RUN_LENGTH < SAMPLED_ROW_COUNT;
     }
 
     private static int countChanges(int[] ids) {

@@ -1,20 +1,23 @@
 package org.skyshard.executor.expression;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.chunk.DictionaryCodes;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.expression.graph.ConstantNode;
 import org.skyshard.executor.expression.graph.ExpressionGraph;
 import org.skyshard.executor.expression.graph.InputNode;
 import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.expression.graph.ParentNode;
+import org.skyshard.executor.operator.DictionaryFunctions;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowBatch.Runs;
 import org.skyshard.executor.operator.Selection;
 
 /** One query's condition and columns in a graph, as a view of the graph's current batch. A graph's views take turns. */
-public class RowView implements RowBatch {
+public class RowView implements RowBatch, DictionaryFunctions.Source {
     /** The operands of the condition, in the order in which they are evaluated. */
     final Node[] conjuncts;
 
@@ -111,6 +114,27 @@ public class RowView implements RowBatch {
     @Override
     public @Nullable Runs findConstantRuns(int index) {
         return columns[index] instanceof ParentNode parent ? parent.mapping.getRuns() : null;
+    }
+
+    @Override
+    public @Nullable DictionaryFunctions findDictionaryFunctions(List<Integer> columnIndexes) {
+        Node input = columns[columnIndexes.getFirst()].findSoleInput();
+        for (int index : columnIndexes) {
+            if (columns[index].findSoleInput() != input) {
+                return null;
+            }
+        }
+        DictionaryCodes codes = input == null ? null : input.findCodes();
+        if (codes == null) {
+            return null;
+        }
+        return new DictionaryFunctions(codes, (entries, entryCount) -> {
+            List<ColumnVector> values = new ArrayList<>(columnIndexes.size());
+            for (int index : columnIndexes) {
+                values.add(columns[index].computeFromLeaves(node -> node == input ? entries : null, entryCount));
+            }
+            return values;
+        });
     }
 
     @Override

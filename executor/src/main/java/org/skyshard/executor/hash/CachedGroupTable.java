@@ -111,6 +111,11 @@ public final class CachedGroupTable {
         cacheBackoff = Integer.SIZE - 2;
     }
 
+    /** Returns false if every inserted row is hashed. */
+    public boolean hasDenseCache() {
+        return denseCache != null;
+    }
+
     public int getGroupCount() {
         return table.getGroupCount();
     }

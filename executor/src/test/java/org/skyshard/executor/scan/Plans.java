@@ -102,13 +102,19 @@ final class Plans {
 
     /** Groups by all columns, of which the first is clustered, and appends COUNT(*). */
     static PlanNode countEqualRowsByCluster(PlanNode input) {
+        PlanNode.Builder node = countEqualRows(input).toBuilder();
+        node.getAggregateBuilder().setClusteredColumn(0);
+        return node.build();
+    }
+
+    /** Groups by all columns in a hash table, and appends COUNT(*). */
+    static PlanNode countEqualRows(PlanNode input) {
         return PlanNode.newBuilder()
                 .addInputs(input)
                 .addAllOutputTypes(input.getOutputTypesList())
                 .addOutputTypes(ValueType.BIGINT)
                 .setAggregate(Aggregate.newBuilder()
                         .setMode(Aggregate.Mode.COMPLETE)
-                        .setClusteredColumn(0)
                         .addAllKeyColumns(IntStream.range(0, input.getOutputTypesCount())
                                 .boxed()
                                 .toList())

@@ -326,17 +326,48 @@ class SharedScanTest {
             }
             Query query = Query.start(chunk, Stage.Kind.CHUNKS, Plans.countEqualRowsByCluster(rows));
             instances.add(query.instance());
-            expectedGroups.put(
-                    query,
-                    counts.entrySet().stream()
-                            .map(entry -> Stream.concat(entry.getElement().stream(), Stream.of((long) entry.getCount()))
-                                    .toList())
-                            .toList());
+            expectedGroups.put(query, appendCounts(counts));
         }
 
         SharedScan scan = new SharedScanExecutor(700);
         scan.execute(chunk, new Slice(PARENT, 0, 100, false), instances);
         scan.execute(chunk, new Slice(PARENT, 100, 900, true), instances);
+
+        expectedGroups.forEach(Query::verifyOutput);
+        assertThat(chunk.codedReadCount).isPositive();
+    }
+
+    /** The child table has several dictionaries. Selective queries receive compact or buffered batches. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void matchesReferenceForGroupKeysThatOneEncodedColumnDetermines(int seed) {
+        Random random = new Random(seed);
+        RandomChunk chunk = new RandomChunk(random, 300);
+        RandomPlans plans = new RandomPlans(random, new HashMap<>());
+        IdentityHashMap<Query, List<List<Object>>> expectedGroups = new IdentityHashMap<>();
+        List<FragmentInstance> instances = new ArrayList<>();
+        while (instances.size() < 16) {
+            PlanNode joined = createJoin(
+                    plans.addFilter(createScan(CHILD)),
+                    plans.addFilter(createScan(DIMENSION)),
+                    createKeys(random.nextBoolean() ? JoinType.INNER : JoinType.LEFT, 1, 1));
+            PlanNode keys = createProject(
+                    joined,
+                    random.ints(random.nextInt(1, 4), RandomChunk.TYPES.size(), joined.getOutputTypesCount())
+                            .mapToObj(index -> createColumn(index, joined.getOutputTypes(index)))
+                            .toList());
+            Multiset<List<Object>> counts;
+            try {
+                counts = normalizeRows(new ReferenceExecutor(chunk).execute(keys));
+            } catch (ArithmeticException _) {
+                continue;
+            }
+            Query query = Query.start(chunk, Stage.Kind.CHUNKS, Plans.countEqualRows(keys));
+            instances.add(query.instance());
+            expectedGroups.put(query, appendCounts(counts));
+        }
+
+        new SharedScanExecutor(700).execute(chunk, new Slice(PARENT, 0, 300, true), instances);
 
         expectedGroups.forEach(Query::verifyOutput);
         assertThat(chunk.codedReadCount).isPositive();
@@ -474,6 +505,13 @@ class SharedScanTest {
                         new Slice(PARENT, 0, chunk.rows.get(PARENT).size(), true),
                         queries.stream().map(Query::instance).toList());
         return queries;
+    }
+
+    private static List<List<Object>> appendCounts(Multiset<List<Object>> rows) {
+        return rows.entrySet().stream()
+                .map(entry -> Stream.concat(entry.getElement().stream(), Stream.of((long) entry.getCount()))
+                        .toList())
+                .toList();
     }
 
     /** SQL does not distinguish -0.0 from 0.0. */

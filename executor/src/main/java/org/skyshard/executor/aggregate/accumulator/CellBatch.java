@@ -2,7 +2,9 @@ package org.skyshard.executor.aggregate.accumulator;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.hash.KeyCells;
+import org.skyshard.executor.operator.ArrayLease;
 
 /** The cell of each selected row of a batch, within {@code [firstCell, endCell)}: either one of {@link KeyCells}, or its group ID. */
 public final class CellBatch {
@@ -57,10 +59,17 @@ public final class CellBatch {
                 : null;
     }
 
-    /** Finds the groups of the cells at positions {@code [start, end)}. */
-    void resolveCells(int start, int end) {
+    /** Finds the groups of the cells at positions {@code [start, end)}, of which at most {@code maximumNewCount} are unknown. */
+    void resolveCells(int start, int end, int maximumNewCount) {
         Objects.requireNonNull(groups, "groups")
-                .resolveCells(cells, start, end, Objects.requireNonNull(inserter, "inserter"));
+                .resolveCells(cells, start, end, maximumNewCount, Objects.requireNonNull(inserter, "inserter"));
+    }
+
+    /** Returns the group of each position, in an array of {@code lease}. The cells must not be group IDs. */
+    public int[] resolveGroupIds(ArrayLease lease) {
+        resolveCells(0, count, count);
+        return Indexes.gatherElements(
+                Objects.requireNonNull(groups, "groups").getGroups(), cells, count, lease.takeInts(count));
     }
 
     int getGroup(int cell) {

@@ -31,8 +31,8 @@ public final class CellGroups {
         return 4L * groups.length;
     }
 
-    /** Finds the groups of {@code cells[start, end)}, unless they are known. */
-    void resolveCells(int[] cells, int start, int end, KeyInserter inserter) {
+    /** Finds the groups of {@code cells[start, end)}, of which at most {@code maximumNewCount} distinct ones are unknown. */
+    void resolveCells(int[] cells, int start, int end, int maximumNewCount, KeyInserter inserter) {
         IntArrayList newPositions = new IntArrayList();
         for (int position = start; position < end; position++) {
             int cell = cells[position];
@@ -40,6 +40,9 @@ public final class CellGroups {
                 groups[cell] = 0;
 
                 newPositions.add(position);
+                if (newPositions.size() == maximumNewCount) {
+                    break;
+                }
             }
         }
         if (!newPositions.isEmpty()) {

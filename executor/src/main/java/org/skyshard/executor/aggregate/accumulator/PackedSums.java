@@ -141,7 +141,10 @@ final class PackedSums {
                 usedCellCount += Long.bitCount(SumKernels.findNonzeroDigits(words, start));
             }
             if (usedCellCount > previousCount) {
-                batch.resolveCells(firstPosition, Math.min(batch.count, firstPosition + SEGMENT_LENGTH));
+                batch.resolveCells(
+                        firstPosition,
+                        Math.min(batch.count, firstPosition + SEGMENT_LENGTH),
+                        usedCellCount - previousCount);
             }
         }
         for (int start = batch.firstCell & -Long.SIZE; start < batch.endCell; start += Long.SIZE) {
