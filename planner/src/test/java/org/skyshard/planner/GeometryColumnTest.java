@@ -202,6 +202,31 @@ class GeometryColumnTest {
                 findIds(OBJECTS.subList(0, 30), isUncovered));
     }
 
+    /** The inputs are few positions, by which a join could prune pages, and positions within a cone. */
+    @ParameterizedTest
+    @MethodSource("listSources")
+    void keepsUnmatchedFootprints(String source) {
+        Map<String, List<SkyPosition>> positionsByInput = Map.of(
+                "TAP_UPLOAD.targets WHERE id = 0", OBJECTS.subList(0, 1),
+                "object WHERE id = 1", OBJECTS.subList(1, 2),
+                "object WHERE DISTANCE(ra, dec, 200, 0) < 60", List.of());
+        List<Long> allIds = LongStream.rangeClosed(0, FOOTPRINTS.size()).boxed().toList();
+        String select = "SELECT f.id FROM " + source + " AS f ";
+        String containment = " CONTAINS(POINT(o.ra, o.dec), f.s_region) = 1";
+        positionsByInput.forEach((input, positions) -> {
+            String objects = "(SELECT * FROM " + input + ") AS o";
+            List<Long> unmatchedIds = new ArrayList<>(allIds);
+            unmatchedIds.removeAll(
+                    findIds(FOOTPRINTS, footprint -> positions.stream().anyMatch(footprint::contains)));
+            checkJoin(
+                    select + "WHERE NOT EXISTS (SELECT * FROM " + objects + " WHERE" + containment + ")", unmatchedIds);
+            checkJoin(select + "LEFT JOIN " + objects + " ON" + containment, allIds);
+            checkJoin(
+                    "SELECT COUNT(f.id) FROM " + objects + " FULL JOIN " + source + " AS f ON" + containment,
+                    List.of((long) allIds.size()));
+        });
+    }
+
     @Test
     void prunesByTheLargestFootprintAndHidesTheBounds() {
         PlannedQuery query =

@@ -19,6 +19,7 @@ import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.chunk.RowRanges;
 import org.skyshard.common.chunk.Slice;
 import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.sky.SkyRegion;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
@@ -260,6 +261,11 @@ public final class PlanRunner implements FragmentContext {
             @Override
             public RowRanges findRows(List<Integer> keyColumns, Batch keys) {
                 return ConstraintEvaluator.findRows(rows, keyColumns, keys);
+            }
+
+            @Override
+            public RowRanges findRegionRows(List<SkyRegion> regions) {
+                return data.findRegionRows(regions);
             }
         };
     }

@@ -82,11 +82,12 @@ final class ReplicatedFootprints {
                         .orElse(input);
     }
 
-    /** Returns null unless an input of the neighbor join has many footprints of a replicated table. */
+    /** Returns null unless an input of the neighbor join has many footprints of a replicated table, and needs only those that match. */
     static @Nullable ReplicatedFootprints findInJoin(JoinInputs inputs, Estimator estimator, StageGraph stages) {
         return Stream.of(true, false)
                 .map(isRight -> new ReplicatedFootprints(inputs, isRight, estimator, stages))
-                .filter(join -> join.scansFootprints()
+                .filter(join -> join.dropsUnmatchedFootprints()
+                        && join.scansFootprints()
                         && join.estimateFootprints()
                                 > MINIMUM_JOINED_ROW_COUNT * stages.getOptions().getScale())
                 .max(Comparator.comparingDouble(ReplicatedFootprints::estimateFootprints))
@@ -162,6 +163,13 @@ final class ReplicatedFootprints {
     private List<List<Region>> findEnclosingCones() {
         return ConstraintExtractor.findEnclosingCones(
                 getOtherBranches(), distance.second(), inputs.condition().getMaximumRadius(inputs.join()));
+    }
+
+    private boolean dropsUnmatchedFootprints() {
+        JoinType type = inputs.join().type();
+        return type == JoinType.INNER
+                || type == JoinType.SEMI
+                || (isRightReplicated && (type == JoinType.LEFT || type == JoinType.ANTI));
     }
 
     private boolean scansFootprints() {
