@@ -27,7 +27,7 @@ In a cluster of one worker on the idle machine, the scan threads had 7% of the w
 ## What was kept
 | change | time |
 | --- | --- |
-| Ranges of 40 or more selected rows are copied, not compressed or gathered (`SelectedRanges`) | `main` +0.8% and `science` -1.8% with AVX2, within the noise; gathers and row lists fell from 4% of the samples to under 1% |
+| Ranges of 40 or more selected rows are copied, not compressed or gathered (`SelectedRanges`) | `main` +0.8% and `science` -1.8% with AVX2, within the noise; kept since the copy takes 2.6% of the samples, and gathers and row lists took 4 |
 | Lookups through code bitmaps (`CodeMasks`), together with the first row | `main` -2%, `science` -1 to -3%, lone -5% |
 | Unary codes as positions of set bits, whose differences a vector loop takes | a compressed REAL: 1.05 to 0.91 ns |
 | Sparse flags four runs at a time, and a vector loop for long runs | `flags`: 0.71 to 0.59 ns |
@@ -44,10 +44,20 @@ Without the last row, `science` took 4% less with AVX2, lone scans 7% less, narr
 **Code bitmaps.** A light curve's visits are [stored](child-encoding.md) as a bitmap over the dictionary. A condition on the visit or the time is evaluated for the entries, and one `Long.compress` then yields up to 64 rows.
 Values are looked up by compressing the table, if the bitmap is dense enough. Neither decodes a code.
 
-**Boxed vectors.** On the idle machine `science` took 550 ns and allocated 297 bytes for each detection, instead of about 50. With AVX2 that recurred in two of eight JVMs on the other.
+**Boxed vectors.** On the idle machine `science` took 550 ns and allocated 297 bytes for each detection, instead of about 50. With AVX2 that recurred in two of seven JVMs on the other, and in none of six after the fix.
 `-XX:+LogCompilation` showed "low call site frequency": `ValueKernels.loadValues` called a helper in its branch for floats. If that branch was rare while the method was profiled, the call stays, and
 allocates each vector for the life of the process. The branch now calls only Vector API methods, which are always inlined. That log had no other such call. `Logarithm.computeNormal`, `ProductPieceAdder.addDigits`,
 `SumKernels.splitProducts` and `PrefixKernels.computePrefixes` are near the [limit of 18,000 nodes](aggregation-speed.md), so they must not grow.
+
+## All cores
+32 threads on an otherwise idle machine with only AVX2, and 30 million detections. Three alternating JVMs of each build, in ns for each detection. DuckDB verified one list of each set on a cluster of the second build.
+
+| | `main` | `science` | bytes that `science` allocates for each detection |
+| --- | --- | --- | --- |
+| 55616e29, before | 151, 155, 136 | 429, 394, 290 | 286, 285, 42 |
+| a91d9df9 | 148, 128, 139 | 300, 271, 287 | 43, 43, 44 |
+
+Only the removal of the boxing exceeds the noise. The first three JVMs waited for the host's processors.
 
 ## Tried without gain
 These were never committed.
