@@ -170,18 +170,8 @@ class FailedSubmissionTest {
     void deletesUploadOfInterruptedUpdateWithItsJob() throws Exception {
         try (HttpClient http = HttpClient.newHttpClient();
                 NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
-            var _ = http.send(
-                    HttpRequest.newBuilder(URI.create(cluster.getUrl(0) + "/tap/async?LANG=ADQL&QUERY=SELECT+1"))
-                            .POST(BodyPublishers.noBody())
-                            .build(),
-                    BodyHandlers.discarding());
-            String jobId = client.listJobs(1).getFirst().id();
-            HttpRequest update = HttpRequest.newBuilder(
-                            URI.create(cluster.getUrl(0) + "/tap/async/" + jobId + "/parameters?UPLOAD=t,param:file"))
-                    .header("Content-Type", "multipart/form-data; boundary=part")
-                    .POST(BodyPublishers.ofString("--part\r\nContent-Disposition: form-data; name=\"file\";"
-                            + " filename=\"t.csv\"\r\n\r\nid\n1\n\r\n--part--\r\n"))
-                    .build();
+            String jobId = createPendingJob(http, "SELECT+1");
+            HttpRequest update = createUploadRequest(jobId, 1);
             var _ = suspendRequest(debugger, () -> http.send(update, BodyHandlers.discarding()));
             cluster.killNodes("coordinator-0");
             cluster.restartNodes("coordinator-0");
@@ -190,5 +180,42 @@ class FailedSubmissionTest {
         }
 
         awaitNoJobFiles();
+    }
+
+    @Test
+    void deletesOnlyTheReplicasOfRefusedUpload() throws Exception {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            String jobId = createPendingJob(http, "SELECT+id+FROM+TAP_UPLOAD.t");
+            var _ = http.send(createUploadRequest(jobId, 1), BodyHandlers.discarding());
+            List<Path> earlierFiles = listJobFiles();
+            assertThat(earlierFiles).hasSize(2);
+            cluster.pauseNode("worker-1");
+            var response = http.sendAsync(createUploadRequest(jobId, 2), BodyHandlers.discarding());
+            await().atMost(TIMEOUT).until(() -> listJobFiles().size() == 3);
+            cluster.killNodes("worker-1");
+            assertThat(response.get().statusCode()).isEqualTo(503);
+
+            await().atMost(TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> assertThat(listJobFiles()).isEqualTo(earlierFiles));
+        }
+    }
+
+    private String createPendingJob(HttpClient http, String encodedSql) throws Exception {
+        var _ = http.send(
+                HttpRequest.newBuilder(URI.create(cluster.getUrl(0) + "/tap/async?LANG=ADQL&QUERY=" + encodedSql))
+                        .POST(BodyPublishers.noBody())
+                        .build(),
+                BodyHandlers.discarding());
+        return client.listJobs(1).getFirst().id();
+    }
+
+    private HttpRequest createUploadRequest(String jobId, int value) {
+        return HttpRequest.newBuilder(
+                        URI.create(cluster.getUrl(0) + "/tap/async/" + jobId + "/parameters?UPLOAD=t,param:file"))
+                .header("Content-Type", "multipart/form-data; boundary=part")
+                .POST(BodyPublishers.ofString("--part\r\nContent-Disposition: form-data; name=\"file\";"
+                        + " filename=\"t.csv\"\r\n\r\nid\n" + value + "\n\r\n--part--\r\n"))
+                .build();
     }
 }

@@ -443,13 +443,14 @@ class ReplicaSafetyTest {
         try (ZooKeeperStore metadata =
                 new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null)) {
             // The request gets the references of 600 uploads, which are written directly to the workers' disks.
+            // Under upload/, the collector could delete them before the references are committed.
             JobRequest.Builder request = JobRequest.newBuilder();
             for (int index = 0; index < 600; index++) {
-                String name = "jobs/" + jobId + "/upload/" + index;
+                String name = "jobs/" + jobId + "/payload/" + index;
                 for (String workerId : cluster.listNodeIds(NodeRole.WORKER)) {
                     Files.write(
                             Files.createDirectories(
-                                            getJobDirectory(workerId, jobId).resolve("upload"))
+                                            getJobDirectory(workerId, jobId).resolve("payload"))
                                     .resolve(Integer.toString(index)),
                             new byte[1]);
                 }
@@ -464,7 +465,7 @@ class ReplicaSafetyTest {
                                     .setInline(request.build().toByteString())));
         }
         awaitHealth();
-        Path file = getJobDirectory("worker-1", jobId).resolve("upload/599");
+        Path file = getJobDirectory("worker-1", jobId).resolve("payload/599");
         Files.delete(file);
 
         awaitHealth();
