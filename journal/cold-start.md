@@ -47,6 +47,8 @@ C2's time in any case. The command line does not need that module: there the cac
 against 0.58 to 0.84 s with the existing class archive, for a first run of 5.9 s instead of 2.1 s. Neither was adopted.
 
 ## The warm-up
+[sample-cluster.md](sample-cluster.md) has replaced this design.
+
 What remains must be compiled once, so the only gain left is to compile it earlier. Designs considered:
 
 | design | verdict |

@@ -14,10 +14,5 @@
       <artifactId>skyshard-ingest</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.skyshard</groupId>
-      <artifactId>skyshard-planner</artifactId>
-      <version>${project.version}</version>
-    </dependency>
   </dependencies>
 </project>

@@ -6,7 +6,6 @@ import os
 import shutil
 import signal
 import sys
-import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -108,12 +107,16 @@ def measure_result_cost(cluster: PeakCluster) -> None:
 
 def measure_cold_start(cluster: PeakCluster) -> None:
     """the start of all nodes, their first 80 scans, and three more lists of 80"""
-    cluster.stop_nodes()
-    start = time.monotonic()
-    cluster.start_nodes()
-    start_seconds = time.monotonic() - start
+    cluster.ensure_new_processes()
     reports = [cluster.run_benchmark(scans=80, rate=0, warmup=0) for _ in range(4)]
-    print(f"start: {start_seconds:.0f} s; seconds for 80 scans:", *(f"{report['scan_seconds']:.1f}" for report in reports))
+    print(f"start: {cluster.start_seconds:.0f} s; seconds for 80 scans:", *(f"{report['scan_seconds']:.1f}" for report in reports))
+
+
+def measure_cold_lookups(cluster: PeakCluster) -> None:
+    """the interactive mix at 4/5 of the peak rate on new processes; of the first 3 s, only failures are reported"""
+    cluster.ensure_new_processes()
+    report = cluster.run_benchmark(lookups_only=True, rate=cluster.arguments.rate * 4 // 5, duration=3)
+    print(f"start: {cluster.start_seconds:.0f} s; first lookups:", describe_run(report))
 
 
 def verify_latest_run(cluster: PeakCluster) -> None:
@@ -131,6 +134,7 @@ MEASUREMENTS: dict[str, Callable[[PeakCluster], None]] = {
     "lookup-rate": measure_lookup_rate,
     "result-cost": measure_result_cost,
     "cold-start": measure_cold_start,
+    "cold-lookups": measure_cold_lookups,
     "verify": verify_latest_run,
 }
 

@@ -6,6 +6,7 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -21,18 +22,29 @@ class PeakCluster:
         self.urls = [f"http://127.0.0.1:{arguments.port + index}" for index in range(2)]
         self.seed: int = arguments.seed
         self.is_warm = False
+        self.has_served_requests = False
+        self.start_seconds = 0.0
 
     def run_command(self, *words: object) -> str:
         return run_command(*words, launcher=self.arguments.launcher)
 
     def start_nodes(self) -> None:
         """Start the nodes that are down, and generate the release on first use."""
+        start = time.monotonic()
         self.run_command("cluster", "start", "--dir", self.directory, "--port", self.arguments.port, "--workers=4", "--coordinators=2",
                          "--metadata=3", *self.arguments.cluster_option)
+        self.start_seconds = time.monotonic() - start
         marker = self.directory / "generated"
         if not marker.exists():
             self.run_command("release", "generate", "dr1", "--url", self.urls[0], "--objects", self.arguments.objects, "--publish")
             marker.touch()
+            self.has_served_requests = True
+
+    def ensure_new_processes(self) -> None:
+        if self.has_served_requests:
+            self.stop_nodes()
+            self.start_nodes()
+            self.has_served_requests = False
 
     def stop_nodes(self) -> None:
         self.run_command("cluster", "stop", "--dir", self.directory)
@@ -58,6 +70,7 @@ class PeakCluster:
         """Return the report, also of a run with failed queries. A wrong answer ends this process."""
         shutil.rmtree(self.run_directory, ignore_errors=True)
         self.seed += 1
+        self.has_served_requests = True
         words = [f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}") for name, value in options.items()]
         process = subprocess.run([self.arguments.client_launcher, "benchmark", "--url", ",".join(self.urls), "--alone=none",
                                   f"--templates={self.arguments.templates}", f"--seed={self.seed}", "--output", self.run_directory, *words],

@@ -43,7 +43,8 @@ final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         System.out.println("1/3 Starting a cluster");
-        List<String> start = new ArrayList<>(List.of("cluster", "start", "--dir=" + directory));
+        List<String> start =
+                new ArrayList<>(List.of("cluster", "start", "--no-wait-for-warm-up", "--dir=" + directory));
         if (ClusterLayout.findLayout(directory).isEmpty()) {
             start.addAll(List.of(
                     "--coordinators=" + COORDINATOR_COUNT, "--port=" + (httpPort != null ? httpPort : findFreePort())));

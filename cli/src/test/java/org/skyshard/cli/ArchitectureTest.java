@@ -42,7 +42,8 @@ class ArchitectureTest {
     void onlyNodeAssemblyUsesClusterRuntime() {
         noClasses()
                 .that()
-                .haveNameNotMatching(".*\\.(ClusterRuntime|CoordinatorNode|WorkerNode|TapServer|NodeCommand)(\\$.*)?")
+                .haveNameNotMatching(
+                        ".*\\.(ClusterRuntime|CoordinatorNode|WorkerNode|TapServer|NodeCommand|SampleCluster)(\\$.*)?")
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(ClusterRuntime.class)
@@ -59,12 +60,10 @@ class ArchitectureTest {
     }
 
     @Test
-    void workersPlanOnlyWarmUpQueries() {
+    void workersDoNotUseThePlanner() {
         noClasses()
                 .that()
                 .resideInAPackage("org.skyshard.worker..")
-                .and()
-                .resideOutsideOfPackage("org.skyshard.worker.warmup")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.skyshard.planner..")

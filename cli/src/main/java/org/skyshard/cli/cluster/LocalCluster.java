@@ -46,6 +46,10 @@ public final class LocalCluster {
                 .toList();
     }
 
+    boolean isDown() {
+        return listNodes().stream().allMatch(node -> node.findProcess().isEmpty());
+    }
+
     public LocalNode getNode(String nodeId) {
         return listNodes().stream()
                 .filter(node -> node.getId().equals(nodeId))
@@ -62,8 +66,7 @@ public final class LocalCluster {
      */
     public void startNodes(List<LocalNode> nodes, Consumer<String> progress) throws IOException {
         try (Subscription _ = DirectoryLock.lockDirectory(directory)) {
-            boolean wasDown =
-                    listNodes().stream().allMatch(node -> node.findProcess().isEmpty());
+            boolean wasDown = isDown();
             List<LocalNode> downNodes =
                     nodes.stream().filter(node -> node.findProcess().isEmpty()).toList();
             downNodes.forEach(LocalCluster::checkHttpPort);

@@ -64,10 +64,15 @@ public record LocalNode(Path clusterDirectory, ClusterLayout layout, NodeRole ro
         return Files.exists(resolveRunFile(".ready"));
     }
 
+    boolean isWarmingUp() {
+        return Files.exists(resolveRunFile(".warm-up")) && findProcess().isPresent();
+    }
+
     Process startProcess(String classPath) throws IOException {
         Files.createDirectories(getLogFile().getParent());
         Files.createDirectories(clusterDirectory.resolve("run"));
         Files.deleteIfExists(resolveRunFile(".ready"));
+        Files.deleteIfExists(resolveRunFile(".warm-up"));
         String marker = "-Dskyshard.process=" + getId() + "-" + UUID.randomUUID();
         List<String> command = new ArrayList<>();
         // In its own session the node outlives the terminal. macOS has no setsid.
@@ -128,6 +133,9 @@ public record LocalNode(Path clusterDirectory, ClusterLayout layout, NodeRole ro
                     case COORDINATOR -> List.of("--id=" + getId(), "--port=" + getHttpPort());
                     case WORKER -> List.of("--id=" + getId(), "--failure-domain=" + getId());
                 });
+        if (role != NodeRole.METADATA) {
+            arguments.add("--warm-up-file=" + resolveRunFile(".warm-up"));
+        }
         layout.settings().forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
         return arguments;
     }

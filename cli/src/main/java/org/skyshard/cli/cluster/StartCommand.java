@@ -3,9 +3,11 @@ package org.skyshard.cli.cluster;
 import static java.util.Objects.requireNonNullElse;
 import static org.skyshard.cli.node.JvmOptions.computeHeapBytes;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.terminal.ByteSizeConverter;
 import org.skyshard.cli.terminal.Terminal;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
@@ -33,6 +37,8 @@ import picocli.CommandLine.Option;
             "Options are stored, and apply to the nodes that start from then on."
         })
 final class StartCommand implements Callable<Integer> {
+    private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(55);
+
     @Option(names = "--dir", required = true, paramLabel = "DIRECTORY", description = "The cluster's data and logs.")
     private Path directory = Path.of("");
 
@@ -83,11 +89,23 @@ final class StartCommand implements Callable<Integer> {
     @Option(names = "--node", paramLabel = "ID", description = "Start only this node; repeatable.")
     private List<String> nodeIds = new ArrayList<>();
 
+    @Option(
+            names = "--no-wait-for-warm-up",
+            description = "After a start of the whole cluster, return once the nodes serve, while they still warm up.")
+    private boolean skipsWarmUpWait;
+
     @Override
     public Integer call() throws IOException {
         LocalCluster cluster = new LocalCluster(directory, createLayout());
 
+        boolean awaitsWarmUp = !skipsWarmUpWait && nodeIds.isEmpty() && cluster.isDown();
+        Stopwatch stopwatch = Stopwatch.createStarted();
         cluster.startNodes(ClusterCommand.selectNodes(cluster, nodeIds), Terminal::showProgress);
+        BooleanSupplier isWarm = () -> cluster.listNodes().stream().noneMatch(LocalNode::isWarmingUp);
+        if (awaitsWarmUp && !isWarm.getAsBoolean()) {
+            Terminal.showProgress("the nodes serve, and are warming up");
+            var _ = Concurrency.waitUntil(isWarm, WARM_UP_TIMEOUT.minus(stopwatch.elapsed()));
+        }
         Terminal.showProgress("");
         ClusterLayout layout = cluster.getLayout();
         System.out.println("Cluster in " + directory + ": metadata members " + layout.countNodes(NodeRole.METADATA)

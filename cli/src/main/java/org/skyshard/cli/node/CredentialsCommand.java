@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.security.CredentialsGenerator;
 import org.skyshard.cluster.security.NodeCredentials;
+import org.skyshard.common.client.Credentials;
 import org.skyshard.tap.security.Passwords;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,7 +34,17 @@ public final class CredentialsCommand {
                     @Nullable
                     List<String> hosts)
             throws IOException {
-        CredentialsGenerator.generateCredentials(directory, hosts == null ? List.of() : hosts);
+        var _ = writeCredentials(directory, hosts == null ? List.of() : hosts);
+        Path absoluteDirectory = directory.toAbsolutePath().normalize();
+        System.out.println(
+                "Copy " + absoluteDirectory + " to every machine and start each node with --credentials. For clients:");
+        System.out.println("  export SKYSHARD_CA_FILE=" + absoluteDirectory.resolve(NodeCredentials.AUTHORITY_FILE));
+        System.out.println("  export SKYSHARD_TOKEN=$(cat " + absoluteDirectory.resolve(TOKEN_FILE) + ")");
+    }
+
+    /** Returns the operator's credentials. */
+    static Credentials writeCredentials(Path directory, List<String> hosts) throws IOException {
+        CredentialsGenerator.generateCredentials(directory, hosts);
         String token = Passwords.generateSecret();
         CredentialsGenerator.writePrivateFile(directory.resolve(TOKEN_FILE), token + "\n");
         CredentialsGenerator.writePrivateFile(directory.resolve(HTTP_CONFIGURATION_FILE), """
@@ -46,10 +57,7 @@ public final class CredentialsCommand {
         token_sha256: "%s"
     """.formatted(
                         NodeCredentials.CERTIFICATE_FILE, NodeCredentials.KEY_FILE, Passwords.hashToken(token)));
-        Path absoluteDirectory = directory.toAbsolutePath().normalize();
-        System.out.println(
-                "Copy " + absoluteDirectory + " to every machine and start each node with --credentials. For clients:");
-        System.out.println("  export SKYSHARD_CA_FILE=" + absoluteDirectory.resolve(NodeCredentials.AUTHORITY_FILE));
-        System.out.println("  export SKYSHARD_TOKEN=$(cat " + absoluteDirectory.resolve(TOKEN_FILE) + ")");
+        return Credentials.createBearer(token)
+                .withTrustedCertificates(directory.resolve(NodeCredentials.AUTHORITY_FILE));
     }
 }

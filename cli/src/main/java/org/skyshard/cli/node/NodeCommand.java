@@ -9,13 +9,13 @@ import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.cluster.metadata.MemberConfiguration;
 import org.skyshard.cluster.metadata.MetadataMember;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.release.ReleaseStatus;
 import org.skyshard.cluster.security.NodeCredentials;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.coordinator.CoordinatorNode;
 import org.skyshard.tap.TapServer;
 import org.skyshard.worker.WorkerNode;
-import org.skyshard.worker.warmup.ExecutorWarmUp;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -83,6 +83,13 @@ public final class NodeCommand {
                     runtime.registerNode();
                     components.accept(runtime::deregisterNode);
                     components.accept(coordinator::beginShutdown);
+                    components.accept(new NodeWarmUp(
+                                    runtime.getConfiguration(),
+                                    runtime.getCounters(),
+                                    () -> runtime.getReleaseCatalog().listReleases().stream()
+                                            .anyMatch(ReleaseStatus::current),
+                                    servingOptions.warmUpFile)
+                            .start());
                 });
     }
 
@@ -102,11 +109,14 @@ public final class NodeCommand {
                     runtime.registerNode();
                     components.accept(runtime::deregisterNode);
                     components.accept(worker::beginShutdown);
-                    components.accept(ExecutorWarmUp.startWarmUp(
-                            runtime.getConfiguration(),
-                            runtime.getCounters(),
-                            runtime.getFileStore(),
-                            runtime.getConfiguration().isLocal() ? IdleHeapReleaser::releaseHeap : () -> {}));
+                    components.accept(new NodeWarmUp(
+                                    runtime.getConfiguration(),
+                                    runtime.getCounters(),
+                                    () -> !runtime.getFileStore()
+                                            .listDirectory("releases")
+                                            .isEmpty(),
+                                    servingOptions.warmUpFile)
+                            .start());
                 });
     }
 }

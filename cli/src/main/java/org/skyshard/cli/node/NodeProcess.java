@@ -55,7 +55,7 @@ final class NodeProcess {
         Uninterruptibles.awaitUninterruptibly(new CountDownLatch(1));
     }
 
-    private static void closeComponent(AutoCloseable component) {
+    static void closeComponent(AutoCloseable component) {
         try {
             component.close();
         } catch (Exception failure) {

@@ -44,6 +44,13 @@ final class ServingNodeOptions {
     @Nullable
     String failureDomain;
 
+    @Option(
+            names = "--warm-up-file",
+            paramLabel = "FILE",
+            description = "A file that exists while the node warms up after its start.")
+    @Nullable
+    Path warmUpFile;
+
     NodeConfiguration createConfiguration(NodeRole role, NodeOptions options, int httpPort)
             throws UnknownHostException {
         NodeCredentials.checkBindHost(options.bindHost, NodeCredentials.loadCredentials(options.credentialsDirectory));

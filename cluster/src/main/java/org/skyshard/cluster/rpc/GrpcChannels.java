@@ -21,6 +21,7 @@ import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -38,6 +39,19 @@ import org.skyshard.common.SkyshardException;
 public final class GrpcChannels implements RpcChannels, AutoCloseable {
     private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /**
+     * Lookups do not wait behind the encryption and parsing of a burst of scan tasks. Created on first use, since each event loop holds two
+     * file descriptors, and never shut down, since a node exits when it loses an event loop.
+     */
+    private static final Supplier<EventLoopGroup> INTERACTIVE_EVENT_LOOPS =
+            Suppliers.memoize(() -> new MultiThreadIoEventLoopGroup(
+                    Thread.ofPlatform().daemon().name("rpc-interactive-", 0).factory(), NioIoHandler.newFactory()));
+
+    /** Never connects. It keeps gRPC's shared event loops, which would end with their last channel. */
+    private static final Supplier<ManagedChannel> IDLE_CHANNEL = Suppliers.memoize(
+            () -> NettyChannelBuilder.forAddress(new InetSocketAddress(0), InsecureChannelCredentials.create())
+                    .build());
+
     private record Target(String nodeId, long incarnation, String host, int port, PriorityClass priorityClass) {}
 
     private record Connection(
@@ -45,8 +59,6 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
 
     private final ChannelCredentials channelCredentials;
     private final @Nullable Supplier<SSLContext> socketTls;
-    /** Lookups do not wait behind the encryption and parsing of a burst of scan tasks. */
-    private @Nullable EventLoopGroup interactiveEventLoops;
 
     private final ExecutorService executor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("rpc-client").factory());
@@ -112,7 +124,9 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
         headers.put(RpcServer.PRIORITY_CLASS_KEY, target.priorityClass().name());
         NettyChannelBuilder builder = NettyChannelBuilder.forAddress(target.host(), target.port(), channelCredentials);
         if (target.priorityClass() == PriorityClass.INTERACTIVE) {
-            builder.eventLoopGroup(getInteractiveEventLoops()).channelType(NioSocketChannel.class);
+            builder.eventLoopGroup(INTERACTIVE_EVENT_LOOPS.get()).channelType(NioSocketChannel.class);
+        } else {
+            var _ = IDLE_CHANNEL.get();
         }
         SocketPool sockets =
                 new SocketPool(target.nodeId(), HostAndPort.fromParts(target.host(), target.port()), socketTls);
@@ -133,15 +147,6 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
         return new Connection(channel, sockets, new BlockSocketPool(sockets), new AtomicLong(System.nanoTime()));
     }
 
-    /** Created on first use, since each event loop holds two file descriptors. */
-    private synchronized EventLoopGroup getInteractiveEventLoops() {
-        if (interactiveEventLoops == null) {
-            interactiveEventLoops = new MultiThreadIoEventLoopGroup(
-                    Thread.ofPlatform().daemon().name("rpc-interactive-", 0).factory(), NioIoHandler.newFactory());
-        }
-        return interactiveEventLoops;
-    }
-
     @Override
     public void close() {
         socketExpiry.close();
@@ -151,10 +156,5 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
                 .values()
                 .forEach(connection -> connection.blockSockets().closeSockets());
         connections.asMap().values().forEach(connection -> connection.channel().shutdownNow());
-        synchronized (this) {
-            if (interactiveEventLoops != null) {
-                var _ = interactiveEventLoops.shutdownGracefully();
-            }
-        }
     }
 }

@@ -286,9 +286,9 @@ public final class NodeSettings {
     public static final Setting<Boolean> SCAN_WARM_UP = defineSetting(
             "scan.warm_up",
             BOOLEAN,
-            WORKER,
-            "true from 1 GB of heap and 2 cores, or 4 if bound to loopback",
-            "Compiles the executor in the background, once the worker holds or receives a release.");
+            BOTH,
+            "true from 1 GB of heap and 2 cores, or 2 GB and 4 cores if bound to loopback",
+            "Runs jobs and lookups on generated data for up to 40 s, once the node has a release, which compiles their code.");
     public static final Setting<Long> SCRUB_BYTES_PER_SECOND = defineSetting(
             "scrub.bytes_per_second",
             ofSizes(1),

@@ -36,6 +36,8 @@ public final class StoredRowReader implements BatchSource {
      */
     private static volatile MemoryPool bufferMemory = MemoryPool.createStandalone(0);
 
+    private static volatile boolean isBufferMemoryFrozen;
+
     private static final int MAXIMUM_BUFFERED_MEBIBYTES = 16;
     private static final int BUFFER_PIECE_BYTES = 256 << 10;
 
@@ -59,7 +61,14 @@ public final class StoredRowReader implements BatchSource {
 
     /** Sets the pool of all readers that this process opens afterwards. */
     public static void setBufferMemory(MemoryPool pool) {
-        bufferMemory = pool;
+        if (!isBufferMemoryFrozen) {
+            bufferMemory = pool;
+        }
+    }
+
+    /** Makes {@link #setBufferMemory} ignore the pools of further nodes in this process. */
+    public static void freezeBufferMemory() {
+        isBufferMemoryFrozen = true;
     }
 
     public static BatchSource openRows(StoredRows rows, RangeOpener files) {

@@ -56,6 +56,8 @@ public final class ParquetFormat implements TableFormat {
     private static volatile AdmissionQueue decoderMemory =
             AdmissionQueue.createForMemory(MemoryPool.createStandalone(64 << 20), 1 << 10);
 
+    private static volatile boolean areDecoderSettingsFrozen;
+
     static {
         HardwoodPatches.applyPatches();
         // The library's only control of its read-ahead, whose default is 8 decoded pages of every column.
@@ -71,7 +73,9 @@ public final class ParquetFormat implements TableFormat {
 
     /** Applies to the decoder threads of this process that start from now on. */
     public static void setDecoderThreadFactory(ThreadFactory factory) {
-        ((ThreadPoolExecutor) DECODER_POOL.executor()).setThreadFactory(factory);
+        if (!areDecoderSettingsFrozen) {
+            ((ThreadPoolExecutor) DECODER_POOL.executor()).setThreadFactory(factory);
+        }
     }
 
     @Override
@@ -122,7 +126,14 @@ public final class ParquetFormat implements TableFormat {
     }
 
     public static void setDecoderMemory(MemoryPool pool) {
-        decoderMemory = AdmissionQueue.createForMemory(pool, 1 << 10);
+        if (!areDecoderSettingsFrozen) {
+            decoderMemory = AdmissionQueue.createForMemory(pool, 1 << 10);
+        }
+    }
+
+    /** Keeps the current decoder memory and thread factory when further nodes start in this process. */
+    public static void freezeDecoderSettings() {
+        areDecoderSettingsFrozen = true;
     }
 
     private static void readRowGroups(

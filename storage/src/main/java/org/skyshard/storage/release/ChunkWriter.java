@@ -29,8 +29,6 @@ public final class ChunkWriter {
     private final Map<Integer, ChunkTableEntry.Builder> parts = new TreeMap<>();
     private final Map<String, ParentRows> parents = new HashMap<>();
 
-    private boolean compressesAllTables;
-
     /** {@code tables} are all tables of the release, in the manifest's order. */
     public ChunkWriter(Path root, String directory, List<TableSchema> tables, int chunkId, int order, long cell) {
         this.directory = root.resolve(directory);
@@ -55,11 +53,6 @@ public final class ChunkWriter {
                 })
                 .map(file -> ReleaseFiles.toStoredFile(directory, file))
                 .toList();
-    }
-
-    /** Compresses narrow tables too. */
-    public void compressAllTables() {
-        compressesAllTables = true;
     }
 
     /** Writes a partitioned table's rows, which are in order-29 HEALPix order if they have a position. Call it before its children. */
@@ -146,13 +139,7 @@ public final class ChunkWriter {
             return batch;
         };
         String name = table + "/" + kind + "/" + chunk.getId() + ".parquet";
-        return ReleaseFiles.writeFile(
-                directory,
-                name,
-                getSchema(table).columns(),
-                layout.withCompression(compressesAllTables),
-                observed,
-                offsets);
+        return ReleaseFiles.writeFile(directory, name, getSchema(table).columns(), layout, observed, offsets);
     }
 
     private TableSchema getSchema(String table) {
