@@ -130,6 +130,19 @@ class FootprintTest(unittest.TestCase):
         load_catalog("copy", [{"name": "tile", "kind": "replicated", "files": ["exported.parquet"], "columns": columns}])
         self.check_join("copy.tile")
 
+    def test_loads_an_export_with_its_manifest(self):
+        export = send_request("GET", "/admin/releases/ivoa/export").json()
+        for file in export["files"]:
+            name = f"{file['table']}/{file['chunk']}"
+            Path(file["table"]).mkdir(exist_ok=True)
+            Path(f"{name}.parquet").write_bytes(send_request("GET", f"/admin/releases/ivoa/export/{name}").content)
+        manifest = Path("reloaded.yaml")
+        manifest.write_text(export["manifest"].replace("catalog: ivoa", "catalog: reloaded"))
+        load = load_manifest("reloaded", manifest)
+        self.assertEqual(load["state"], "STAGED", load)
+        self.check_join("reloaded.ObsCore")
+        self.check_join("reloaded.tile")
+
     def test_rejects_an_invalid_footprint_only_if_it_is_declared(self):
         Path("invalid.csv").write_text("id,s_region\n1,CIRCLE ICRS 1 2 3\n2,\n3,POLYGON ICRS 1 2 3 95 5 6\n")
         table = {"name": "image", "kind": "replicated", "files": ["invalid.csv"]}

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import org.skyshard.common.geometry.BoundsColumns;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.ReleaseSchema;
@@ -67,7 +68,9 @@ public final class ManifestFormatter {
         }
         entry.put(
                 "columns",
-                table.columns().stream().map(ManifestFormatter::describeColumn).toList());
+                BoundsColumns.getVisibleColumns(table).stream()
+                        .map(ManifestFormatter::describeColumn)
+                        .toList());
         entry.values().removeIf(""::equals);
         return entry;
     }
