@@ -28,6 +28,11 @@ public interface Membership {
                 .toList();
     }
 
+    /** As {@link #listOutdatedNodes}, but a coordinator adds those that have recently left, since they may only be paused. */
+    default List<NodeInfo> listRecentOutdatedNodes() {
+        return listOutdatedNodes();
+    }
+
     /** Returns whether this node is connected to a metadata quorum now. */
     boolean isConnected();
 

@@ -1,13 +1,16 @@
 package org.skyshard.cluster.registry;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
@@ -17,6 +20,14 @@ import org.slf4j.LoggerFactory;
 /** The coordinators' {@link Membership}: a complete view that a watch keeps current, at one read per change. */
 public final class WatchedMembership implements Membership, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WatchedMembership.class);
+    private static final Duration OUTDATED_NODE_RETENTION = Duration.ofMinutes(10);
+
+    /** The outdated nodes of earlier views, by ID, until they register with the current level. */
+    private final Map<String, NodeInfo> formerOutdatedNodes = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterWrite(OUTDATED_NODE_RETENTION)
+            .<String, NodeInfo>build()
+            .asMap();
 
     private final ZooKeeperStore store;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -55,6 +66,13 @@ public final class WatchedMembership implements Membership, AutoCloseable {
     }
 
     @Override
+    public List<NodeInfo> listRecentOutdatedNodes() {
+        return Stream.concat(listOutdatedNodes().stream(), formerOutdatedNodes.values().stream())
+                .distinct()
+                .toList();
+    }
+
+    @Override
     public boolean isConnected() {
         return store.isConnected();
     }
@@ -85,6 +103,10 @@ public final class WatchedMembership implements Membership, AutoCloseable {
                             node -> nodes.put(nodeId, node), () -> LOG.info("node {} is no longer registered", nodeId));
         }
         if (!nodes.equals(previous.nodes())) {
+            listOutdatedNodes().forEach(node -> formerOutdatedNodes.put(node.id(), node));
+            formerOutdatedNodes
+                    .keySet()
+                    .removeIf(id -> nodes.containsKey(id) && nodes.get(id).formatLevel() >= FormatLevel.CURRENT);
             view = previous.replaceNodes(nodes.values());
             notifier.requestRun();
         }

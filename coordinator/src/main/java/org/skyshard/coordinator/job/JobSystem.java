@@ -96,7 +96,8 @@ public final class JobSystem implements AutoCloseable {
         UsageLedger usageLedger = new UsageLedger(
                 metadataStore,
                 store,
-                () -> membership.listOutdatedNodes().stream().anyMatch(node -> node.role() == NodeRole.COORDINATOR));
+                () -> membership.listRecentOutdatedNodes().stream()
+                        .anyMatch(node -> node.role() == NodeRole.COORDINATOR));
         this.usageMerging = new BackgroundTask("usage merge", USAGE_MERGE_INTERVAL, usageLedger::mergeChanges);
         ByteQuotas byteQuotas = new ByteQuotas(usageLedger);
         PersonalTables tables =

@@ -315,7 +315,7 @@ public final class QueryRunner {
                     interactive,
                     query.user(),
                     health.getLocalNode().getProcessName(),
-                    registration.isJob() && membership.listOutdatedNodes().isEmpty());
+                    registration.isJob() && membership.listRecentOutdatedNodes().isEmpty());
             QueryExecution execution = new QueryExecution(
                     specification,
                     interactive ? settings.withHedgeDelay(Duration.ofNanos(hedgeNanos)) : getScanSettings(query),

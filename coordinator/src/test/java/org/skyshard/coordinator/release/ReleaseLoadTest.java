@@ -111,6 +111,18 @@ class ReleaseLoadTest {
                     .noneMatch(release -> release.name().equals("mixed"));
         }
         await().until(() -> coordinator.getMembership().listOutdatedNodes().isEmpty());
+        assertThat(coordinator.getMembership().listRecentOutdatedNodes()).hasSize(1);
+        byte[] upgradedRegistration = coordinator.getLocalNode().toMessage().toBuilder()
+                .setId("outdated-node")
+                .build()
+                .toByteArray();
+        try (Subscription _ =
+                coordinator.getMetadataStore().createEphemeral("/nodes/outdated-node", upgradedRegistration)) {
+            await().until(() ->
+                    coordinator.getMembership().listRecentOutdatedNodes().isEmpty());
+        }
+        await().until(() ->
+                coordinator.getMembership().findNode("outdated-node").isEmpty());
 
         releases.startLoad(request);
         assertEqualsReference("mixed");
