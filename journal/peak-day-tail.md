@@ -75,3 +75,18 @@ Single runs, with the kill after a fifth of 2,000 scans.
 On the surviving coordinator the slowest 2% waited 273 ms at the gate, but executed in 5 ms. At 35,000 single rows per second without scans, those were 113 and 4 ms. The gate admits about one query for each slot and wait for a carrier,
 so one user's 12 slots limit the rate once jobs, which do not pass the gate, make that wait a few milliseconds. The gate now adds slots, up to 32 times as many, while the wait is under 10 ms, and its queue grows with the heap.
 The gate's [monitor](bugs/k18-overload-exceeds-two-seconds.md) may explain those waits too.
+
+## Result
+Successive single runs with all of these changes, on another machine and 1 million objects. The host took 9% and 4% of the processor time in the first two.
+
+| run | thousand scans per hour | worst p99, ms | worst 10 s, ms | failed queries |
+| --- | --- | --- | --- | --- |
+| no fault | 207, 253 | 713, 205 | 713, 226 | 0, 0 |
+| the metadata leader killed | 294 | 137 | 160 | 0 |
+| a coordinator killed | 276 | 289 | 338 | 0 |
+
+Without a fault, the slowest lookups came in the first seconds, when a new client submits 400 jobs at once. After the first second, no lookup of the second run took over 130 ms.
+
+Single rows without scans were worse than with G1 and the old gate on the first machine. They cost 891 µs against 793 at 5,000 per second. At 35,000 per second the median was 628 ms against 47, and 34,722 failed against 19,347, which had all been in the client's warm-up.
+The queue had moved from the gate to the calls to workers: the slowest 2% had round trips of 1,167 ms, of which 27 ms were on the worker. The machine, ZGC and the added slots were not separated.
+The gate sees only the carriers, so it may need to count the calls in flight too.
