@@ -5,3 +5,21 @@ Does a power loss under load lose anything that was acknowledged? Killing a proc
 Result storage, the job file collector and the usage totals have all changed since 0.3.0.
 
 The smallest cluster that answers this has three machines, each with a metadata member, a coordinator and a worker, and a fourth for the client's record.
+
+## Method
+40f409c5 ran with TLS and default settings on virtual machines of 4 cores. For 255 s, five clients submitted jobs with CSV and Parquet results (181 bytes to 8 MB as CSV),
+one created and dropped personal tables, and one generated and published releases of 10,000 objects. They recorded every acknowledgement.
+
+A loss killed a machine's processes and discarded its unsynced writes. Each machine lost power once alone, and all three did four times; the last time, one was already down.
+As a control, a file written without a sync just before the last loss was empty afterwards. The expected answers are Skyshard's own from before the faults.
+
+## Result
+| acknowledged | afterwards |
+| --- | --- |
+| 651 jobs, of which 649 were seen completed and 308 downloaded | All were completed, with the expected rows. |
+| 96 personal tables, and the drops of 32 | 64 had the expected rows, and 32 were absent. |
+| 16 published releases | All answered five queries as expected, and `release verify` found every replica intact. |
+
+The check ran 30 s after the last restart, so repair could have hidden the loss of one replica, though not of all. On these disks any sync saves all creates and renames, and no block is torn.
+
+One member logged a digest mismatch while it caught up, which no client noticed.
