@@ -27,7 +27,11 @@ import org.slf4j.LoggerFactory;
 /** Saves a job's ledgers in the background during one epoch. A checkpoint only saves time, so no failed write fails the job. */
 final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
-    private static final int FORMAT_VERSION = 2;
+
+    /** Version 3 has the layout of version 2, but its plan may have fields that a coordinator of 0.3.0 cannot interpret. */
+    private static final int FORMAT_VERSION = 3;
+
+    private static final int OLDEST_FORMAT_VERSION = 2;
     private static final long MINIMUM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long MAXIMUM_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
     private static final long MINIMUM_ELAPSED_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -108,7 +112,7 @@ final class Checkpointer {
         Checkpoint latest = readFile(record.getCheckpoint(), waitsForHolders);
         CheckpointChain restored = CheckpointChain.EMPTY.appendFile(record.getCheckpoint(), latest);
         chain = restored;
-        QueryPlan plan = latest.getFormatVersion() == FORMAT_VERSION ? PlanCodec.parsePlan(latest.getPlan()) : null;
+        QueryPlan plan = parsePlan(latest);
         if (plan == null || plan.getFormatVersion() != PlanTypes.FORMAT_VERSION) {
             LOG.warn(
                     "job {} starts again, since its checkpoint is unreadable or has another format version",
@@ -123,6 +127,14 @@ final class Checkpointer {
         }
         chain = restored;
         return new SavedState(plan, snapshot.build(), latest.getSourcesHash());
+    }
+
+    /** Returns null if the checkpoint's format version is unsupported. */
+    static @Nullable QueryPlan parsePlan(Checkpoint checkpoint) {
+        int version = checkpoint.getFormatVersion();
+        return version >= OLDEST_FORMAT_VERSION && version <= FORMAT_VERSION
+                ? PlanCodec.parsePlan(checkpoint.getPlan())
+                : null;
     }
 
     private Checkpoint readFile(FileReferenceMessage file, boolean waitsForHolders) {
