@@ -48,7 +48,7 @@ class SnapshotReplayTest {
         }
     }
 
-    private static Map<String, String> describeEntries(DataTree tree, String path) {
+    static Map<String, String> describeEntries(DataTree tree, String path) {
         DataNode node = requireNonNull(tree.getNode(path));
         Map<String, String> entries = new TreeMap<>(Map.of(path, Arrays.toString(node.getData()) + node.stat));
         node.getChildren().forEach(child -> entries.putAll(describeEntries(tree, path + "/" + child)));
