@@ -160,6 +160,57 @@ class PlanShapeTest implements PlanningContext {
     }
 
     @ParameterizedTest
+    @CsvSource({"50, 10, false", "50, 200, true", "1250, 200, false", "1250, 5000, true"})
+    void requiresMoreRowsToNumberVisitsOfLongLightCurves(
+            long rowsPerObject, long rowsPerVisitAndWorker, boolean expectedNumbering) {
+        long detectionCount = rowsPerObject * OBJECT_COUNT;
+        PlanningContext context = new ScaledContext(
+                new ReleaseSchema(
+                        "dr1",
+                        "",
+                        RELEASE.overlapDegrees(),
+                        200_000,
+                        List.of(
+                                RELEASE.getTable("object"),
+                                scaleTable("detection", detectionCount),
+                                RELEASE.getTable("visit"))),
+                (int) (detectionCount / RELEASE.getTable("visit").rowCount() / rowsPerVisitAndWorker));
+        String sql = "SELECT v.band, FLOOR(v.airmass * 5), AVG(d.flux) FROM detection d JOIN visit v"
+                + " ON v.visit_id = d.visit_id GROUP BY 1, 2";
+
+        String text = describePlan(new Planner().plan(sql, context).plan());
+
+        assertThat(text.contains("DENSE_RANK")).as(text).isEqualTo(expectedNumbering);
+    }
+
+    private record ScaledContext(ReleaseSchema release, int workerCount) implements PlanningContext {
+        @Override
+        public List<String> getReleaseNames() {
+            return List.of(release.name());
+        }
+
+        @Override
+        public ReleaseSchema pinRelease(String name) {
+            return release;
+        }
+
+        @Override
+        public List<AttachedTable> getAttachedTables(String schemaName) {
+            return List.of();
+        }
+
+        @Override
+        public int getWorkerCount() {
+            return workerCount;
+        }
+
+        @Override
+        public long getRandomSeed() {
+            return 0;
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
         1 | SELECT 1 FROM object o | CROSS JOIN LATERAL (SELECT o.flux * %1$d AS x%1$d) t%1$d
         1 | SELECT 1 FROM object o, (SELECT 1 AS x0) t0 | , LATERAL (SELECT o.flux + x%2$d AS x%1$d WHERE o.ra > %1$d) t%1$d

@@ -11,6 +11,9 @@ public final class WindowOperators {
     private WindowOperators() {}
 
     public static Operator create(PlanNode node, ExecutionContext context, Operator downstream) {
+        if (DenseRankOperator.supportsWindow(node.getWindow())) {
+            return new DenseRankOperator(node, context, downstream);
+        }
         if (!node.getWindow().hasClusteredColumn()) {
             return new SortingWindowOperator(node, context, downstream);
         }

@@ -107,7 +107,7 @@ final class AggregateRewriting {
     private boolean hasLargeDistinctState(Relation.Aggregate aggregate, Aggregation call) {
         double valueCount =
                 estimator.estimateGroups(aggregate.input(), Relations.concatenate(aggregate.keys(), call.arguments()));
-        // An inner GROUP BY on a replicated table's columns becomes one on a small integer: see DimensionGrouping.
+        // An inner GROUP BY on a replicated table's columns uses dictionary codes or DimensionGrouping's numbers.
         boolean readsDimension = !aggregate.keys().isEmpty()
                 && estimator.estimateBytes(aggregate.input()) > options.gatherBytes()
                 && aggregate.keys().stream().allMatch(key -> isReplicated(aggregate.input(), key));

@@ -48,6 +48,12 @@ final class DimensionGrouping {
     /** Every worker sorts the dimension, which costs as much as this many joined rows save. */
     private static final double MINIMUM_ROWS_PER_DIMENSION_ROW = 60;
 
+    /** The same for long light curves, which the executor groups by dictionary code (journal/dimension-joins.md). */
+    private static final double MINIMUM_ENCODED_ROWS_PER_DIMENSION_ROW = 1_000;
+
+    /** The mean row count for each parent from which a child table's join keys are assumed to have dictionaries. */
+    private static final double ENCODED_ROWS_PER_PARENT = 500;
+
     private final Estimator estimator;
     private final PlannerOptions options;
     private final int workerCount;
@@ -269,17 +275,24 @@ final class DimensionGrouping {
                         .anyMatch(key -> movesCalls || key instanceof Call || Types.isFloatingPoint(key.type()));
     }
 
+    private static boolean scansLongLightCurves(Relation relation) {
+        return relation instanceof Relation.Scan scan
+                && scan.table().kind() == TableKind.CHILD
+                && !scan.table().statistics().isEmpty()
+                && scan.table().estimateRowsPerKey(List.of(scan.table().idColumn())) >= ENCODED_ROWS_PER_PARENT;
+    }
+
     private boolean isSuitable(Relation dimension, Relation.Aggregate aggregate) {
         Relation source = dimension;
         while (source instanceof Relation.Filter || source instanceof Relation.Project) {
             source = source.getInputs().getFirst();
         }
+        double minimumRowRatio = Relations.contains(aggregate.input(), DimensionGrouping::scansLongLightCurves)
+                ? MINIMUM_ENCODED_ROWS_PER_DIMENSION_ROW
+                : MINIMUM_ROWS_PER_DIMENSION_ROW;
         return source instanceof Relation.Scan scan
                 && scan.table().kind() == TableKind.REPLICATED
                 && estimator.estimateRows(aggregate.input())
-                        >= MINIMUM_ROWS_PER_DIMENSION_ROW
-                                * options.getScale()
-                                * workerCount
-                                * estimator.estimateRows(dimension);
+                        >= minimumRowRatio * options.getScale() * workerCount * estimator.estimateRows(dimension);
     }
 }
