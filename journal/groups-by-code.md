@@ -58,5 +58,5 @@ These were never committed.
 - **Applying the top-N threshold before the filter.** `SharedTopNBound` already shares it between threads, and the filters' columns are decoded for other scans anyway.
 - **Sums by code that scans share.** Scans that differ only in conditions and keys on `visit` could read one array of sums for each batch. That is five of the 40 `main` scans, and an estimated 4 to 7%.
 
-`DimensionGrouping` sorts the visits once for each query and worker. On B that window spills, since it exceeds 131,072 rows, and preparing such scans takes 2% of all 80.
-Whether the rewrite still pays beside `CodeCells` was not measured.
+`DimensionGrouping` sorts the visits once for each query and worker. On B that window spilled, since it exceeded 131,072 rows, and preparing such scans took 2% of all 80.
+[dimension-joins.md](dimension-joins.md#numbering-beside-dictionary-codes) compares the rewrite with `CodeCells`, and describes the removal of the spill.
