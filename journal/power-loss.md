@@ -22,4 +22,4 @@ As a control, a file written without a sync just before the last loss was empty 
 
 The check ran 30 s after the last restart, so repair could have hidden the loss of one replica, though not of all. On these disks any sync saves all creates and renames, and no block is torn.
 
-One member logged a digest mismatch while it caught up, which no client noticed.
+One member logged a digest mismatch while it caught up. That was [a false alarm](bugs/digest-mismatch-in-catch-up.md).
