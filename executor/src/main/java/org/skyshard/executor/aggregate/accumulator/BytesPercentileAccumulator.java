@@ -12,6 +12,7 @@ import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.OrderedBytes;
+import org.skyshard.executor.aggregate.rank.PercentileRanks;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;
 import org.skyshard.executor.operator.ArrayLease;

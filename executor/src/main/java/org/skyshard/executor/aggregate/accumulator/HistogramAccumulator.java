@@ -11,6 +11,7 @@ import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.KeyKernels;
 import org.skyshard.executor.aggregate.input.OrderedKeys;
 import org.skyshard.executor.aggregate.input.ValueKernels;
+import org.skyshard.executor.aggregate.rank.PercentileRanks;
 import org.skyshard.executor.aggregate.state.KeyHistogram;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;

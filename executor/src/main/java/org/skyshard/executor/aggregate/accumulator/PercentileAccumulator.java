@@ -17,6 +17,8 @@ import org.skyshard.executor.aggregate.input.KeyKernels;
 import org.skyshard.executor.aggregate.input.OrderedKeys;
 import org.skyshard.executor.aggregate.input.SegmentSorter;
 import org.skyshard.executor.aggregate.input.Segments;
+import org.skyshard.executor.aggregate.rank.KeySelector;
+import org.skyshard.executor.aggregate.rank.PercentileRanks;
 import org.skyshard.executor.aggregate.state.GroupedKeys;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;

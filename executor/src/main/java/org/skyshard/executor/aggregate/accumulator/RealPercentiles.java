@@ -15,6 +15,8 @@ import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.OrderedKeys;
 import org.skyshard.executor.aggregate.input.PrefixKernels;
+import org.skyshard.executor.aggregate.rank.KeySelector;
+import org.skyshard.executor.aggregate.rank.PercentileRanks;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.plan.AggregateCall;

@@ -6,6 +6,7 @@ import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.executor.aggregate.input.InputRows;
+import org.skyshard.executor.aggregate.rank.MedianDeviation;
 import org.skyshard.executor.aggregate.sample.Sample;
 import org.skyshard.executor.aggregate.sample.SampleFunction;
 import org.skyshard.executor.aggregate.sample.SampleSorter;

@@ -6,7 +6,7 @@ import java.util.Objects;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.executor.aggregate.accumulator.PercentileRanks;
+import org.skyshard.executor.aggregate.rank.PercentileRanks;
 import org.skyshard.executor.spill.SpilledIntArray;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;

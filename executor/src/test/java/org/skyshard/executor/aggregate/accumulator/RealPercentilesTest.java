@@ -10,6 +10,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.executor.aggregate.input.InputRows;
+import org.skyshard.executor.aggregate.rank.PercentileRanks;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;

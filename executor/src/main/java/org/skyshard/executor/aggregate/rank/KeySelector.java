@@ -1,4 +1,4 @@
-package org.skyshard.executor.aggregate.accumulator;
+package org.skyshard.executor.aggregate.rank;
 
 import java.util.Arrays;
 import org.skyshard.executor.aggregate.input.InputRows;
@@ -9,7 +9,7 @@ import org.skyshard.executor.operator.ArrayLease;
  * Finds order statistics among ranges of keys in expected linear time. It selects among the keys' {@linkplain PrefixKernels prefixes},
  * and sorts only the keys that have the resulting ones. For one thread, until its lease is closed.
  */
-final class KeySelector {
+public final class KeySelector {
     /** Up to this length, ranking all prefixes is faster than partitioning them further. */
     private static final int RANKED_LENGTH = PrefixKernels.PASS_LENGTH;
 
@@ -26,7 +26,7 @@ final class KeySelector {
     private long randomState;
 
     /** Serves ranges within the padded {@code keys[start, end)}, which do not change. */
-    KeySelector(long[] keys, int start, int end, ArrayLease lease) {
+    public KeySelector(long[] keys, int start, int end, ArrayLease lease) {
         this.keys = keys;
         firstIndex = start;
         int count = end - start;
@@ -37,7 +37,7 @@ final class KeySelector {
     }
 
     /** Finds the keys of two equal or adjacent ranks among {@code keys[start, end)}. */
-    void selectRanks(int start, int end, PercentileRanks ranks) {
+    public void selectRanks(int start, int end, PercentileRanks ranks) {
         int prefixStart = start - firstIndex;
         int prefixEnd = end - firstIndex;
         int rankDistance = (int) (ranks.upper() - ranks.lower());
@@ -64,11 +64,11 @@ final class KeySelector {
         upperKey = candidates[rank + rankDistance];
     }
 
-    long getLowerKey() {
+    public long getLowerKey() {
         return lowerKey;
     }
 
-    long getUpperKey() {
+    public long getUpperKey() {
         return upperKey;
     }
 
@@ -106,19 +106,19 @@ final class KeySelector {
                 : PrefixKernels.findRankedPrefix(source, start, start + length, prefixRanks, rank + rankDistance);
     }
 
-    static long advanceRandomState(long state) {
+    public static long advanceRandomState(long state) {
         return state * 6364136223846793005L + 1442695040888963407L;
     }
 
     /** Returns the median of three elements at indexes that {@code randomState} determines. */
-    static int choosePivot(int[] source, int offset, int length, long randomState) {
+    public static int choosePivot(int[] source, int offset, int length, long randomState) {
         int first = source[offset + (int) ((randomState >>> 32) * length >>> 32)];
         int second = source[offset + (int) ((randomState << 11 >>> 32) * length >>> 32)];
         int third = source[offset + (int) ((randomState << 22 >>> 32) * length >>> 32)];
         return Math.max(Math.min(first, second), Math.min(Math.max(first, second), third));
     }
 
-    static int findMinimum(int[] keys, int length, int limit) {
+    public static int findMinimum(int[] keys, int length, int limit) {
         int minimum = limit;
         for (int i = 0; i < length; i++) {
             minimum = Math.min(minimum, keys[i]);

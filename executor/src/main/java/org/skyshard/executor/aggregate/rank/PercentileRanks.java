@@ -1,4 +1,4 @@
-package org.skyshard.executor.aggregate.accumulator;
+package org.skyshard.executor.aggregate.rank;
 
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;

@@ -1,4 +1,4 @@
-package org.skyshard.executor.aggregate.accumulator;
+package org.skyshard.executor.aggregate.rank;
 
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.KeyKernels;
@@ -7,14 +7,14 @@ import org.skyshard.executor.aggregate.sample.SampleStatistics;
 import org.skyshard.executor.operator.ArrayLease;
 
 /** Computes the result of {@link SampleStatistics#computeMad} for unsorted values in memory, by two selections. */
-final class MedianDeviation {
+public final class MedianDeviation {
     /** Up to this count, sorting the values is faster. */
-    static final int MAXIMUM_SORTED_COUNT = 16;
+    public static final int MAXIMUM_SORTED_COUNT = 16;
 
     private MedianDeviation() {}
 
     /** Overwrites the first {@code count} elements of the padded {@code values}, of which none is NaN. */
-    static double computeMad(double[] values, int count) {
+    public static double computeMad(double[] values, int count) {
         double median = count == 0 ? Double.NaN : selectMedian(values, count);
         if (!Double.isFinite(median)) {
             return Double.NaN;

@@ -1,0 +1,2 @@
+/** The selection of values by rank, for percentiles and median deviations. */
+package org.skyshard.executor.aggregate.rank;
