@@ -49,6 +49,11 @@ final class SimulatedFiles extends FileServiceGrpc.FileServiceImplBase {
         };
     }
 
+    @Override
+    public void putUnreferencedFile(FileBlock block, StreamObserver<FileReferenceMessage> observer) {
+        RpcErrors.sendResponse(observer, () -> storeFile(List.of(block)));
+    }
+
     private FileReferenceMessage storeFile(List<FileBlock> blocks) {
         String name = blocks.getFirst().getName();
         CRC32C checksum = new CRC32C();
