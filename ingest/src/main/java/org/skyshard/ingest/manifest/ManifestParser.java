@@ -1,6 +1,8 @@
 package org.skyshard.ingest.manifest;
 
 import com.google.common.base.Enums;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Doubles;
 import java.io.IOException;
 import java.io.Reader;
@@ -39,6 +41,8 @@ public final class ManifestParser {
             "kind",
             "description",
             "files",
+            "nested_column",
+            "exclude_columns",
             "format",
             "delimiter",
             "header",
@@ -64,11 +68,15 @@ public final class ManifestParser {
     private static final int MAXIMUM_CODE_POINTS = 64 << 20;
 
     private final String fileName;
-    private final FilePatterns patterns;
+    private final TableInputs inputs;
+
+    /** For each partitioned table, the files of its children that have a nested column. */
+    private final ListMultimap<YamlMapping, TableFile> nestedChildFiles = ArrayListMultimap.create();
 
     private ManifestParser(Path path) {
         fileName = path.toString();
-        patterns = new FilePatterns(path.toAbsolutePath().resolveSibling(""));
+        inputs =
+                new TableInputs(fileName, new FilePatterns(path.toAbsolutePath().resolveSibling("")));
     }
 
     public static LoadManifest parseManifest(Path path) {
@@ -123,6 +131,7 @@ public final class ManifestParser {
                 throw name.createError("duplicate table name '" + name.text() + "'");
             }
         }
+        mappings.forEach(table -> resolveNestedChild(table, tablesByName, tablePrefix));
         return new LoadManifest(
                 release,
                 overlapArcsec / 3600,
@@ -204,15 +213,21 @@ public final class ManifestParser {
         return generated == null ? table.getScalar("id_column") : generated;
     }
 
-    private List<TableFile> findFiles(YamlMapping table) {
-        List<ManifestValue> filePatterns = table.getItems("files").stream()
-                .map(item -> table.toScalar(item, "a file pattern"))
-                .toList();
-        if (filePatterns.isEmpty()) {
-            throw table.createError("the table lists no files");
+    private void resolveNestedChild(YamlMapping table, Map<String, YamlMapping> tablesByName, String tablePrefix) {
+        String parentName = Objects.requireNonNullElse(table.findText("parent"), "");
+        YamlMapping parent =
+                tablesByName.get(parentName.substring(parentName.startsWith(tablePrefix) ? tablePrefix.length() : 0));
+        if (parent != null) {
+            TableInputs.inheritKeys(table, parent);
+            if (inputs.hasNestedColumn(table)) {
+                nestedChildFiles.putAll(parent, inputs.findFiles(table));
+            }
         }
+    }
+
+    private List<TableFile> findFiles(YamlMapping table) {
         ReadOptions options = parseReadOptions(table);
-        return patterns.findFiles(filePatterns).stream()
+        return TableInputs.excludeNestedColumns(inputs.findFiles(table), nestedChildFiles.get(table)).stream()
                 .map(file -> file.withOptions(options))
                 .toList();
     }

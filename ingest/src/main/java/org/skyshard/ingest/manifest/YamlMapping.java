@@ -58,6 +58,11 @@ final class YamlMapping {
                 : findScalar(key);
     }
 
+    /** Gives an absent {@code key} the value of {@code sourceKey} in {@code source}, if that has one. */
+    void inheritValue(String key, YamlMapping source, String sourceKey) {
+        values.computeIfAbsent(key, _ -> source.values.get(sourceKey));
+    }
+
     boolean isList(String key) {
         return values.get(key) instanceof SequenceNode;
     }

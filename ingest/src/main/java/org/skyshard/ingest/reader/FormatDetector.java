@@ -39,8 +39,12 @@ final class FormatDetector {
         }
         String text = binary == null ? ASCII_TEXT.retainFrom(prefix) : "";
         Format format = binary != null ? binary : declared != null ? declared : detectTextFormat(file, text);
+        boolean isNested = !file.selection().nestedColumn().isEmpty();
+        if (isNested && format != Format.PARQUET) {
+            throw file.createError("nested_column applies only to Parquet files");
+        }
         TableFormat reader = switch (format) {
-            case PARQUET -> new ParquetFormat();
+            case PARQUET -> isNested ? new NestedParquetFormat() : new ParquetFormat();
             case FITS -> FitsFormat.detectFormat(file);
             case VOTABLE -> new VoTableFormat();
             case ECSV -> new EcsvFormat();

@@ -50,18 +50,22 @@ record PandasRangeIndex(String name, long start, long step) {
         return new ColumnSchema(name, DataType.BIGINT);
     }
 
+    ColumnVector computeValues(TableFile file, ColumnSchema target, long firstRow, int rowCount) {
+        ColumnBuilder builder = ColumnBuilder.create(target.type());
+        ValueConverter converter = new ValueConverter(file, target, builder);
+        for (long row = firstRow; row < firstRow + rowCount; row++) {
+            converter.append(start + row * step, row);
+        }
+        return builder.build();
+    }
+
     /** Returns a consumer of the other columns' batches, from {@code firstRow} on, that inserts the index at {@code columnIndex}. */
     Consumer<Batch> insertValues(
             TableFile file, long firstRow, ColumnSchema target, int columnIndex, Consumer<Batch> consumer) {
         AtomicLong nextRow = new AtomicLong(firstRow);
         return rows -> {
-            ColumnBuilder builder = ColumnBuilder.create(target.type());
-            ValueConverter converter = new ValueConverter(file, target, builder);
-            for (long row = nextRow.getAndAdd(rows.rowCount()); row < nextRow.get(); row++) {
-                converter.append(start + row * step, row);
-            }
             List<ColumnVector> columns = new ArrayList<>(rows.columns());
-            columns.add(columnIndex, builder.build());
+            columns.add(columnIndex, computeValues(file, target, nextRow.getAndAdd(rows.rowCount()), rows.rowCount()));
             consumer.accept(new Batch(rows.rowCount(), columns));
         };
     }

@@ -93,7 +93,16 @@ final class ParquetColumn {
     }
 
     DataType getType() {
-        return switch (leaf.maxRepetitionLevel()) {
+        return getType(leaf.maxRepetitionLevel());
+    }
+
+    /** Returns the type of the elements of the outermost list, or the column's type if it is in no list. */
+    DataType getElementType() {
+        return getType(Math.max(0, leaf.maxRepetitionLevel() - 1));
+    }
+
+    private DataType getType(int listDepth) {
+        return switch (listDepth) {
             case 0 -> getLeafType();
             case 1 -> getLeafType().getArrayType();
             default -> DataType.VARCHAR;
@@ -155,7 +164,38 @@ final class ParquetColumn {
         return builder.build();
     }
 
-    private boolean isRepeated() {
+    /** As {@link #convert}, with a row for each element of the outermost lists. */
+    ColumnVector convertElements(ColumnReader reader, TableFile file, ColumnSchema target, long firstRow) {
+        int listLayer = findListLayer(reader);
+        int rowCount = reader.getLayerOffsets(listLayer)[reader.getRecordCount()];
+        ColumnVector vector = rowCount > 0 && leaf.maxRepetitionLevel() == 1 && target.type() == getLeafType()
+                ? wrap(reader, rowCount)
+                : null;
+        if (vector != null) {
+            return vector;
+        }
+        ColumnBuilder builder = ColumnBuilder.create(target.type());
+        ValueConverter converter = new ValueConverter(file, target, builder);
+        for (int row = 0; row < rowCount; row++) {
+            converter.append(getValue(reader, listLayer + 1, row), firstRow + row);
+        }
+        return builder.build();
+    }
+
+    /** Returns the index of each row's first element in the outermost lists of the current batch, and then the element count. */
+    static int[] getListOffsets(ColumnReader reader) {
+        return Arrays.copyOf(reader.getLayerOffsets(findListLayer(reader)), reader.getRecordCount() + 1);
+    }
+
+    private static int findListLayer(ColumnReader reader) {
+        int layer = 0;
+        while (reader.getLayerKind(layer) != LayerKind.REPEATED) {
+            layer++;
+        }
+        return layer;
+    }
+
+    boolean isRepeated() {
         return leaf.maxRepetitionLevel() > 0;
     }
 

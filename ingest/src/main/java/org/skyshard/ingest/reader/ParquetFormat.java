@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -44,8 +45,12 @@ import org.skyshard.ingest.reader.page.RepagedInputFile;
 
 /** Parquet from any writer, through the Hardwood library. A split is a run of row groups. */
 public final class ParquetFormat implements TableFormat {
+    interface OpenFileConsumer {
+        void acceptFile(InputFile input, ParquetFileReader reader) throws IOException;
+    }
+
     private static final long SPLIT_BYTES = 32 << 20;
-    private static final int MAXIMUM_BATCH_ROW_COUNT = 16_384;
+    static final int MAXIMUM_BATCH_ROW_COUNT = 16_384;
     private static final int MINIMUM_BATCH_ROW_COUNT = 256;
     private static final int BATCH_VALUE_COUNT = 1 << 18;
 
@@ -117,9 +122,21 @@ public final class ParquetFormat implements TableFormat {
     @Override
     public void read(TableFile file, FileSplit split, List<ColumnSchema> columns, Consumer<Batch> consumer)
             throws IOException {
-        int kibibytes = Math.clamp(columns.size() * split.estimateColumnMemory() >> 10, 1, 1 << 28);
-        try (var _ = decoderMemory.acquireSlotsInOrder(kibibytes)) {
-            readRowGroups(file, split, columns, consumer);
+        openSplit(
+                file,
+                split,
+                columns.size(),
+                (input, reader) -> readRowGroups(file, input, reader, split, columns, consumer));
+    }
+
+    /** Waits for the memory to decode {@code columnCount} columns, and passes the open file to {@code consumer}. */
+    static void openSplit(TableFile file, FileSplit split, int columnCount, OpenFileConsumer consumer)
+            throws IOException {
+        int kibibytes = Math.clamp(columnCount * split.estimateColumnMemory() >> 10, 1, 1 << 28);
+        try (var _ = decoderMemory.acquireSlotsInOrder(kibibytes);
+                InputFile input = openInput(file);
+                ParquetFileReader reader = ParquetFileReader.open(input, DECODER_POOL)) {
+            consumer.acceptFile(input, reader);
         } catch (InterruptedException e) {
             throw Concurrency.restoreInterrupt(e);
         }
@@ -137,65 +154,85 @@ public final class ParquetFormat implements TableFormat {
     }
 
     private static void readRowGroups(
-            TableFile file, FileSplit split, List<ColumnSchema> allColumns, Consumer<Batch> allColumnsConsumer)
+            TableFile file,
+            InputFile input,
+            ParquetFileReader reader,
+            FileSplit split,
+            List<ColumnSchema> allColumns,
+            Consumer<Batch> allColumnsConsumer)
             throws IOException {
-        try (InputFile input = openInput(file);
-                ParquetFileReader reader = ParquetFileReader.open(input, DECODER_POOL)) {
-            List<ParquetColumn> fileColumns = ParquetColumn.describeAll(file, reader);
-            List<ColumnSchema> columns = new ArrayList<>(allColumns);
-            Consumer<Batch> consumer = allColumnsConsumer;
-            PandasRangeIndex rangeIndex = findRangeIndex(reader, fileColumns);
-            int indexColumn =
-                    rangeIndex == null ? -1 : ColumnNames.find(ColumnNames.getNames(columns), rangeIndex.name());
-            if (rangeIndex != null && indexColumn >= 0) {
-                consumer = rangeIndex.insertValues(
-                        file, split.firstRow(), columns.remove(indexColumn), indexColumn, consumer);
+        List<ParquetColumn> fileColumns = ParquetColumn.describeAll(file, reader);
+        List<ColumnSchema> columns = new ArrayList<>(allColumns);
+        Consumer<Batch> consumer = allColumnsConsumer;
+        PandasRangeIndex rangeIndex = findRangeIndex(reader, fileColumns);
+        int indexColumn = rangeIndex == null ? -1 : ColumnNames.find(ColumnNames.getNames(columns), rangeIndex.name());
+        if (rangeIndex != null && indexColumn >= 0) {
+            consumer =
+                    rangeIndex.insertValues(file, split.firstRow(), columns.remove(indexColumn), indexColumn, consumer);
+        }
+        if (columns.isEmpty()) {
+            split.emitEmptyBatches(consumer);
+            return;
+        }
+        AstropyMasks masks = findMasks(reader, fileColumns);
+        List<ColumnSchema> storedColumns = masks.addMasks(columns);
+        Consumer<Batch> maskingConsumer = masks.createMaskingConsumer(columns, consumer);
+        int[] indexes = ColumnNames.findAll(
+                file, fileColumns.stream().map(ParquetColumn::getName).toList(), storedColumns);
+        AtomicLong nextRow = new AtomicLong(split.firstRow());
+        readLeaves(input, reader, split, indexes, readers -> {
+            int rowCount = readers.getFirst().getRecordCount();
+            long firstRow = nextRow.getAndAdd(rowCount);
+            List<ColumnVector> vectors = new ArrayList<>();
+            for (int column = 0; column < indexes.length; column++) {
+                vectors.add(fileColumns
+                        .get(indexes[column])
+                        .convert(readers.get(column), file, storedColumns.get(column), firstRow));
             }
-            if (columns.isEmpty()) {
-                split.emitEmptyBatches(consumer);
-                return;
-            }
-            AstropyMasks masks = findMasks(reader, fileColumns);
-            List<ColumnSchema> storedColumns = masks.addMasks(columns);
-            Consumer<Batch> maskingConsumer = masks.createMaskingConsumer(columns, consumer);
-            int[] indexes = ColumnNames.findAll(
-                    file, fileColumns.stream().map(ParquetColumn::getName).toList(), storedColumns);
-            String[] paths = Arrays.stream(indexes)
-                    .mapToObj(index -> fileColumns.get(index).getPath())
-                    .toArray(String[]::new);
-            boolean isProjected = canProject(reader.getFileSchema(), paths);
-            List<RowGroup> rowGroups = reader.getFileMetaData().rowGroups();
-            removePageIndexes(rowGroups);
-            int[] readIndexes = isProjected
-                    ? indexes
-                    : IntStream.range(0, fileColumns.size()).toArray();
-            int batchRowCount = computeBatchRowCount(rowGroups, readIndexes);
-            rowGroups.removeIf(rowGroup -> !isInSplit(rowGroup, split));
-            if (input instanceof RepagedInputFile repaged) {
-                splitLargePages(repaged, reader, readIndexes);
-            }
-            try (ColumnReaders readers = reader.buildColumnReaders(
-                            isProjected ? ColumnProjection.columns(paths) : ColumnProjection.all())
-                    .batchSize(batchRowCount)
-                    .build()) {
-                for (long firstRow = split.firstRow(); readers.nextBatch(); firstRow += readers.getRecordCount()) {
-                    List<ColumnVector> vectors = new ArrayList<>();
-                    for (int column = 0; column < indexes.length; column++) {
-                        ColumnReader values = isProjected
+            maskingConsumer.accept(new Batch(rowCount, vectors));
+        });
+    }
+
+    /** For each batch of {@code split}, passes the readers of the leaf columns {@code indexes} to {@code consumer}. */
+    static void readLeaves(
+            InputFile input,
+            ParquetFileReader reader,
+            FileSplit split,
+            int[] indexes,
+            Consumer<List<ColumnReader>> consumer)
+            throws IOException {
+        FileSchema schema = reader.getFileSchema();
+        String[] paths = Arrays.stream(indexes)
+                .mapToObj(index -> schema.getColumn(index).fieldPath().toString())
+                .toArray(String[]::new);
+        boolean isProjected = canProject(schema, paths);
+        List<RowGroup> rowGroups = reader.getFileMetaData().rowGroups();
+        removePageIndexes(rowGroups);
+        int[] readIndexes = isProjected
+                ? indexes
+                : IntStream.range(0, schema.getColumns().size()).toArray();
+        int batchRowCount = computeBatchRowCount(rowGroups, readIndexes);
+        rowGroups.removeIf(rowGroup -> !isInSplit(rowGroup, split));
+        if (input instanceof RepagedInputFile repaged) {
+            splitLargePages(repaged, reader, readIndexes);
+        }
+        try (ColumnReaders readers = reader.buildColumnReaders(
+                        isProjected ? ColumnProjection.columns(paths) : ColumnProjection.all())
+                .batchSize(batchRowCount)
+                .build()) {
+
+            while (readers.nextBatch()) {
+                consumer.accept(IntStream.range(0, indexes.length)
+                        .mapToObj(column -> isProjected
                                 ? readers.getColumnReader(paths[column])
-                                : readers.getColumnReader(indexes[column]);
-                        vectors.add(fileColumns
-                                .get(indexes[column])
-                                .convert(values, file, storedColumns.get(column), firstRow));
-                    }
-                    maskingConsumer.accept(new Batch(readers.getRecordCount(), vectors));
-                }
+                                : readers.getColumnReader(indexes[column]))
+                        .toList());
             }
         }
     }
 
     /** Tests the row group's midpoint, which the library's own filter would get wrong once a column chunk is replaced. */
-    private static boolean isInSplit(RowGroup rowGroup, FileSplit split) {
+    static boolean isInSplit(RowGroup rowGroup, FileSplit split) {
         long midpoint = getMidpoint(rowGroup);
         return midpoint >= split.startByte() && midpoint < split.endByte();
     }
@@ -226,7 +263,11 @@ public final class ParquetFormat implements TableFormat {
         schema.getColumns()
                 .forEach(leaf -> pathsByLeafName.putIfAbsent(
                         leaf.name(), leaf.fieldPath().toString()));
-        return Arrays.stream(paths).allMatch(path -> !path.contains(".") && path.equals(pathsByLeafName.get(path)));
+        boolean hasDottedName = schema.getColumns().stream()
+                .flatMap(leaf -> leaf.fieldPath().elements().stream())
+                .anyMatch(name -> name.contains("."));
+        return Arrays.stream(paths)
+                .allMatch(path -> path.contains(".") ? !hasDottedName : path.equals(pathsByLeafName.get(path)));
     }
 
     /** With a page index, the library keeps every range that it has read until the end of the row group. */
@@ -250,7 +291,7 @@ public final class ParquetFormat implements TableFormat {
         return Math.clamp(BATCH_VALUE_COUNT / rowValueCount, minimumRowCount, MAXIMUM_BATCH_ROW_COUNT);
     }
 
-    private static @Nullable PandasRangeIndex findRangeIndex(ParquetFileReader reader, List<ParquetColumn> columns) {
+    static @Nullable PandasRangeIndex findRangeIndex(ParquetFileReader reader, List<ParquetColumn> columns) {
         return PandasRangeIndex.findIndex(
                 reader.getFileMetaData(),
                 columns.stream().map(ParquetColumn::getName).toList());
@@ -299,7 +340,7 @@ public final class ParquetFormat implements TableFormat {
         }
     }
 
-    private static ParquetFileReader open(TableFile file) throws IOException {
+    static ParquetFileReader open(TableFile file) throws IOException {
         return ParquetFileReader.open(openInput(file), DECODER_POOL);
     }
 

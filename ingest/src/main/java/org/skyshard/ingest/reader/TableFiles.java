@@ -71,7 +71,7 @@ public final class TableFiles {
         FileLayout layout;
         try {
             TableFormat format = FormatDetector.detectFormat(file);
-            layout = format.inspect(file);
+            layout = file.selection().excludeColumns(file, format.inspect(file));
             if (format.isTruncatedResult()) {
                 throw file.createError(
                         "the file has the query status OVERFLOW: a row limit truncated this result; repeat the query with a larger MAXREC, or select the rows with TOP");

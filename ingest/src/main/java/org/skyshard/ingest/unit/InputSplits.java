@@ -28,6 +28,7 @@ import org.skyshard.ingest.reader.CdsReadMe;
 import org.skyshard.ingest.reader.HivePartitions;
 import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.ingest.reader.column.ColumnNames;
+import org.skyshard.ingest.reader.input.ColumnSelection;
 import org.skyshard.ingest.reader.input.DateOrder;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
@@ -54,6 +55,9 @@ public final class InputSplits {
                     .setName(file.name())
                     .putAllReadOptions(file.options().formatScalarOptions())
                     .addAllColumnNames(file.options().columnNames())
+                    .setNestedColumn(file.selection().nestedColumn())
+                    .setParentIdColumn(file.selection().parentIdColumn())
+                    .addAllExcludedColumns(file.selection().excludedColumns())
                     .setFileSize(attributes.size())
                     .setModifiedMillis(attributes.lastModifiedTime().toMillis())
                     .setChangedNanos(Math.max(
@@ -97,7 +101,10 @@ public final class InputSplits {
         for (Map.Entry<String, String> option : split.getReadOptionsMap().entrySet()) {
             options = options.withOption(option.getKey(), option.getValue());
         }
-        return new TableFile(Path.of(split.getPath()), split.getName()).withOptions(options);
+        return new TableFile(Path.of(split.getPath()), split.getName())
+                .withOptions(options)
+                .withSelection(new ColumnSelection(
+                        split.getNestedColumn(), split.getParentIdColumn(), split.getExcludedColumnsList()));
     }
 
     public static FileSplit toFileSplit(InputSplit split) {

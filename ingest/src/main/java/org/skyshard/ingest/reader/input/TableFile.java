@@ -39,14 +39,15 @@ public record TableFile(
         String fileName,
         @Nullable ExecutionContext spillContext,
         ReadOptions options,
-        List<DeclaredRowCount> declaredRowCounts) {
+        List<DeclaredRowCount> declaredRowCounts,
+        ColumnSelection selection) {
     /** A regular expression for the extension that a compressor appends. */
     public static final String COMPRESSION_SUFFIX = "(\\.gz|\\.bz2|\\.xz)";
 
     private static final int BUFFER_BYTES = 1 << 16;
 
     public TableFile(Path path, String name) {
-        this(path, name, null, name, null, ReadOptions.NONE, List.of());
+        this(path, name, null, name, null, ReadOptions.NONE, List.of(), ColumnSelection.ALL);
     }
 
     public static TableFile wrapBytes(byte[] contents, String name) {
@@ -57,7 +58,8 @@ public record TableFile(
                 name,
                 null,
                 ReadOptions.NONE,
-                List.of());
+                List.of(),
+                ColumnSelection.ALL);
     }
 
     public TableFile withFileName(@Nullable String originalName) {
@@ -68,19 +70,33 @@ public record TableFile(
                 Objects.requireNonNullElse(originalName, fileName),
                 spillContext,
                 options,
-                declaredRowCounts);
+                declaredRowCounts,
+                selection);
     }
 
     public TableFile withSpillContext(@Nullable ExecutionContext context) {
-        return new TableFile(path, name, contents, fileName, context, options, declaredRowCounts);
+        return new TableFile(path, name, contents, fileName, context, options, declaredRowCounts, selection);
     }
 
     public TableFile withOptions(ReadOptions readOptions) {
-        return new TableFile(path, name, contents, fileName, spillContext, readOptions, declaredRowCounts);
+        return new TableFile(path, name, contents, fileName, spillContext, readOptions, declaredRowCounts, selection);
     }
 
     public TableFile withDeclaredRowCounts(List<DeclaredRowCount> rowCounts) {
-        return new TableFile(path, name, contents, fileName, spillContext, options, rowCounts);
+        return new TableFile(path, name, contents, fileName, spillContext, options, rowCounts, selection);
+    }
+
+    /** Declared row counts do not apply to the elements of a nested column. */
+    public TableFile withSelection(ColumnSelection columns) {
+        return new TableFile(
+                path,
+                name,
+                contents,
+                fileName,
+                spillContext,
+                options,
+                columns.nestedColumn().isEmpty() ? declaredRowCounts : List.of(),
+                columns);
     }
 
     /** {@code pattern} is a regular expression without the dot. The file may also be compressed. */
@@ -153,7 +169,8 @@ public record TableFile(
     @Override
     public String toString() {
         return "TableFile[path=" + path + ", name=" + name
-                + (options.equals(ReadOptions.NONE) ? "" : ", options=" + options) + "]";
+                + (options.equals(ReadOptions.NONE) ? "" : ", options=" + options)
+                + (selection.equals(ColumnSelection.ALL) ? "" : ", selection=" + selection) + "]";
     }
 
     public SkyshardException createError(String problem) {

@@ -1,0 +1,62 @@
+package org.skyshard.ingest.reader.input;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.skyshard.common.schema.ColumnSchema;
+
+/**
+ * The part of a file that a table loads.
+ *
+ * @param nestedColumn the column whose elements are the table's rows, or empty for the file's own rows
+ * @param parentIdColumn with {@code nestedColumn}, the file's column that is repeated for each element
+ */
+public record ColumnSelection(String nestedColumn, String parentIdColumn, List<String> excludedColumns) {
+    public static final ColumnSelection ALL = new ColumnSelection("", "", List.of());
+
+    public ColumnSelection {
+        excludedColumns = List.copyOf(excludedColumns);
+    }
+
+    /** Returns whether {@code columnName} is {@code name} or one of its fields, in any letter case. */
+    public static boolean matchesColumn(String name, String columnName) {
+        return (columnName + ".").regionMatches(true, 0, name + ".", 0, name.length() + 1);
+    }
+
+    /** Returns {@code layout} without {@code excludedColumns}, each of which {@code file} must have. */
+    public FileLayout excludeColumns(TableFile file, FileLayout layout) {
+        List<String> names = layout.columns().stream().map(ColumnSchema::name).toList();
+        Set<String> excludedNames = new HashSet<>();
+        for (String excluded : excludedColumns) {
+            List<String> matches = names.contains(excluded)
+                    ? List.of(excluded)
+                    : names.stream()
+                            .filter(name -> matchesColumn(excluded, name))
+                            .toList();
+            if (matches.isEmpty()) {
+                throw file.createError("has no column '" + excluded + "'; its columns are " + String.join(", ", names));
+            }
+            excludedNames.addAll(matches);
+        }
+        List<ColumnSchema> columns = new ArrayList<>();
+        Set<Integer> untypedColumns = new HashSet<>();
+        Map<Integer, String> typeErrors = new HashMap<>();
+        for (int index = 0; index < names.size(); index++) {
+            if (excludedNames.contains(names.get(index))) {
+                continue;
+            }
+            if (layout.untypedColumns().contains(index)) {
+                untypedColumns.add(columns.size());
+            }
+            String typeError = layout.typeErrors().get(index);
+            if (typeError != null) {
+                typeErrors.put(columns.size(), typeError);
+            }
+            columns.add(layout.columns().get(index));
+        }
+        return new FileLayout(columns, untypedColumns, typeErrors, layout.splits(), layout.derivedColumn());
+    }
+}
