@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapClient;
@@ -31,7 +32,9 @@ final class Coordinators implements AutoCloseable {
     private final LongAdder retryCount = new LongAdder();
 
     Coordinators(List<String> urls) {
-        clients = urls.stream().map(TapClient::new).toList();
+        TapClient first = new TapClient(urls.getFirst());
+        clients = Stream.concat(Stream.of(first), urls.stream().skip(1).map(first::createPeerClient))
+                .toList();
     }
 
     /** Tries each coordinator once, and then again until {@code retryTimeout} has passed since the first failure. */

@@ -160,11 +160,16 @@ public class ClusterRuntime implements AutoCloseable {
 
     /** Makes the node visible to the others. A worker first reconciles its files with the release catalog. */
     public void registerNode() {
+        registerNode("");
+    }
+
+    /** Also publishes the node's {@link NodeInfo#downloadUrl}. */
+    public void registerNode(String downloadUrl) {
         if (reconciler != null) {
             reconciler.awaitFirstPass(INITIAL_REPAIR_TIMEOUT);
         }
-        NodeRegistration created =
-                retryUntilAvailable(() -> new NodeRegistration(metadata, getLocalNode(), awaitFreeId()));
+        NodeRegistration created = retryUntilAvailable(
+                () -> new NodeRegistration(metadata, getLocalNode().withDownloadUrl(downloadUrl), awaitFreeId()));
         registration = created;
         disks.startWatchdogs(configuration.settings().getValue(NodeSettings.DISK_TIMEOUT), created::setSuspended);
         LOG.info("registered {} at {}", configuration.id(), getLocalNode().getAddress());

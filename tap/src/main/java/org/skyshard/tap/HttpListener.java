@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.concurrent.Executors;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
@@ -23,11 +24,13 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.tap.http.HttpCall;
+import org.skyshard.tap.security.TlsSettings;
 
-/** The Jetty server: platform threads select, and each request runs on a virtual thread. */
+/** The Jetty server: platform threads select, and each request runs on a virtual thread or on another of those. */
 final class HttpListener implements AutoCloseable {
     private static final int MAX_REQUEST_HEADER_BYTES = 256 << 10;
 
@@ -35,11 +38,18 @@ final class HttpListener implements AutoCloseable {
     private final ServerConnector connector;
     private final SocketFactory ownClientSockets;
 
-    HttpListener(TapOptions options, TapConfiguration configuration, Handler handler) {
+    HttpListener(
+            TapOptions options,
+            @Nullable TlsSettings tlsSettings,
+            Duration idleTimeout,
+            boolean usesVirtualThreads,
+            Handler handler) {
         QueuedThreadPool threadPool = new QueuedThreadPool(64, 4);
         threadPool.setName("http");
         threadPool.setReservedThreads(0);
-        threadPool.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        if (usesVirtualThreads) {
+            threadPool.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        }
         server = new Server(threadPool);
         HttpConfiguration http = new HttpConfiguration();
         http.setSendServerVersion(false);
@@ -51,9 +61,9 @@ final class HttpListener implements AutoCloseable {
         // The cache of parsed header fields takes 100 kB for each connection.
         http.setHeaderCacheSize(0);
         SslContextFactory.Server tls = null;
-        if (configuration.tls() != null && options.configurationFile() != null) {
+        if (tlsSettings != null && options.configurationFile() != null) {
             Path baseDirectory = options.configurationFile().toAbsolutePath().resolveSibling("");
-            tls = configuration.tls().createContextFactory(baseDirectory);
+            tls = tlsSettings.createContextFactory(baseDirectory);
             http.addCustomizer(new SecureRequestCustomizer(false));
         }
         int selectorCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
@@ -62,7 +72,7 @@ final class HttpListener implements AutoCloseable {
         connector.setHost(options.host());
         connector.setPort(options.port());
         connector.setAcceptQueueSize(4096);
-        connector.setIdleTimeout(configuration.getIdleTimeout().toMillis());
+        connector.setIdleTimeout(idleTimeout.toMillis());
         server.addConnector(connector);
         server.setHandler(handler);
         try {

@@ -35,6 +35,8 @@ import org.skyshard.tap.http.DisconnectMonitor;
 import org.skyshard.tap.http.RequestSettings;
 import org.skyshard.tap.http.Router;
 import org.skyshard.tap.http.Routes;
+import org.skyshard.tap.link.LinkIssuer;
+import org.skyshard.tap.link.LinkSigner;
 import org.skyshard.tap.monitoring.MonitoringRoutes;
 import org.skyshard.tap.monitoring.QueryLog;
 import org.skyshard.tap.monitoring.QueryRecorder;
@@ -79,7 +81,8 @@ public final class TapServer implements AutoCloseable {
                     configuration.getStallTimeout()));
             Router router = createRouter(options, configuration, authenticator, backend, memory);
             additionalRoutes.forEach(routes -> routes.addRoutes(router));
-            HttpListener listener = addResource(new HttpListener(options, configuration, router));
+            HttpListener listener = addResource(
+                    new HttpListener(options, configuration.tls(), configuration.getIdleTimeout(), true, router));
             warmUp = addResource(new LookupWarmUp(backend, streamer, listener::requestOwnHealth));
             url = (configuration.tls() == null ? "http://" : "https://")
                     + HostAndPort.fromParts(options.host(), listener.getPort());
@@ -107,7 +110,8 @@ public final class TapServer implements AutoCloseable {
                         runtime.getMembership(),
                         runtime.getReleaseCatalog(),
                         coordinator.getQueryService(),
-                        coordinator.getJobService()),
+                        coordinator.getJobService(),
+                        new LinkIssuer(runtime.getMembership(), LinkSigner.createSigner(runtime.getMetadataStore()))),
                 coordinator.getMemory(),
                 List.of(
                         new QueryRoutes(coordinator.getRunningQueryService(), coordinator.getJobService()),

@@ -91,7 +91,7 @@ final class PartDownloader {
                                 .map(part -> part.url().replaceFirst("/tap/async/[^/]+/results/parts/.*", "")))
                 .filter(url -> url.startsWith(scheme + "://"))
                 .distinct()
-                .forEach(url -> clients.add(new TapClient(url + "/tap")));
+                .forEach(url -> clients.add(client.createPeerClient(url + "/tap")));
         ExecutorService threads = Executors.newFixedThreadPool(
                 connectionCount,
                 Thread.ofPlatform().name("download-", 0).daemon().factory());

@@ -2,6 +2,8 @@ package org.skyshard.cli.node;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.MemberDiskMonitor;
 import org.skyshard.cluster.concurrent.Concurrency;
@@ -14,6 +16,7 @@ import org.skyshard.cluster.security.NodeCredentials;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.coordinator.CoordinatorNode;
+import org.skyshard.tap.DownloadServer;
 import org.skyshard.tap.TapServer;
 import org.skyshard.worker.WorkerNode;
 import picocli.CommandLine.Command;
@@ -106,7 +109,7 @@ public final class NodeCommand {
                     IdleHeapReleaser.releaseHeap();
                     components.accept(new HeapPreToucher());
                     components.accept(new IdleHeapReleaser(runtime.getConfiguration()));
-                    runtime.registerNode();
+                    runtime.registerNode(startDownloadServer(runtime, components));
                     components.accept(runtime::deregisterNode);
                     components.accept(worker::beginShutdown);
                     components.accept(new NodeWarmUp(
@@ -118,5 +121,22 @@ public final class NodeCommand {
                                     servingOptions.warmUpFile)
                             .start());
                 });
+    }
+
+    /** Returns the server's base URL, or an empty string without the setting {@code download.port}. */
+    private static String startDownloadServer(ClusterRuntime runtime, Consumer<AutoCloseable> components) {
+        Optional<Integer> port = runtime.getConfiguration().settings().findValue(NodeSettings.DOWNLOAD_PORT);
+        if (port.isEmpty()) {
+            return "";
+        }
+        DownloadServer server = new DownloadServer(
+                runtime.getConfiguration(),
+                port.get(),
+                runtime.getMetadataStore(),
+                runtime.getFileStore(),
+                runtime.getReplicatedFiles(),
+                runtime.getCounters());
+        components.accept(server);
+        return server.getUrl();
     }
 }

@@ -13,6 +13,7 @@ import org.skyshard.common.SkyshardException;
  * @param incarnation random for each start of the process, and unchanged by a metadata session expiry
  * @param url a coordinator's base URL; empty for a worker
  * @param formatLevel the highest {@link FormatLevel} that the process reads
+ * @param downloadUrl the base URL under which a registered worker serves links to results, or empty
  */
 public record NodeInfo(
         String id,
@@ -24,7 +25,8 @@ public record NodeInfo(
         int coreCount,
         long memoryBytes,
         String url,
-        int formatLevel) {
+        int formatLevel,
+        String downloadUrl) {
     /** Describes a process of this version. */
     public NodeInfo(
             String id,
@@ -36,7 +38,11 @@ public record NodeInfo(
             int coreCount,
             long memoryBytes,
             String url) {
-        this(id, role, incarnation, host, rpcPort, failureDomain, coreCount, memoryBytes, url, FormatLevel.CURRENT);
+        this(id, role, incarnation, host, rpcPort, failureDomain, coreCount, memoryBytes, url, FormatLevel.CURRENT, "");
+    }
+
+    public NodeInfo withDownloadUrl(String baseUrl) {
+        return fromMessage(toMessage().toBuilder().setDownloadUrl(baseUrl).build());
     }
 
     public static NodeInfo fromMessage(NodeMessage message) {
@@ -50,7 +56,8 @@ public record NodeInfo(
                 message.getCoreCount(),
                 message.getMemoryBytes(),
                 message.getUrl(),
-                message.getFormatLevel());
+                message.getFormatLevel(),
+                message.getDownloadUrl());
     }
 
     public static NodeInfo parseBytes(byte[] bytes) {
@@ -77,6 +84,7 @@ public record NodeInfo(
                 .setMemoryBytes(memoryBytes)
                 .setUrl(url)
                 .setFormatLevel(formatLevel)
+                .setDownloadUrl(downloadUrl)
                 .build();
     }
 

@@ -57,8 +57,30 @@ public final class NodeSettings {
             ALL,
             "60s",
             "How long a small synchronous write may take before the node stops using that disk. Without another, it leaves the membership. A metadata member leaves its quorum until the write returns. A load's access to a file may hang for five times as long.");
+    public static final Setting<Long> DOWNLOAD_BYTES_PER_SECOND = defineSetting(
+            "download.bytes_per_second",
+            ofSizes(0),
+            WORKER,
+            "50m, or no limit on loopback without `download.url`",
+            "The rate of all downloads from `download.port`; 0 for no limit.");
+    public static final Setting<Integer> DOWNLOAD_PORT = defineSetting(
+            "download.port",
+            ofIntegers(0, 65_535),
+            WORKER,
+            "none",
+            "The port on which clients download results with signed links; 0 for any free port.");
+    public static final Setting<String> DOWNLOAD_URL = defineSetting(
+            "download.url",
+            TEXT,
+            WORKER,
+            "from the advertised host and `download.port`",
+            "The HTTPS base URL under which clients reach `download.port`.");
     public static final Setting<String> HTTP_CONFIGURATION = defineSetting(
-            "http.configuration", TEXT, COORDINATOR, "`http.yaml` in `--credentials`", "Users, TLS and quotas.");
+            "http.configuration",
+            TEXT,
+            BOTH,
+            "`http.yaml` in `--credentials`",
+            "Users, TLS and quotas. A worker uses only `tls`, for `download.port`.");
     public static final Setting<String> HTTP_URL = defineSetting(
             "http.url",
             TEXT,

@@ -16,6 +16,7 @@ import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.config.TlsConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
@@ -43,7 +44,13 @@ import org.skyshard.common.SkyshardException;
  * The JDK's client passes every 16 KiB between threads, which limits a download to about 200 MB/s.
  */
 final class HttpTransport implements AutoCloseable {
-    private static final Timeout CONNECT_TIMEOUT = Timeout.ofSeconds(10);
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+    /**
+     * The check of an inactive connection can miss that it is closed: it times out without reading if its thread is preempted for a millisecond. No coordinator
+     * restarts faster than this timeout.
+     */
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
+
     private static final int BUFFER_BYTES = 64 << 10;
 
     /** A response whose body the caller must close. Closing it before its end closes the connection. */
@@ -81,6 +88,10 @@ final class HttpTransport implements AutoCloseable {
 
     /** @param trustedCertificates a PEM file that replaces the JDK's certificate authorities */
     HttpTransport(@Nullable Path trustedCertificates) {
+        this(trustedCertificates, CONNECT_TIMEOUT, IDLE_TIMEOUT);
+    }
+
+    HttpTransport(@Nullable Path trustedCertificates, Duration connectTimeout, Duration idleTimeout) {
         SSLContext customContext =
                 trustedCertificates == null ? null : Credentials.createSslContext(trustedCertificates);
         // The default context takes long to load, and most local commands need none.
@@ -95,13 +106,14 @@ final class HttpTransport implements AutoCloseable {
                         .http1Config(
                                 Http1Config.custom().setBufferSize(BUFFER_BYTES).build())
                         .build())
+                .setDefaultTlsConfig(TlsConfig.custom()
+                        .setHandshakeTimeout(Timeout.of(connectTimeout.multipliedBy(3)))
+                        .build())
                 .setPoolConcurrencyPolicy(PoolConcurrencyPolicy.LAX)
                 .setMaxConnPerRoute(Integer.MAX_VALUE)
                 .setDefaultConnectionConfig(ConnectionConfig.custom()
-                        .setConnectTimeout(CONNECT_TIMEOUT)
-                        // The check below can miss a closed connection: it times out without reading if its thread is
-                        // preempted for a millisecond. No coordinator restarts faster than this timeout.
-                        .setIdleTimeout(Timeout.ofSeconds(2))
+                        .setConnectTimeout(Timeout.of(connectTimeout))
+                        .setIdleTimeout(Timeout.of(idleTimeout))
                         .setValidateAfterInactivity(TimeValue.ofMilliseconds(500))
                         .build())
                 .build());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Enums;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
@@ -15,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.hc.client5.http.ConnectTimeoutException;
@@ -46,6 +49,11 @@ public final class TapClient implements AutoCloseable {
     private final String baseUrl;
     private final Credentials credentials;
     private final HttpTransport transport;
+    /** Created by the first link, and shared with the clients of {@link #createPeerClient}. */
+    private final Supplier<LinkFetcher> links;
+    /** Set once this client has created {@link #links}. */
+    private volatile @Nullable LinkFetcher ownLinks;
+
     private final Duration downloadTimeout;
 
     /** Uses the credentials of {@link Credentials#readEnvironment}. */
@@ -59,6 +67,14 @@ public final class TapClient implements AutoCloseable {
     }
 
     TapClient(String baseUrl, Credentials credentials, Duration downloadTimeout) {
+        this(baseUrl, credentials, downloadTimeout, null);
+    }
+
+    private TapClient(
+            String baseUrl,
+            Credentials credentials,
+            Duration downloadTimeout,
+            @Nullable Supplier<LinkFetcher> sharedLinks) {
         this.downloadTimeout = downloadTimeout;
         if (!baseUrl.matches("https?://[^\\s/?#]+(/[^\\s?#]*)?")) {
             throw new SkyshardException(
@@ -67,6 +83,19 @@ public final class TapClient implements AutoCloseable {
         this.baseUrl = baseUrl.replaceFirst("(?<!/)(/tap)?/*$", "");
         this.credentials = credentials;
         transport = new HttpTransport(credentials.trustedCertificates());
+        links = sharedLinks != null
+                ? sharedLinks
+                : Suppliers.memoize(() -> {
+                    LinkFetcher fetcher =
+                            new LinkFetcher(credentials.trustedCertificates(), baseUrl.startsWith("https://"));
+                    ownLinks = fetcher;
+                    return fetcher;
+                });
+    }
+
+    /** Returns a client of another coordinator, which uses this one's credentials and, until this one is closed, its connections to the workers. */
+    public TapClient createPeerClient(String peerUrl) {
+        return new TapClient(peerUrl, credentials, downloadTimeout, links);
     }
 
     public String getBaseUrl() {
@@ -156,17 +185,19 @@ public final class TapClient implements AutoCloseable {
 
     /** Opens a completed job's result in the format that the job requested. */
     public TapResult openResult(String jobId) {
-        return createResult(sendGet(getJobPath(jobId) + "/results/result"));
+        return openFile(getJobPath(jobId) + "/results/result", downloadTimeout);
     }
 
     public TapResult openResult(String jobId, String format) {
-        return createResult(
-                sendGet(getJobPath(jobId) + "/results/result?RESPONSEFORMAT=" + URLEncoder.encode(format, UTF_8)));
+        return openFile(
+                getJobPath(jobId) + "/results/result?RESPONSEFORMAT=" + URLEncoder.encode(format, UTF_8),
+                downloadTimeout);
     }
 
     /** Returns the JSON form of a completed job's {@link ResultPartList}. */
     public String getPartListJson(String jobId, String format) {
-        return sendJobRequest("GET", jobId, "/results/parts?RESPONSEFORMAT=" + URLEncoder.encode(format, UTF_8), null);
+        return sendJobRequest(
+                "GET", jobId, "/results/parts?LINKS=true&RESPONSEFORMAT=" + URLEncoder.encode(format, UTF_8), null);
     }
 
     /** @param timeout the longest silence within the body; before the headers, the interval of checks that the server still answers */
@@ -180,7 +211,37 @@ public final class TapClient implements AutoCloseable {
         String path = getJobPath(jobId) + "/results/parts/" + URLEncoder.encode(partName, UTF_8) + "?RESPONSEFORMAT="
                 + URLEncoder.encode(format, UTF_8)
                 + (resultId == null ? "" : "&RESULT_ID=" + URLEncoder.encode(resultId, UTF_8));
-        return createResult(sendGet(path, timeout));
+        return openFile(path, timeout);
+    }
+
+    /** Opens a result file. If the coordinator offers links, its stored row groups come from the workers. */
+    private TapResult openFile(String path, Duration timeout) {
+        String prefix = path + (path.contains("?") ? "&" : "?") + "LINKS=";
+        Response response = sendGet(prefix + true, timeout);
+        if (!response.getHeader("Content-Type").equals(ResultSegment.MEDIA_TYPE)) {
+            return createResult(response);
+        }
+        String fileTag = response.getHeader(TapHeaders.FILE_TAG);
+        InputStream body = new SegmentInputStream(
+                response.body(),
+                (offset, allowsLinks) -> continueFile(prefix + allowsLinks + "&OFFSET=" + offset, fileTag, timeout),
+                link -> links.get().startFetch(link));
+        return createResult(new Response(response.uri(), response.head(), body));
+    }
+
+    private InputStream continueFile(String path, String expectedTag, Duration timeout) throws IOException {
+        try {
+            Response response = sendGet(path, timeout);
+            String fileTag = response.getHeader(TapHeaders.FILE_TAG);
+            if (!fileTag.equals(expectedTag)) {
+                response.body().close();
+                throw new IOException(
+                        "the result has changed during its download: tag=" + fileTag + ", expected=" + expectedTag);
+            }
+            return response.body();
+        } catch (SkyshardException e) {
+            throw new IOException(e.getMessage(), e);
+        }
     }
 
     public void abortJob(String jobId) {
@@ -219,6 +280,7 @@ public final class TapClient implements AutoCloseable {
     @Override
     public void close() {
         transport.close();
+        Optional.ofNullable(ownLinks).ifPresent(LinkFetcher::close);
     }
 
     private static String getJobPath(String jobId) {

@@ -13,5 +13,8 @@ public final class TapHeaders {
     /** The request header that identifies the repeats of a job creation, CREATE TABLE or DROP TABLE. */
     public static final String IDEMPOTENCY_KEY = "Idempotency-Key";
 
+    /** In a response of {@link ResultSegment}s: the ETag of the file that they stand for. */
+    public static final String FILE_TAG = "Skyshard-File-Tag";
+
     private TapHeaders() {}
 }

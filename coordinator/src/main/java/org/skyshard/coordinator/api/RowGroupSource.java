@@ -1,6 +1,8 @@
 package org.skyshard.coordinator.api;
 
 import java.util.List;
+import java.util.Optional;
+import org.skyshard.cluster.file.FileReference;
 import org.skyshard.exchange.protocol.StoredRowGroup;
 
 /** The Parquet row groups in which workers have stored some or all of a result's rows. Thread-safe. */
@@ -13,6 +15,11 @@ public interface RowGroupSource {
 
     /** Copies the verified bytes of a listed row group to the start of {@code target}. */
     void readRowGroup(StoredRowGroup rowGroup, byte[] target);
+
+    /** Returns the file that contains a listed row group, if this coordinator reads it from the workers itself. */
+    default Optional<FileReference> findFile(StoredRowGroup rowGroup) {
+        return Optional.empty();
+    }
 
     /** Returns the source for the rows after the first {@code skippedRowCount}. */
     default RowGroupSource skipRows(long skippedRowCount) {
@@ -30,6 +37,11 @@ public interface RowGroupSource {
             @Override
             public void readRowGroup(StoredRowGroup rowGroup, byte[] target) {
                 source.readRowGroup(rowGroup, target);
+            }
+
+            @Override
+            public Optional<FileReference> findFile(StoredRowGroup rowGroup) {
+                return source.findFile(rowGroup);
             }
         };
     }

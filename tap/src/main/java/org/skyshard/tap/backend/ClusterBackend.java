@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -20,6 +21,7 @@ import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.tap.link.LinkIssuer;
 
 /** The backend of a running coordinator. Releases and nodes come from its caches, without metadata requests. */
 public final class ClusterBackend implements TapBackend {
@@ -28,6 +30,7 @@ public final class ClusterBackend implements TapBackend {
     private final ReleaseCatalog catalog;
     private final QueryService queryService;
     private final JobService jobService;
+    private final LinkIssuer links;
     private final Cache<String, List<Chunk>> chunksByManifestHash =
             Caffeine.newBuilder().maximumSize(4).build();
 
@@ -36,7 +39,9 @@ public final class ClusterBackend implements TapBackend {
             Membership membership,
             ReleaseCatalog catalog,
             QueryService queryService,
-            JobService jobService) {
+            JobService jobService,
+            LinkIssuer links) {
+        this.links = links;
         this.localNode = localNode;
         this.membership = membership;
         this.catalog = catalog;
@@ -52,6 +57,11 @@ public final class ClusterBackend implements TapBackend {
     @Override
     public JobService getJobService() {
         return jobService;
+    }
+
+    @Override
+    public Optional<LinkIssuer> findLinkIssuer() {
+        return Optional.of(links).filter(LinkIssuer::hasServers);
     }
 
     @Override

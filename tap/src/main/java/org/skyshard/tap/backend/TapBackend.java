@@ -1,9 +1,11 @@
 package org.skyshard.tap.backend;
 
 import java.util.List;
+import java.util.Optional;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryService;
+import org.skyshard.tap.link.LinkIssuer;
 
 /** What the HTTP layer needs from a coordinator. Thread-safe. */
 public interface TapBackend {
@@ -18,6 +20,11 @@ public interface TapBackend {
     QueryService getQueryService();
 
     JobService getJobService();
+
+    /** Returns nothing unless some worker serves links. */
+    default Optional<LinkIssuer> findLinkIssuer() {
+        return Optional.empty();
+    }
 
     PublishedReleases getReleases();
 

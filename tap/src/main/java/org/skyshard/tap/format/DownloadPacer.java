@@ -22,7 +22,12 @@ public final class DownloadPacer {
 
     /** {@code bytesPerSecond} is 0 for no limit. */
     public static DownloadPacer createPacer(long bytesPerSecond) {
-        return new DownloadPacer(bytesPerSecond == 0 ? _ -> {} : RateLimiter.create((double) bytesPerSecond)::acquire);
+        return new DownloadPacer(createRateLimit(bytesPerSecond));
+    }
+
+    /** Returns an action that blocks until a number of bytes may be sent. {@code bytesPerSecond} is 0 for no limit. */
+    public static IntConsumer createRateLimit(long bytesPerSecond) {
+        return bytesPerSecond == 0 ? _ -> {} : RateLimiter.create((double) bytesPerSecond)::acquire;
     }
 
     /**

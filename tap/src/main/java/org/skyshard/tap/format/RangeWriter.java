@@ -9,12 +9,13 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.protocol.ResultLayout;
 import org.skyshard.coordinator.protocol.SeekPoint;
+import org.skyshard.exchange.protocol.StoredRowGroup;
 
 /**
  * Passes on those bytes of an encoded result that lie in a range. The last one is withheld until {@link #finishRange},
  * so a response is complete only if all its rows had the checksums of the layout. For one thread at a time.
  */
-final class RangeWriter {
+final class RangeWriter implements RowGroupRelay.RowGroupSink {
     private final ResultLayout layout;
     private final long firstOffset;
     private final long endOffset;
@@ -55,20 +56,39 @@ final class RangeWriter {
     }
 
     /** Receives the next encoded rows. */
-    void writeRows(ByteBuffer bytes) throws IOException {
+    @Override
+    public void writeRows(ByteBuffer bytes) throws IOException {
         long offset = rowsOffset;
         rowsOffset += bytes.remaining();
         checksum.update(bytes.duplicate());
         if (verifiedPointIndex + 1 < seekPoints.size()
                 && rowsOffset >= seekPoints.get(verifiedPointIndex + 1).getByteOffset()) {
-            SeekPoint expected = seekPoints.get(++verifiedPointIndex);
-            if (rowsOffset != expected.getByteOffset() || (int) checksum.getValue() != expected.getChecksum()) {
-                throw createMismatch(expected);
-            }
+            verifySeekPoint((int) checksum.getValue());
             checksum.reset();
         }
         writeHeader();
         writeOverlap(bytes, offset);
+    }
+
+    @Override
+    public boolean containsRowGroup(StoredRowGroup rowGroup) {
+        return endOffset > seekPoints.getLast().getByteOffset()
+                && (rowGroup.getFirstRow() > getFirstSeekPoint().getRowIndex()
+                        || firstOffset <= getFirstSeekPoint().getByteOffset());
+    }
+
+    @Override
+    public void skipRowGroup(StoredRowGroup rowGroup) throws IOException {
+        rowsOffset += rowGroup.getContents().getByteCount();
+        verifySeekPoint(rowGroup.getContents().getChecksum());
+        writeHeader();
+    }
+
+    private void verifySeekPoint(int rowsChecksum) {
+        SeekPoint expected = seekPoints.get(++verifiedPointIndex);
+        if (rowsOffset != expected.getByteOffset() || rowsChecksum != expected.getChecksum()) {
+            throw createMismatch(expected);
+        }
     }
 
     /** The header waits for the first rows, so that an unreadable result gets an error status. */

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.zip.CRC32C;
+import org.skyshard.common.client.ResultSegment;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.RowGroupSource;
 import org.skyshard.coordinator.protocol.ResultLayout;
@@ -32,8 +33,15 @@ final class RowGroupRelay {
     /** That second encoding covers at most one in this many of the file's rows. */
     private static final int MEASURED_ROW_DIVISOR = 16;
 
-    private interface ByteConsumer {
-        void acceptBytes(ByteBuffer bytes) throws IOException;
+    /** Receives the stored row groups of a file in order. */
+    interface RowGroupSink {
+        void writeRows(ByteBuffer bytes) throws IOException;
+
+        /** Returns whether the response contains all bytes of the row group, so that a link can replace them. */
+        boolean containsRowGroup(StoredRowGroup rowGroup);
+
+        /** Writes the bytes that precede a row group whose link follows. */
+        void skipRowGroup(StoredRowGroup rowGroup) throws IOException;
     }
 
     /** Either consecutive stored row groups, or rows without any. */
@@ -93,7 +101,8 @@ final class RowGroupRelay {
                 .filter(span -> span.rowGroups().isEmpty())
                 .mapToLong(RowSpan::rowCount)
                 .sum();
-        if (encodedRowCount * result.getColumns().size() <= MAX_MEASURED_VALUE_COUNT
+        if (!(output instanceof SegmentOutput)
+                && encodedRowCount * result.getColumns().size() <= MAX_MEASURED_VALUE_COUNT
                 && encodedRowCount <= result.getRowCount() / MEASURED_ROW_DIVISOR) {
             ResultLayout layout = measureFile();
             output.announceLength(ResultStreamer.getLength(layout));
@@ -127,15 +136,24 @@ final class RowGroupRelay {
                         output,
                         () -> range.writeRows(buffer.drainBytes()));
             } else {
-                copyRowGroups(span.rowGroups(), range::writeRows);
+                copyRowGroups(span.rowGroups(), range);
             }
         }
     }
 
     /** A row group is passed on only when all of it has matched its checksum, since a client may keep the bytes of a broken response. */
-    private void copyRowGroups(List<StoredRowGroup> rowGroups, ByteConsumer consumer) throws IOException {
+    private void copyRowGroups(List<StoredRowGroup> rowGroups, RowGroupSink sink) throws IOException {
         try (BackgroundWriter writer = run.createWriter(output)) {
             for (StoredRowGroup rowGroup : rowGroups) {
+                if (output instanceof SegmentOutput segments && sink.containsRowGroup(rowGroup)) {
+                    ResultSegment.Link link = segments.createLink(rowGroup).orElse(null);
+                    if (link != null) {
+                        writer.waitForWrites(0);
+                        sink.skipRowGroup(rowGroup);
+                        segments.writeLink(link);
+                        continue;
+                    }
+                }
                 writer.waitForWrites(Math.min(MAX_BUFFER_COUNT - 1, run.getTaskCount()));
                 int byteCount = Math.toIntExact(rowGroup.getContents().getByteCount());
                 byte[] idleBuffer = idleBuffers.poll();
@@ -146,7 +164,7 @@ final class RowGroupRelay {
                         () -> getSource().readRowGroup(rowGroup, bytes), Thread::startVirtualThread);
                 writer.startWrite(() -> {
                     SegmentPipeline.waitForTask(read);
-                    consumer.acceptBytes(ByteBuffer.wrap(bytes, 0, byteCount));
+                    sink.writeRows(ByteBuffer.wrap(bytes, 0, byteCount));
                     idleBuffers.push(bytes);
                 });
             }
@@ -155,7 +173,7 @@ final class RowGroupRelay {
     }
 
     /** One pass over all spans, which puts a seek point after each row group. */
-    private final class LayoutPass implements SegmentPipeline.Listener {
+    private final class LayoutPass implements SegmentPipeline.Listener, RowGroupSink {
         private final boolean writesBytes;
         private final OutputBuffer buffer = new OutputBuffer();
         private final ResultLayout.Builder layout = ResultLayout.newBuilder().setHasStoredRowGroups(true);
@@ -178,7 +196,7 @@ final class RowGroupRelay {
                     spanFirstRow = span.firstRow();
                     run.encodeRows(result, span.firstRow(), span.rowCount(), encoder, output, this);
                 } else if (writesBytes) {
-                    copyRowGroups(span.rowGroups(), this::writeBytes);
+                    copyRowGroups(span.rowGroups(), this);
                 }
                 for (StoredRowGroup rowGroup : span.rowGroups()) {
                     MeasuredRowGroup contents = rowGroup.getContents();
@@ -198,7 +216,7 @@ final class RowGroupRelay {
             segmentBytes += bytes.remaining();
             checksum.update(bytes.duplicate());
             if (writesBytes) {
-                writeBytes(bytes);
+                writeRows(bytes);
             }
         }
 
@@ -217,13 +235,28 @@ final class RowGroupRelay {
                     .setChecksum(bytesChecksum));
         }
 
+        @Override
+        public void writeRows(ByteBuffer bytes) throws IOException {
+            writeHeader();
+            ResultStreamer.writeSlices(bytes, output, false);
+        }
+
+        @Override
+        public boolean containsRowGroup(StoredRowGroup rowGroup) {
+            return true;
+        }
+
+        @Override
+        public void skipRowGroup(StoredRowGroup rowGroup) throws IOException {
+            writeHeader();
+        }
+
         /** The header waits for the first rows, so that an unreadable result gets an error status. */
-        private void writeBytes(ByteBuffer bytes) throws IOException {
+        private void writeHeader() throws IOException {
             if (!headerWritten) {
                 headerWritten = true;
                 ResultStreamer.writeSlices(layout.getHeader().asReadOnlyByteBuffer(), output, false);
             }
-            ResultStreamer.writeSlices(bytes, output, false);
         }
     }
 }

@@ -25,6 +25,15 @@ record ResultPart(int number, int count) {
 
     static int chooseCount(long storedBytes, long rowCount) {
         long partBytes = Math.clamp(Math.ceilDiv(storedBytes, TARGET_COUNT), MIN_STORED_BYTES, MAX_STORED_BYTES);
+        return countParts(storedBytes, rowCount, partBytes);
+    }
+
+    /** For a client that follows links: those are parallel within a part, and the coordinator must encode each row group that a part's end divides. */
+    static int chooseMinimumCount(long storedBytes, long rowCount) {
+        return countParts(storedBytes, rowCount, MAX_STORED_BYTES);
+    }
+
+    private static int countParts(long storedBytes, long rowCount, long partBytes) {
         return Math.clamp(Math.min(rowCount, Math.ceilDiv(storedBytes, partBytes)), 1, MAX_COUNT);
     }
 

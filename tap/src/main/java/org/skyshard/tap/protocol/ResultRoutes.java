@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
@@ -16,12 +17,14 @@ import org.skyshard.common.client.ResultPartList;
 import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.QueryResult;
+import org.skyshard.coordinator.api.RowGroupSource;
 import org.skyshard.tap.backend.TapBackend;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.HttpCall;
 import org.skyshard.tap.http.Router;
 import org.skyshard.tap.http.Routes;
+import org.skyshard.tap.link.LinkIssuer;
 import org.skyshard.tap.monitoring.QueryEvent;
 
 /** Serves a job's result: as TAP's single file, and as an extension in parts. A request's format overrides the job's. */
@@ -87,9 +90,35 @@ public final class ResultRoutes implements Routes {
                 "attachment; filename=\"" + baseName + "." + file.format().getFileExtension() + "\"");
         sendOrForward(call, () -> {
             try (QueryResult result = file.openResult()) {
-                event.setResult(result, context.resultSender().sendFile(call, file, result));
+                event.setResult(result, sendFileOrSegments(call, file, result));
             }
         });
+    }
+
+    /** LINKS=true allows segments with links, and OFFSET continues a download as segments. */
+    private long sendFileOrSegments(HttpCall call, ResultFile file, QueryResult result) throws IOException {
+        String offset = call.getParameters().getValue("OFFSET");
+        if (offset != null && !offset.matches("\\d{1,18}")) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "OFFSET is '" + offset + "'; expected a number of bytes");
+        }
+        Optional<RowGroupSource> rowGroups = Optional.ofNullable(result.getRowGroups());
+        Optional<LinkIssuer> issuer = Boolean.parseBoolean(call.getParameters().getValue("LINKS"))
+                        && file.format() == ResultFormat.PARQUET
+                        && rowGroups.isPresent()
+                ? backend.findLinkIssuer()
+                : Optional.empty();
+        return call.getMethod().equals("HEAD") || (issuer.isEmpty() && offset == null)
+                ? context.resultSender().sendFile(call, file, result)
+                : context.resultSender()
+                        .sendSegments(
+                                call,
+                                file,
+                                result,
+                                offset == null ? 0 : Long.parseLong(offset),
+                                rowGroup -> issuer.flatMap(links -> rowGroups
+                                        .flatMap(source -> source.findFile(rowGroup))
+                                        .flatMap(part -> links.createLink(part, rowGroup))));
     }
 
     /** Two executions of a job can order their rows differently, so their bytes and parts must not be combined. */
@@ -137,7 +166,11 @@ public final class ResultRoutes implements Routes {
                 ? ""
                 : "?RESPONSEFORMAT=" + URLEncoder.encode(format.getMediaType(), StandardCharsets.UTF_8);
         List<String> baseUrls = listBaseUrls(call);
-        int partCount = ResultPart.chooseCount(job.byteCount(), job.rowCount());
+        int partCount = format == ResultFormat.PARQUET
+                        && Boolean.parseBoolean(call.getParameters().getValue("LINKS"))
+                        && backend.findLinkIssuer().isPresent()
+                ? ResultPart.chooseMinimumCount(job.byteCount(), job.rowCount())
+                : ResultPart.chooseCount(job.byteCount(), job.rowCount());
         List<ResultPartList.Part> parts = new ArrayList<>();
         for (int index = 0; index < partCount; index++) {
             ResultPart part = new ResultPart(index + 1, partCount);

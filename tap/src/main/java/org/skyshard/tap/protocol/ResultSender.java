@@ -4,17 +4,24 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.eclipse.jetty.http.ByteRange;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.ResultSegment;
 import org.skyshard.common.client.TapHeaders;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.protocol.ResultLayout;
 import org.skyshard.exchange.memory.CachePool;
+import org.skyshard.exchange.protocol.StoredRowGroup;
 import org.skyshard.tap.format.DownloadPacer;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.format.ResultStreamer;
+import org.skyshard.tap.format.SegmentOutput;
 import org.skyshard.tap.http.HttpCall;
 
 /**
@@ -61,9 +68,7 @@ public final class ResultSender {
 
     /** Sends a file or the requested range of it, and returns the bytes sent. {@code result} has the file's rows. */
     long sendFile(HttpCall call, ResultFile file, QueryResult result) throws IOException {
-        // Earlier versions wrote few values as one row group, however long they were.
-        String revision = file.format() == ResultFormat.PARQUET && ResultStreamer.hasFewValues(result) ? "-2" : "";
-        String entityTag = "\"" + file.getKey() + revision + "\"";
+        String entityTag = formatEntityTag(file, result);
         call.setHeader("ETag", entityTag);
         call.setHeader("Accept-Ranges", "bytes");
         setResultHeaders(call, result, file.format());
@@ -103,6 +108,40 @@ public final class ResultSender {
                 range.last() + 1,
                 pacer.paceOutput(result, call::writeBody));
         return range.getLength();
+    }
+
+    /** Sends a file from {@code offset} on as {@link ResultSegment}s, and returns the bytes that they stand for. */
+    long sendSegments(
+            HttpCall call,
+            ResultFile file,
+            QueryResult result,
+            long offset,
+            Function<StoredRowGroup, Optional<ResultSegment.Link>> createLink)
+            throws IOException {
+        setResultHeaders(call, result, file.format());
+        call.setHeader("Content-Type", ResultSegment.MEDIA_TYPE);
+        call.setHeader("Cache-Control", "no-store");
+        call.setHeader(TapHeaders.FILE_TAG, formatEntityTag(file, result));
+        String user = call.getUser().name();
+        SegmentOutput output = new SegmentOutput(pacer.paceOutput(result, call::writeBody), createLink);
+        if (offset == 0) {
+            return ResultStreamer.getLength(streamer.streamResult(user, result, file.format(), output));
+        }
+        ResultLayout layout = layouts.getLayout(user, file);
+        long length = ResultStreamer.getLength(layout);
+        if (offset >= length) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    "OFFSET=" + offset + " is not below the file's length of " + length + " bytes");
+        }
+        streamer.streamRange(user, result, file.format(), layout, offset, length, output);
+        return length - offset;
+    }
+
+    private static String formatEntityTag(ResultFile file, QueryResult result) {
+        // Earlier versions wrote few values as one row group, however long they were.
+        String revision = file.format() == ResultFormat.PARQUET && ResultStreamer.hasFewValues(result) ? "-2" : "";
+        return "\"" + file.getKey() + revision + "\"";
     }
 
     /** Returns null unless the request is for a single range of this version of the file. */

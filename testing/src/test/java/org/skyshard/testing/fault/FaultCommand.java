@@ -28,6 +28,8 @@ import picocli.CommandLine.Option;
 public final class FaultCommand {
     /** Forces exchanges between workers on small data, and makes background repair quick. Timeouts keep their defaults. */
     static final Map<String, String> CLUSTER_SETTINGS = Map.of(
+            "download.port",
+            "0",
             "planner.exchange_bytes",
             "64k",
             "scrub.interval",

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import java.io.BufferedReader;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -13,6 +14,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +24,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.cli.release.ReleaseClient;
+import org.skyshard.common.client.ResultSegment;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.common.client.TapResult;
@@ -73,7 +77,9 @@ class LargeResultTest {
                         "job.verification_interval",
                         "1s",
                         "job.scrub_bytes_per_second",
-                        "100m"));
+                        "100m",
+                        "download.port",
+                        "0"));
         client = new TapClient(cluster.getUrl(0));
         ReleaseClient releases = new ReleaseClient(client);
         releases.generateRelease(GenerateRequest.createDefault("dr1", 500, new LoadOptions(2, null, null)), _ -> {});
@@ -231,8 +237,74 @@ class LargeResultTest {
                 .replace("d.mjd", "d.psf_flux, d.band, CAST(d.object_id AS VARCHAR) AS label" + flags);
     }
 
+    private void checkLinkedDownload(String jobId, String name, byte[] expected) throws IOException {
+        try (TapResult result = name.startsWith("parts/")
+                ? client.openResultPart(jobId, name.substring("parts/".length()), "parquet", TIMEOUT)
+                : client.openResult(jobId, "parquet")) {
+            assertThat(Arrays.mismatch(result.body().readAllBytes(), expected))
+                    .as(name)
+                    .isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void downloadsRowGroupsFromTheWorkersUntilTheJobIsDeleted() throws Exception {
+        String jobId = runJob(new TapQuery(createWideQuery("detection"), "parquet"));
+        String path = "/tap/async/" + jobId + "/results/result";
+        long initialBytes = sumCounter("link_bytes_sent");
+        byte[] expected = downloadAfterRange(jobId, "result", 1);
+        assertThat(sumCounter("link_bytes_sent") - initialBytes).isGreaterThan(expected.length * 9L / 10);
+        List<ResultSegment.Link> links = new ArrayList<>();
+        try (HttpClient http = HttpClient.newHttpClient();
+                DataInputStream segments = new DataInputStream(client.openStream(path + "?LINKS=true&OFFSET=1000"))) {
+            ByteBuffer assembled = ByteBuffer.allocate(expected.length).put(expected, 0, 1000);
+            for (ResultSegment segment; (segment = ResultSegment.readSegment(segments)) != null; ) {
+                switch (segment) {
+                    case ResultSegment.Bytes(ByteBuffer bytes) -> assembled.put(bytes);
+                    case ResultSegment.Link link -> {
+                        links.add(link);
+                        assembled.put(fetchUrl(http, link.baseUrls().getLast() + link.target())
+                                .body());
+                    }
+                }
+            }
+            assertThat(Arrays.mismatch(assembled.array(), expected)).isEqualTo(-1);
+            cluster.killNodes("worker-0");
+            try {
+                checkLinkedDownload(jobId, "result", expected);
+            } finally {
+                cluster.restartNodes("worker-0");
+            }
+            String url = findLink(path);
+            assertThat(fetchUrl(http, url.replace("length=", "length=1")).statusCode())
+                    .isEqualTo(403);
+            assertThat(fetchUrl(http, url).statusCode()).isEqualTo(200);
+            client.deleteJob(jobId);
+            await().atMost(TIMEOUT).until(() -> fetchUrl(http, url).statusCode() == 404);
+        }
+        assertThat(links).hasSizeGreaterThan(1).allMatch(link -> link.baseUrls().size() == 2);
+    }
+
+    private String findLink(String path) throws IOException {
+        try (DataInputStream segments = new DataInputStream(client.openStream(path + "?LINKS=true"))) {
+            while (true) {
+                if (ResultSegment.readSegment(segments) instanceof ResultSegment.Link link) {
+                    return link.baseUrls().getFirst() + link.target();
+                }
+            }
+        }
+    }
+
+    private static HttpResponse<byte[]> fetchUrl(HttpClient http, String url) throws IOException, InterruptedException {
+        return http.send(HttpRequest.newBuilder(URI.create(url)).build(), HttpResponse.BodyHandlers.ofByteArray());
+    }
+
     private long countMeasuredSections() {
-        return Pattern.compile("\"measured_sections\" ?: ?(\\d+)")
+        return sumCounter("measured_sections");
+    }
+
+    private long sumCounter(String name) {
+        return Pattern.compile("\"" + name + "\" ?: ?(\\d+)")
                 .matcher(client.getText("/admin/counters"))
                 .results()
                 .mapToLong(match -> Long.parseLong(match.group(1)))
@@ -253,6 +325,7 @@ class LargeResultTest {
                 byte[] bytes = download.readAllBytes();
                 assertThat(Arrays.mismatch(range.body(), Arrays.copyOfRange(bytes, offset, bytes.length)))
                         .isEqualTo(-1);
+                checkLinkedDownload(jobId, name, bytes);
                 return bytes;
             }
         }

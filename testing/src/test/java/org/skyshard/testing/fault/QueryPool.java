@@ -1,8 +1,10 @@
 package org.skyshard.testing.fault;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -125,6 +127,21 @@ final class QueryPool {
             }
         }
         return queries;
+    }
+
+    static Answer readParquetAnswer(Query query, InputStream body) throws IOException, SQLException {
+        Path file = Files.createTempFile("result", ".parquet");
+        try {
+            Files.copy(body, file, StandardCopyOption.REPLACE_EXISTING);
+            try (Connection connection = DriverManager.getConnection("jdbc:duckdb:;threads=1");
+                    Statement statement = connection.createStatement()) {
+                Answer.Builder answer = new Answer.Builder(Query.hasRowOrder(query.sql()));
+                readRows(statement, "FROM '" + file + "'", answer::addRow);
+                return answer.build();
+            }
+        } finally {
+            Files.deleteIfExists(file);
+        }
     }
 
     private static List<String> listScanTemplates(List<TemplateSet> templateSets) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -32,6 +33,9 @@ import org.skyshard.common.client.TapResult;
 /** Sends requests to the coordinators, and appends each with its reply to the event file. Thread-safe; never retries. */
 final class RecordingClient implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(150);
+    /** A smaller result has no stored row groups, and so no links. */
+    private static final long MINIMUM_PARQUET_ROW_COUNT = 20_000;
+
     private static final String TABLE_JOIN =
             " AS t LEFT JOIN object AS o ON t.object_id = o.object_id WHERE o.ra IS NULL OR o.ra >= 0";
 
@@ -144,7 +148,7 @@ final class RecordingClient implements AutoCloseable {
             case RESULT ->
                 resultPartCount > 0
                         ? readParts(client, query, request.jobId())
-                        : readAnswer(query, client.openResult(request.jobId()));
+                        : readResult(client, query, request.jobId());
             case STATUS -> {
                 JobSummary job = client.waitForPhaseChange(request.jobId(), Duration.ofSeconds(5));
                 yield job.error() == null
@@ -215,6 +219,26 @@ final class RecordingClient implements AutoCloseable {
         List<Long> rowCounts = new ArrayList<>();
         result.forEachCsvRow(row -> rowCounts.add(Long.valueOf(row.get(1))));
         return Reply.createAnswer(result.release(), new Answer(rowCounts.getFirst(), 0));
+    }
+
+    /** A large result that is correct in CSV is downloaded again as Parquet, which follows links to the workers. */
+    private static Reply readResult(TapClient client, Query query, String jobId) {
+        Reply reply = readAnswer(query, client.openResult(jobId));
+        if (reply.answer().rowCount() < MINIMUM_PARQUET_ROW_COUNT
+                || !query.answers().contains(reply.answer())) {
+            return reply;
+        }
+        try (TapResult result = client.openResult(jobId, "parquet")) {
+            Answer answer = QueryPool.readParquetAnswer(query, result.body());
+            return answer.equals(reply.answer())
+                    ? reply
+                    : Reply.createError(
+                            Reply.TRUNCATED, "the Parquet file has " + answer + ", and the CSV file " + reply.answer());
+        } catch (IOException failure) {
+            return Reply.createError(Reply.BROKEN_TRANSFER, failure.toString());
+        } catch (SQLException failure) {
+            return Reply.createError(Reply.TRUNCATED, "the Parquet file is malformed: " + failure.getMessage());
+        }
     }
 
     private Reply readParts(TapClient client, Query query, String jobId) {

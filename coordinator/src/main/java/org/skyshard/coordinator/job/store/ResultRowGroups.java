@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.FileInfo;
@@ -94,6 +95,11 @@ public final class ResultRowGroups implements RowGroupSource {
                 Math.toIntExact(contents.getByteCount()),
                 contents.getChecksum(),
                 target);
+    }
+
+    @Override
+    public Optional<FileReference> findFile(StoredRowGroup rowGroup) {
+        return Optional.of(FileReference.fromMessage(result.getParts(rowGroup.getPartIndex())));
     }
 
     private void readRange(int partIndex, long offset, int byteCount, int checksum, byte[] target) {
