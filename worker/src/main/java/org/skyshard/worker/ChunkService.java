@@ -1,6 +1,7 @@
 package org.skyshard.worker;
 
 import com.google.common.primitives.Longs;
+import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.common.io.ScheduledChannel;
 import org.skyshard.exchange.partial.PartialFile;
+import org.skyshard.exchange.partial.PartialPacker;
 import org.skyshard.exchange.partial.QueryScopes;
 import org.skyshard.exchange.partial.RowGroupMeasurer;
 import org.skyshard.exchange.protocol.ChunkRows;
@@ -27,6 +29,7 @@ import org.skyshard.exchange.protocol.FrameIndex;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
 import org.skyshard.exchange.protocol.MeasureRowGroupsRequest;
 import org.skyshard.exchange.protocol.MeasureRowGroupsResponse;
+import org.skyshard.exchange.protocol.PackPartialsRequest;
 import org.skyshard.exchange.protocol.PersistPartialRequest;
 import org.skyshard.exchange.protocol.PersistPartialResponse;
 import org.skyshard.exchange.protocol.PrioritizeRequest;
@@ -46,6 +49,7 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final QueryScopes scopes;
     private final FileStore fileStore;
     private final RowGroupMeasurer measurer;
+    private final PartialPacker packer;
 
     /** Long file I/O would occupy the carriers of the virtual threads that serve lookups. Idle threads end by themselves. */
     private final ExecutorService diskThreads =
@@ -56,7 +60,9 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             ConvoyScheduler convoys,
             QueryScopes scopes,
             FileStore fileStore,
-            RowGroupMeasurer measurer) {
+            RowGroupMeasurer measurer,
+            PartialPacker packer) {
+        this.packer = packer;
         this.measurer = measurer;
         this.storage = storage;
         this.convoys = convoys;
@@ -105,6 +111,13 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     @Override
     public void measureRowGroups(MeasureRowGroupsRequest request, StreamObserver<MeasureRowGroupsResponse> observer) {
         diskThreads.execute(() -> RpcErrors.sendResponse(observer, () -> measurer.measureRowGroups(request)));
+    }
+
+    @Override
+    public void packPartials(PackPartialsRequest request, StreamObserver<PersistPartialResponse> observer) {
+        // The reads from other workers end with the call.
+        diskThreads.execute(
+                Context.current().wrap(() -> RpcErrors.sendResponse(observer, () -> packer.packPartials(request))));
     }
 
     @Override

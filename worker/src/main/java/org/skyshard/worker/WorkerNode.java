@@ -8,6 +8,7 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.exchange.memory.WorkerMemory;
+import org.skyshard.exchange.partial.PartialPacker;
 import org.skyshard.exchange.partial.RowGroupMeasurer;
 import org.skyshard.exchange.task.RunningTask;
 import org.skyshard.exchange.task.TaskExecutor;
@@ -126,7 +127,8 @@ public final class WorkerNode implements AutoCloseable {
                         convoys,
                         executor.getScopes(),
                         runtime.getFileStore(),
-                        new RowGroupMeasurer(executor.getFetcher(), memory.rowGroups, runtime.getCounters())));
+                        new RowGroupMeasurer(executor.getFetcher(), memory.rowGroups, runtime.getCounters()),
+                        new PartialPacker(executor.getScopes(), executor.getFetcher(), runtime.getCounters())));
     }
 
     /** Delivers the unsealed work of all scans. Call it before the node leaves the membership. */

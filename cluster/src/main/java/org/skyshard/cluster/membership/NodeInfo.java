@@ -1,5 +1,6 @@
 package org.skyshard.cluster.membership;
 
+import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.InvalidProtocolBufferException;
 import org.skyshard.cluster.node.NodeRole;
@@ -91,6 +92,11 @@ public record NodeInfo(
     /** Names this process, so that a restarted node takes over its own former work as any other would. */
     public String getProcessName() {
         return id + "@" + Long.toHexString(incarnation);
+    }
+
+    /** Orders the nodes pseudorandomly, and equally in all processes. */
+    public int getRingPosition() {
+        return Hashing.murmur3_32_fixed().hashInt(id.hashCode()).asInt();
     }
 
     /** Returns the gRPC address as {@code host:port}. */

@@ -1,6 +1,7 @@
 package org.skyshard.cluster.transfer;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -35,6 +38,9 @@ final class HedgedWrites {
     private static final long MINIMUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long DELAY_NANOS_PER_BYTE = 100;
     private static final int TOLERATED_SLOWDOWN = 4;
+    /** A worker's files go to its successors on a ring. With random targets, nearly every copy in a large cluster would need a new TLS connection. */
+    private static final int NEIGHBOR_COUNT = 4;
+
     private static final Duration AVOIDANCE_DURATION = Duration.ofSeconds(10);
 
     private final Set<String> slowWorkerIds = Collections.newSetFromMap(Caffeine.newBuilder()
@@ -46,10 +52,16 @@ final class HedgedWrites {
     /**
      * Returns at most {@code replicaCount} of the candidates, in distinct failure domains, for which {@code write} has returned true.
      * The caller replaces the writes that failed.
+     *
+     * @param source the worker from which the candidates copy the file, if there is only one
      */
     List<NodeInfo> writeReplicas(
-            FileInfo file, List<NodeInfo> candidates, int replicaCount, Predicate<NodeInfo> write) {
-        FileWrite fileWrite = new FileWrite(orderCandidates(candidates), write);
+            FileInfo file,
+            @Nullable NodeInfo source,
+            List<NodeInfo> candidates,
+            int replicaCount,
+            Predicate<NodeInfo> write) {
+        FileWrite fileWrite = new FileWrite(orderCandidates(source, candidates), write);
         try {
             List<NodeInfo> holders = fileWrite.awaitReplicas(
                     replicaCount, MINIMUM_DELAY_NANOS + file.sizeBytes() * DELAY_NANOS_PER_BYTE);
@@ -67,9 +79,21 @@ final class HedgedWrites {
         }
     }
 
-    private List<NodeInfo> orderCandidates(List<NodeInfo> candidates) {
+    private List<NodeInfo> orderCandidates(@Nullable NodeInfo source, List<NodeInfo> candidates) {
         List<NodeInfo> ordered = new ArrayList<>(candidates);
         Collections.shuffle(ordered, ThreadLocalRandom.current());
+        if (source != null) {
+            int sourcePosition = source.getRingPosition();
+            Set<String> neighborIds = ordered.stream()
+                    .collect(Comparators.least(
+                            NEIGHBOR_COUNT,
+                            Comparator.<NodeInfo>comparingLong(
+                                    worker -> Integer.toUnsignedLong(worker.getRingPosition() - sourcePosition))))
+                    .stream()
+                    .map(NodeInfo::id)
+                    .collect(Collectors.toSet());
+            ordered.sort(Comparator.comparing(worker -> !neighborIds.contains(worker.id())));
+        }
         Set<String> slowIds = Set.copyOf(slowWorkerIds);
         ordered.sort(Comparator.comparing(worker -> slowIds.contains(worker.id())));
         return ordered;

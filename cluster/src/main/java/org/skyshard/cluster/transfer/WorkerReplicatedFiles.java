@@ -46,7 +46,7 @@ import org.skyshard.common.io.IoClass;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** {@link ReplicatedFiles} on the workers' file stores. Holders are chosen at random. */
+/** {@link ReplicatedFiles} on the workers' file stores. {@link HedgedWrites} chooses the holders. */
 public final class WorkerReplicatedFiles implements ReplicatedFiles {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerReplicatedFiles.class);
 
@@ -423,6 +423,7 @@ public final class WorkerReplicatedFiles implements ReplicatedFiles {
             if (!targets.isEmpty()) {
                 writes.writeReplicas(
                                 file,
+                                initialHolders.size() == 1 ? initialHolders.getFirst() : null,
                                 targets,
                                 replicaCount - holdersByDomain.size(),
                                 target -> tryAction(target, transfer, failures))

@@ -183,7 +183,11 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         awaitCreation();
         usage.checkResult(output.estimateByteCount());
         JobResult stored = resultWriter
-                .writeParts(output.partials(), output.rowCount())
+                .writeParts(
+                        output,
+                        query.mode() == PlannedQuery.Mode.EXECUTE
+                                ? query.plan().getStagesList().getLast()
+                                : null)
                 .addAllColumns(StoredTables.encodeColumns(output.columns()))
                 .setOverflow(output.overflow())
                 .build();

@@ -1,7 +1,10 @@
 package org.skyshard.coordinator.job;
 
+import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,13 +31,16 @@ import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.job.store.PackingPlan;
 import org.skyshard.coordinator.job.store.WriteSequences;
 import org.skyshard.coordinator.protocol.JobResult;
+import org.skyshard.coordinator.query.QueryOutput;
 import org.skyshard.exchange.partial.FrameIndexer;
 import org.skyshard.exchange.partial.PartialFetcher;
 import org.skyshard.exchange.partial.PartialReader;
@@ -42,20 +48,31 @@ import org.skyshard.exchange.partial.Partials;
 import org.skyshard.exchange.partial.UnreadablePartialException;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
 import org.skyshard.exchange.protocol.FrameIndex;
+import org.skyshard.exchange.protocol.PackPartialsRequest;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.PersistPartialRequest;
 import org.skyshard.exchange.protocol.PersistPartialResponse;
 import org.skyshard.exchange.protocol.QueryKey;
+import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.Stage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes a job's result durable. A large partial stays on the worker that produced it and is copied from there, while
- * the scan continues; small ones pass through the coordinator and are packed together. For one thread.
+ * the scan continues; small ones are packed together, by workers unless they are few. For one thread.
  */
 final class ResultWriter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ResultWriter.class);
     private static final int MINIMUM_UNPACKED_BYTES = 1 << 20;
     private static final int CONCURRENT_PART_COUNT = 16;
+    /** Afterwards the coordinator packs the partials itself, which avoids a slow disk. */
+    private static final Duration PACKING_TIMEOUT = Duration.ofSeconds(4);
 
     private record StoredPart(FileReference reference, FrameIndex index) {}
+
+    /** {@code packedPartials} is empty unless a worker packs the part. */
+    private record PendingPart(CompletableFuture<StoredPart> file, List<Partial> packedPartials) {}
 
     /** {@code workers} were registered and not draining when the write began. */
     private record LargePart(CompletableFuture<StoredPart> file, List<NodeInfo> workers, boolean repaired) {}
@@ -103,10 +120,20 @@ final class ResultWriter implements AutoCloseable {
     }
 
     /**
-     * Returns the parts with the first {@code rowCount} rows in order, once all replicas are synced. A lost partial is an
-     * {@link UnreadablePartialException}.
+     * Returns the parts with the output's rows, once all replicas are synced. A lost partial is an {@link UnreadablePartialException}.
+     *
+     * @param stage produced the partials; null for the output of EXPLAIN
      */
-    JobResult.Builder writeParts(List<Partial> partials, long rowCount) throws InterruptedException {
+    JobResult.Builder writeParts(QueryOutput output, @Nullable Stage stage) throws InterruptedException {
+        List<Partial> partials = new ArrayList<>(output.partials());
+        if (stage != null
+                && stage.getKind() == Stage.Kind.CHUNKS
+                && output.rowCount()
+                        == partials.stream().mapToLong(Partial::getRowCount).sum()) {
+            // Small partials between large ones would each become a part.
+            partials.sort(
+                    Comparator.comparing(partial -> Partials.getDecodedByteCount(partial) < MINIMUM_UNPACKED_BYTES));
+        }
         pendingWrite.close();
         pendingWrite = files.getPendingWrites().registerWrite(catalog.getDrainingWorkerIds());
         Set<NodeInfo> workers = Set.copyOf(catalog.getPlacementWorkers());
@@ -125,7 +152,16 @@ final class ResultWriter implements AutoCloseable {
                 .values()
                 .removeIf(part -> part.repaired()
                         && part.file().handle((_, failure) -> failure != null).join());
-        List<CompletableFuture<StoredPart>> parts = new ArrayList<>();
+        JobResult.Builder result = JobResult.newBuilder();
+        for (PendingPart part : startParts(partials, output.rowCount(), stage)) {
+            addPart(part, result);
+        }
+        return result;
+    }
+
+    private List<PendingPart> startParts(List<Partial> partials, long rowCount, @Nullable Stage stage)
+            throws InterruptedException {
+        List<PendingPart> parts = new ArrayList<>();
         List<Partial> smallPartials = new ArrayList<>();
         long excessRowCount = -rowCount;
         for (Partial partial : partials) {
@@ -134,22 +170,70 @@ final class ResultWriter implements AutoCloseable {
             if (largePart == null) {
                 smallPartials.add(partial);
             } else {
-                parts.addAll(packPartials(smallPartials, 0));
+                parts.addAll(startPacking(smallPartials, 0, stage));
                 smallPartials.clear();
-                parts.add(largePart);
+                parts.add(new PendingPart(largePart, List.of()));
             }
         }
-        parts.addAll(packPartials(smallPartials, excessRowCount));
-        JobResult.Builder result = JobResult.newBuilder();
+        parts.addAll(startPacking(smallPartials, excessRowCount, stage));
+        return parts;
+    }
+
+    private void addPart(PendingPart part, JobResult.Builder result) throws InterruptedException {
         try {
-            for (CompletableFuture<StoredPart> part : parts) {
-                result.addParts(part.get().reference().toMessage())
-                        .addPartIndexes(part.get().index());
-            }
+            StoredPart stored = part.file().get();
+            result.addParts(stored.reference().toMessage()).addPartIndexes(stored.index());
         } catch (ExecutionException e) {
-            throw SkyshardException.classify(e);
+            if (part.packedPartials().isEmpty()) {
+                throw SkyshardException.classify(e);
+            }
+            // The coordinator's own read shows whether a partial is lost.
+            LOG.info("a worker cannot pack partials of job {}: {}", key.getId(), e.getMessage());
+            for (PendingPart repeated : packPartials(part.packedPartials(), 0)) {
+                addPart(repeated, result);
+            }
         }
-        return result;
+    }
+
+    private List<PendingPart> startPacking(List<Partial> partials, long excessRowCount, @Nullable Stage stage)
+            throws InterruptedException {
+        List<List<Partial>> groups = PackingPlan.groupPartials(partials);
+        if (groups.isEmpty()
+                || stage == null
+                || !membership.listRecentOutdatedNodes().isEmpty()) {
+            return packPartials(partials, excessRowCount);
+        }
+        List<PendingPart> parts = new ArrayList<>();
+        for (List<Partial> group : excessRowCount > 0 ? groups.subList(0, groups.size() - 1) : groups) {
+            parts.add(new PendingPart(startPart(threads, name -> packOnWorker(group, stage, name)), group));
+        }
+        if (excessRowCount > 0) {
+            parts.addAll(packPartials(groups.getLast(), excessRowCount));
+        }
+        return parts;
+    }
+
+    private StoredPart packOnWorker(List<Partial> partials, Stage stage, String name) {
+        NodeInfo worker = PackingPlan.choosePacker(partials, catalog.getPlacementWorkers())
+                .orElseThrow(() -> new SkyshardException(ErrorCode.UNAVAILABLE, "every worker is down or draining"));
+        PersistPartialResponse response = RpcErrors.invokeCall(() -> ChunkServiceGrpc.newBlockingStub(
+                        channels.getChannel(worker, PriorityClass.BULK))
+                .withDeadlineAfter(PACKING_TIMEOUT)
+                .packPartials(PackPartialsRequest.newBuilder()
+                        .setQuery(key)
+                        .addAllPartials(partials)
+                        .setFileName(name)
+                        .addAllColumnTypes(Lists.transform(PlanTypes.getOutputTypes(stage.getRoot()), DataType::name))
+                        .build()));
+        return new StoredPart(replicateFile(name, response, worker), response.getIndex());
+    }
+
+    private FileReference replicateFile(String name, PersistPartialResponse stored, NodeInfo holder) {
+        return files.getReplicatedFiles()
+                .replicateFile(
+                        new FileInfo(name, stored.getSizeBytes(), stored.getChecksum()),
+                        holder.id(),
+                        files.getReplicaCount());
     }
 
     /**
@@ -207,17 +291,22 @@ final class ResultWriter implements AutoCloseable {
     }
 
     /** One reader overlaps the transfers. The last {@code excessRowCount} rows are omitted. */
-    private List<CompletableFuture<StoredPart>> packPartials(List<Partial> partials, long excessRowCount)
-            throws InterruptedException {
+    private List<PendingPart> packPartials(List<Partial> partials, long excessRowCount) throws InterruptedException {
         long rowCount = partials.stream().mapToLong(Partial::getRowCount).sum() - excessRowCount;
-        return packer.packRows(
-                user,
-                partials.stream().mapToLong(Partials::getDecodedByteCount).sum(),
-                () -> {
-                    BatchSource allRows = new PartialReader(fetcher, key.getId(), partials, 0);
-                    return excessRowCount > 0 ? new RowRangeSource(allRows, 0, rowCount) : allRows;
-                },
-                this::startPackedPart);
+        return packer
+                .packRows(
+                        user,
+                        partials.stream()
+                                .mapToLong(Partials::getDecodedByteCount)
+                                .sum(),
+                        () -> {
+                            BatchSource allRows = new PartialReader(fetcher, key.getId(), partials, 0);
+                            return excessRowCount > 0 ? new RowRangeSource(allRows, 0, rowCount) : allRows;
+                        },
+                        this::startPackedPart)
+                .stream()
+                .map(file -> new PendingPart(file, List.of()))
+                .toList();
     }
 
     /** The part holds memory that all jobs share, so it must not queue behind this job's large parts. */
@@ -244,9 +333,9 @@ final class ResultWriter implements AutoCloseable {
 
     private StoredPart replicatePartial(Partial partial, NodeInfo holder, String name) {
         PersistPartialResponse response = persistPartial(partial, holder, name);
-        FileInfo file = new FileInfo(name, response.getSizeBytes(), response.getChecksum());
+
         return new StoredPart(
-                files.getReplicatedFiles().replicateFile(file, holder.id(), files.getReplicaCount()),
+                replicateFile(name, response, holder),
                 response.getIndex().toBuilder()
                         .setDecodedByteCount(partial.getDecodedByteCount())
                         .build());

@@ -105,7 +105,9 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
                 MAXIMUM_BUFFER_BYTES);
         this.computesRowChecksum = computesRowChecksum;
         this.packsFrames = partitionCount > 1;
-        this.rowGroups = types == null ? null : new RowGroupBuffer(this, types, memory);
+        this.rowGroups = types == null
+                ? null
+                : new RowGroupBuffer((frame, frameRowCount) -> writeFrames(0, frame, frameRowCount, 0), types, memory);
     }
 
     @Override

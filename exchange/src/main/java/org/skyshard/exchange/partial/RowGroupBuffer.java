@@ -23,7 +23,7 @@ import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.storage.parquet.IndexedRowGroup;
 
 /**
- * Collects the batches of a {@link PartialWriter} with one partition, and writes them as {@link RowGroupFrames}. The thread that fills a row group
+ * Collects the batches of a file with one partition, and writes them as {@link RowGroupFrames}. The thread that fills a row group
  * encodes it, while the others fill the next. Thread-safe.
  */
 final class RowGroupBuffer {
@@ -46,7 +46,11 @@ final class RowGroupBuffer {
 
     private record Rows(List<Batch> batches, long frameBytes, long expandedBytes, long reservedBytes) {}
 
-    private final PartialWriter writer;
+    interface FrameSink {
+        PartialWriter.Position writeFrame(ByteString frame, int rowCount);
+    }
+
+    private final FrameSink sink;
     private final List<DataType> types;
     private final MemoryBudget memory;
 
@@ -62,8 +66,8 @@ final class RowGroupBuffer {
     private volatile long totalByteCount;
     private volatile boolean hasRowGroups;
 
-    RowGroupBuffer(PartialWriter writer, List<DataType> types, MemoryBudget memory) {
-        this.writer = writer;
+    RowGroupBuffer(FrameSink sink, List<DataType> types, MemoryBudget memory) {
+        this.sink = sink;
         this.types = types;
         this.memory = memory;
     }
@@ -135,7 +139,7 @@ final class RowGroupBuffer {
     private void writeRows(Rows rows, long minimumBytes) {
         if (rows.expandedBytes() < minimumBytes || rows.expandedBytes() > MAXIMUM_EXPANSION * rows.frameBytes()) {
             memory.release(rows.reservedBytes());
-            rows.batches().forEach(batch -> writer.writeFrames(0, FrameCodec.encodeFrame(batch), batch.rowCount(), 0));
+            rows.batches().forEach(batch -> sink.writeFrame(FrameCodec.encodeFrame(batch), batch.rowCount()));
             return;
         }
         IntSummaryStatistics rowCounts =
@@ -146,7 +150,7 @@ final class RowGroupBuffer {
                 rowGroup, rowCount, Math.clamp(rowCounts.getMax(), MINIMUM_BATCH_ROW_COUNT, Batch.TARGET_ROW_COUNT));
         hasRowGroups = true;
 
-        PartialWriter.Position position = writer.writeFrames(0, frame, rowCount, 0);
+        PartialWriter.Position position = sink.writeFrame(frame, rowCount);
         addToList(StoredRowGroup.newBuilder()
                 .setFirstRow(position.row())
                 .setOffset(position.offset() + frame.size() - rowGroup.bytes().size())
@@ -187,7 +191,7 @@ final class RowGroupBuffer {
             unlistedRowGroups.clear();
             unlistedBytes = 0;
         }
-        writer.writeFrames(0, RowGroupFrames.encodeList(list), 0, 0);
+        sink.writeFrame(RowGroupFrames.encodeList(list), 0);
     }
 
     /** Writes the remaining rows and the last list, after all calls of {@link #addBatch} have returned. */

@@ -54,7 +54,7 @@ final class SimulatedFiles extends FileServiceGrpc.FileServiceImplBase {
         RpcErrors.sendResponse(observer, () -> storeFile(List.of(block)));
     }
 
-    private FileReferenceMessage storeFile(List<FileBlock> blocks) {
+    FileReferenceMessage storeFile(List<FileBlock> blocks) {
         String name = blocks.getFirst().getName();
         CRC32C checksum = new CRC32C();
         blocks.forEach(block -> checksum.update(block.getData().asReadOnlyByteBuffer()));

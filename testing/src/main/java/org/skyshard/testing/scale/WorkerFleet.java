@@ -1,8 +1,10 @@
 package org.skyshard.testing.scale;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -16,11 +18,13 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.file.FileBlocks;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReplicaServiceGrpc;
 import org.skyshard.cluster.proto.ReplicaStatus;
@@ -31,9 +35,15 @@ import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.rpc.RpcServer;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.exchange.partial.FrameIndexer;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
+import org.skyshard.exchange.protocol.PackPartialsRequest;
+import org.skyshard.exchange.protocol.Partial;
+import org.skyshard.exchange.protocol.PersistPartialResponse;
 import org.skyshard.exchange.protocol.YieldRequest;
 import org.skyshard.exchange.protocol.YieldResponse;
 
@@ -186,6 +196,39 @@ final class WorkerFleet implements AutoCloseable {
                     .forEach(key ->
                             rows.addChunksBuilder().setChunk(locateKey(key)).addRows(0));
             RpcErrors.sendResponse(observer, rows::build);
+        }
+
+        /** Keeps the rows as plain frames. */
+        @Override
+        public void packPartials(PackPartialsRequest request, StreamObserver<PersistPartialResponse> observer) {
+            RpcErrors.sendResponse(observer, () -> {
+                byte[] bytes = ByteString.copyFrom(Lists.transform(
+                                request.getPartialsList(),
+                                partial -> readFrames(request.getQuery().getId(), partial)))
+                        .toByteArray();
+                FrameIndexer indexer = new FrameIndexer();
+                indexer.addFrames(ByteBuffer.wrap(bytes));
+                FileReferenceMessage file =
+                        files.storeFile(List.of(FileBlocks.wrapBytes(bytes, 0, bytes.length).toBuilder()
+                                .setName(request.getFileName())
+                                .build()));
+                return PersistPartialResponse.newBuilder()
+                        .setSizeBytes(file.getSizeBytes())
+                        .setChecksum(file.getChecksum())
+                        .setIndex(indexer.buildIndex())
+                        .build();
+            });
+        }
+
+        private ByteString readFrames(String queryId, Partial partial) {
+            ByteString frames = partial.getHolderId().isEmpty()
+                    ? partial.getInlinePartitionsOrThrow(0)
+                    : storedFrames.getOrDefault(queryId, Map.of()).get(partial.getName());
+            if (frames == null) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE, "no worker holds partial result " + partial.getName());
+            }
+            return frames;
         }
 
         @Override
