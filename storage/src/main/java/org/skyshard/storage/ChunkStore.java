@@ -79,7 +79,7 @@ public final class ChunkStore implements AutoCloseable {
         FileEntry entry = manifest.getTableEntry(table).getReplicatedFile();
         return replicatedTables.computeIfAbsent(
                 manifest.toStoredFile(entry),
-                _ -> new ReplicatedTable(manifest.getTableEntry(table), createOpener(manifest.getDirectory())));
+                _ -> new ReplicatedTable(manifest.getTableEntry(table), createOpener(manifest.getLineage())));
     }
 
     /**
@@ -139,9 +139,9 @@ public final class ChunkStore implements AutoCloseable {
     }
 
     /** The result does not refer to a manifest, which it would keep in memory. */
-    private Function<FileEntry, FileSource> createOpener(String directory) {
+    private Function<FileEntry, FileSource> createOpener(String lineage) {
         return file -> openLookupSource(
-                ReleaseFiles.toStoredFile(directory, file).name(), file, lookupBytes::add, new LookupBudget());
+                ReleaseFiles.toStoredFile(lineage, file).name(), file, lookupBytes::add, new LookupBudget());
     }
 
     private FileSource openPages(ReleaseManifest manifest, FileEntry entry, LookupBudget budget) {

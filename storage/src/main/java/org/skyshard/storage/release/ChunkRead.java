@@ -35,7 +35,7 @@ public final class ChunkRead implements ChunkData, AutoCloseable {
     private final LongAdder storeBytesRead;
     private final SourceFactory factory;
     private final AtomicLong bytesRead = new AtomicLong();
-    private final Map<String, OpenTable> openTables = new ConcurrentHashMap<>();
+    private final Map<FileEntry, OpenTable> openTables = new ConcurrentHashMap<>();
     private final Map<String, TableData> rowCopies = new ConcurrentHashMap<>();
     private final Map<String, RowRanges> selectedOrphans = new ConcurrentHashMap<>();
     private final Map<Object, Supplier<?>> sharedValues = new ConcurrentHashMap<>();
@@ -181,7 +181,7 @@ public final class ChunkRead implements ChunkData, AutoCloseable {
     }
 
     private OpenTable openTable(FileEntry file) {
-        return openTables.computeIfAbsent(file.getName(), _ -> {
+        return openTables.computeIfAbsent(file, _ -> {
             FileSource source = factory.openSource(manifest.toStoredFile(file).name(), file, this::countBytes);
             return new OpenTable(source, source.createTable());
         });

@@ -23,7 +23,8 @@ import org.skyshard.storage.proto.FileEntry;
  * the wrong chunk, under the wrong parent or out of order cause IllegalArgumentException. For one thread.
  */
 public final class ChunkWriter {
-    private final Path directory;
+    private final Path root;
+    private final String directory;
     private final List<TableSchema> tables;
     private final ChunkEntry chunk;
     private final Map<Integer, ChunkTableEntry.Builder> parts = new TreeMap<>();
@@ -31,7 +32,8 @@ public final class ChunkWriter {
 
     /** {@code tables} are all tables of the release, in the manifest's order. */
     public ChunkWriter(Path root, String directory, List<TableSchema> tables, int chunkId, int order, long cell) {
-        this.directory = root.resolve(directory);
+        this.root = root;
+        this.directory = directory;
         this.tables = List.copyOf(tables);
         chunk = ChunkEntry.newBuilder()
                 .setId(chunkId)
@@ -139,7 +141,7 @@ public final class ChunkWriter {
             return batch;
         };
         String name = table + "/" + kind + "/" + chunk.getId() + ".parquet";
-        return ReleaseFiles.writeFile(directory, name, getSchema(table).columns(), layout, observed, offsets);
+        return ReleaseFiles.writeFile(root, directory, name, getSchema(table).columns(), layout, observed, offsets);
     }
 
     private TableSchema getSchema(String table) {

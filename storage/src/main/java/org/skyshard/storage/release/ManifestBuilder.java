@@ -12,6 +12,7 @@ import org.skyshard.common.geometry.BoundsColumns;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
+import org.skyshard.storage.proto.BaseEntry;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.ChunkTableEntry;
 import org.skyshard.storage.proto.FileEntry;
@@ -53,6 +54,11 @@ public final class ManifestBuilder {
         }
     }
 
+    /** Makes the manifest that of a derived release. Call it before adding a file. */
+    public void setBase(BaseEntry base) {
+        manifest.setFormatVersion(ReleaseManifest.LATEST_FORMAT_VERSION).setBase(base);
+    }
+
     public void addChunk(ChunkEntry chunk) {
         checkArgument(!chunks.containsKey(chunk.getId()), "chunk %s was added twice", chunk.getId());
         ChunkEntry.Builder compact = chunk.toBuilder();
@@ -65,10 +71,10 @@ public final class ManifestBuilder {
                         chunk.getId(),
                         table.name());
                 accumulators.get(part.getTable()).addChunkFile(chunk.getId(), part.getRows());
-                part.getRowsBuilder().clearColumns();
+                part.setRows(omitLineage(part.getRows()).toBuilder().clearColumns());
             }
             if (part.hasOverlap()) {
-                part.getOverlapBuilder().clearColumns();
+                part.setOverlap(omitLineage(part.getOverlap()).toBuilder().clearColumns());
             }
         }
         chunks.put(
@@ -81,11 +87,11 @@ public final class ManifestBuilder {
 
     /** Every shard from 0 to the last must be added, even an empty one. The numbers continue through the table's indexes. */
     public void addIndexShard(String table, int shard, FileEntry file) {
-        getAccumulator(table).addIndexShard(shard, file);
+        getAccumulator(table).addIndexShard(shard, omitLineage(file));
     }
 
     public void addReplicatedTable(String table, FileEntry file) {
-        getAccumulator(table).setReplicatedFile(file);
+        getAccumulator(table).setReplicatedFile(omitLineage(file));
     }
 
     /** Throws IllegalStateException if a chunk, an index or a replicated table is missing, or chunks overlap. */
@@ -120,6 +126,10 @@ public final class ManifestBuilder {
             }
         }
         return ReleaseManifest.parse(manifest.build().toByteArray());
+    }
+
+    private FileEntry omitLineage(FileEntry file) {
+        return manifest.hasBase() ? file : file.toBuilder().clearDirectory().build();
     }
 
     private TableAccumulator getAccumulator(String table) {

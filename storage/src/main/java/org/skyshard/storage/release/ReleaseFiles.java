@@ -54,13 +54,15 @@ public final class ReleaseFiles {
 
     private ReleaseFiles() {}
 
-    public static StoredFile toStoredFile(String directory, FileEntry file) {
+    /** {@code lineage} is the directory of a file that names none; see {@link ReleaseManifest#getLineage}. */
+    public static StoredFile toStoredFile(String lineage, FileEntry file) {
+        String directory = file.getDirectory().isEmpty() ? lineage : file.getDirectory();
         return new StoredFile(directory + "/" + file.getName(), file.getSize(), file.getChecksum());
     }
 
     public static FileEntry writeReplicatedTable(Path root, String directory, TableSchema table, BatchSource rows) {
         String name = table.name() + "/replicated.parquet";
-        return writeFile(root.resolve(directory), name, table.columns(), PARENT_LAYOUT, rows, NO_OFFSETS);
+        return writeFile(root, directory, name, table.columns(), PARENT_LAYOUT, rows, NO_OFFSETS);
     }
 
     /**
@@ -82,7 +84,8 @@ public final class ReleaseFiles {
     /** {@code entries} has the columns key, chunk ID and row, in ascending order of the key. */
     public static FileEntry writeIndexShard(Path root, String directory, String table, int shard, BatchSource entries) {
         return writeFile(
-                root.resolve(directory),
+                root,
+                directory,
                 table + "/index/" + shard + ".parquet",
                 IdIndex.COLUMNS,
                 INDEX_LAYOUT,
@@ -100,8 +103,14 @@ public final class ReleaseFiles {
     }
 
     static FileEntry writeFile(
-            Path directory, String name, List<ColumnSchema> columns, Layout layout, BatchSource rows, int[] offsets) {
-        Path path = directory.resolve(name);
+            Path root,
+            String directory,
+            String name,
+            List<ColumnSchema> columns,
+            Layout layout,
+            BatchSource rows,
+            int[] offsets) {
+        Path path = root.resolve(directory).resolve(name);
         CRC32C checksum = new CRC32C();
         try {
             Files.createDirectories(path.getParent());
@@ -119,7 +128,7 @@ public final class ReleaseFiles {
                 if (layout.bufferBytes() > 0 && writer.getBufferRowCount() < WIDE_ROW_GROUP_ROW_COUNT / 2) {
                     writer.setTemporaryFile(
                             closer.register(DiskFiles.openChannel(
-                                    directory.resolve(name + ".tmp"),
+                                    Path.of(path + ".tmp"),
                                     IoClass.LOAD,
                                     StandardOpenOption.CREATE,
                                     StandardOpenOption.READ,
@@ -132,6 +141,7 @@ public final class ReleaseFiles {
                 }
                 FileEntry.Builder entry = writer.finishIndexed();
                 return entry.setName(name)
+                        .setDirectory(directory)
                         .setChecksum((int) checksum.getValue())
                         .build();
             }

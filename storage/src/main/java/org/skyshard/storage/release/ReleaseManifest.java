@@ -16,6 +16,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.storage.proto.BaseEntry;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.ChunkTableEntry;
 import org.skyshard.storage.proto.FileEntry;
@@ -32,7 +33,7 @@ public final class ReleaseManifest {
     /** A reader of version 1 would mistake an external catalog for a release. */
     static final int EXTERNAL_FORMAT_VERSION = 2;
 
-    /** For releases and catalogs with secondary indexes, sentinel IDs or a partitioned table without a position. */
+    /** For releases and catalogs with a base, secondary indexes, sentinel IDs or a partitioned table without a position. */
     static final int LATEST_FORMAT_VERSION = 3;
 
     private static final int MAXIMUM_CACHED_COMBINATION_COUNT = 16;
@@ -152,9 +153,23 @@ public final class ReleaseManifest {
         return schema.manifestHash();
     }
 
-    /** Returns the relative directory, without a trailing slash, that holds every file of the release. */
+    /** Returns the relative directory, without a trailing slash, of the files that the load of this release wrote. */
     public String getDirectory() {
         return entry.getDirectory();
+    }
+
+    /** Returns the directory of the first release in the chain of bases. Only releases of one lineage share files. */
+    public String getLineage() {
+        return entry.hasBase() ? entry.getBase().getLineage() : entry.getDirectory();
+    }
+
+    /** Returns the default instance, whose strings are empty, unless this is a derived release. */
+    public BaseEntry getBase() {
+        return entry.getBase();
+    }
+
+    public ManifestEntry getEntry() {
+        return entry;
     }
 
     public ReleaseSchema getSchema() {
@@ -238,7 +253,7 @@ public final class ReleaseManifest {
         if (unit >= getChunkCount()) {
             return List.of(toStoredFile(getIndexShard(unit)));
         }
-        return ChunkWriter.listFiles(getDirectory(), getChunk(unit));
+        return ChunkWriter.listFiles(getLineage(), getChunk(unit));
     }
 
     public long getUnitBytes(int unit) {
@@ -263,7 +278,7 @@ public final class ReleaseManifest {
                 return catalog.toStoredFile(file);
             }
         }
-        return ReleaseFiles.toStoredFile(getDirectory(), file);
+        return ReleaseFiles.toStoredFile(getLineage(), file);
     }
 
     public TableEntry getTableEntry(String table) {
