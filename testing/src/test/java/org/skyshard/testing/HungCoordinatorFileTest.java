@@ -94,8 +94,8 @@ class HungCoordinatorFileTest {
             releases.generateRelease(
                     GenerateRequest.createDefault("dr1", 1000, new LoadOptions(1, 300_000L, null)), _ -> {});
             releases.publishRelease("dr1");
-            debugger.addBreakpoint("cluster.release.CatalogStore.deleteDroppedDirectories");
-            debugger.waitForBreakpoint("deleteDroppedDirectories");
+            debugger.addBreakpoint("cluster.release.DroppedFileCollector.deleteDroppedFiles");
+            debugger.waitForBreakpoint("deleteDroppedFiles");
             debugger.keepThreadSuspended();
 
             ProcessCluster.runCommand("cluster", "drain", "worker-0", "--dir=" + directory)

@@ -20,11 +20,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.skyshard.cli.cluster.ClusterLayout;
+import org.skyshard.cli.release.ReleaseClient;
+import org.skyshard.cli.release.ReleaseExporter;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.metadata.MemberStorage;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.common.client.TapResult;
+import org.skyshard.coordinator.release.LoadRequest;
+import org.skyshard.coordinator.release.ReleaseContents;
 
 /**
  * Starts a cluster on the workers' files and the metadata backup or directory of a released commit. The archives come from {@code
@@ -57,17 +61,40 @@ class UpgradeTest {
                             .getSuccessfulOutput())
                     .contains("intact");
             assertThat(expected.queries()).isNotEmpty();
-            for (Map.Entry<String, String> query : expected.queries().entrySet()) {
-                assertThat(readText(client.executeQuery(new TapQuery(query.getKey(), "csv"))))
-                        .as(query.getKey())
-                        .isEqualToNormalizingNewlines(query.getValue());
-            }
+            verifyQueries(client, expected);
             assertThat(expected.jobs())
                     .extracting(StoredJob::phase)
                     .contains("PENDING", "QUEUED", "EXECUTING", "COMPLETED", "ERROR", "ABORTED");
             for (StoredJob job : expected.jobs()) {
                 verifyJob(client, job);
             }
+            if (restoresBackup) {
+                verifyDerivedReleases(client, expected, directory.resolve("export"));
+            }
+        }
+    }
+
+    private static void verifyQueries(TapClient client, Expected expected) throws IOException {
+        for (Map.Entry<String, String> query : expected.queries().entrySet()) {
+            assertThat(readText(client.executeQuery(new TapQuery(query.getKey(), "csv"))))
+                    .as(query.getKey())
+                    .isEqualToNormalizingNewlines(query.getValue());
+        }
+    }
+
+    /** Replaces each table of the stored release by its own rows. */
+    private static void verifyDerivedReleases(TapClient client, Expected expected, Path exportDirectory)
+            throws IOException {
+        ReleaseClient releases = new ReleaseClient(client);
+        new ReleaseExporter(releases, "dr1", exportDirectory).exportRelease((_, _) -> {});
+        for (ReleaseContents.Table table : releases.getSummary("dr1").tables()) {
+            Path manifest = Files.writeString(
+                    exportDirectory.resolve("derived.yaml"),
+                    "{release: new_#, base: dr1, tables: {name: #, mode: replace, files: #/*.parquet}}"
+                            .replace("#", table.name()));
+            releases.publishRelease(releases.loadRelease(new LoadRequest(manifest.toString(), null), _ -> {})
+                    .release());
+            verifyQueries(client, expected);
         }
     }
 

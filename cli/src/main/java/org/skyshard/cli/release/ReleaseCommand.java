@@ -1,7 +1,9 @@
 package org.skyshard.cli.release;
 
+import static java.util.Objects.requireNonNull;
 import static org.skyshard.cli.terminal.ByteSizeConverter.formatBytes;
 
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -108,7 +110,7 @@ public final class ReleaseCommand {
                 return;
             }
             TextTable.printRows(
-                    List.of("NAME", "STATE", "CURRENT", "SIZE", "REPLICATION"),
+                    List.of("NAME", "STATE", "CURRENT", "SIZE", "REPLICATION", "BASE", "OWN"),
                     releases.stream().map(ReleaseCommand::describeRelease).toList(),
                     System.out);
         }
@@ -169,11 +171,37 @@ public final class ReleaseCommand {
     }
 
     @Command(name = "drop", description = "Delete a release once no query uses it, or cancel its load.")
-    void dropRelease(@Parameters(paramLabel = "NAME") String name, @Mixin ConnectionOptions connection) {
+    void dropRelease(
+            @Parameters(
+                            paramLabel = "NAME",
+                            arity = "0..1",
+                            description =
+                                    "With --keep, any version of the release or catalog (default: the current release).")
+                    @Nullable
+                    String name,
+            @Option(
+                            names = "--keep",
+                            paramLabel = "N",
+                            description =
+                                    "Drop all versions other than the N newest, the current one, and those with value-added tables.")
+                    @Nullable
+                    Integer keptCount,
+            @Mixin ConnectionOptions connection) {
+        if (keptCount == null ? name == null : keptCount < 1) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "give a release's NAME, or --keep N with N of at least 1");
+        }
         try (ReleaseClient client = new ReleaseClient(connection.createClient())) {
-            System.out.println("Dropped " + name
-                    + (client.dropRelease(name) ? "." : "; its files are deleted when its running queries end."));
-            if (client.listReleases().stream().noneMatch(release -> release.current())) {
+            List<String> droppedNames = keptCount == null
+                    ? List.of(requireNonNull(name))
+                    : OldVersions.selectNames(client.listReleases(), name, keptCount, System.out::println);
+            for (String droppedName : droppedNames) {
+                System.out.println("Dropped " + droppedName
+                        + (client.dropRelease(droppedName)
+                                ? "."
+                                : "; its files are deleted when its running queries end."));
+            }
+            if (client.listReleases().stream().noneMatch(ReleaseStatus::current)) {
                 System.out.println("No release is current, so unqualified table names fail until one is published.");
             }
         }
@@ -212,7 +240,9 @@ public final class ReleaseCommand {
                 release.state().name().toLowerCase(Locale.ROOT),
                 release.current() ? "yes" : release.external() ? "catalog" : "",
                 isLoading ? "" : formatBytes(release.totalBytes()),
-                isLoading ? "" : String.valueOf(release.replicationFactor()));
+                isLoading ? "" : String.valueOf(release.replicationFactor()),
+                Strings.nullToEmpty(release.base()),
+                isLoading ? "" : formatBytes(release.ownBytes()));
     }
 
     private static void printSummary(ReleaseContents.Summary summary, double seconds) {

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import org.skyshard.cluster.membership.NodeInfo;
 
 /**
- * Decides the moves of one release from the workers' reports. Each call commits the moves that have finished and plans
+ * Decides the moves of one release, or of {@link JointUnits}, from the workers' reports. Each call commits the moves that have finished and plans
  * the others again, so a failure or a return takes effect whatever is in progress. It performs no I/O and reads no
  * clock. Not thread-safe.
  *
@@ -28,7 +28,7 @@ public final class MovePlanner {
     public record Inputs(
             ReplicaIndex index, Map<NodeInfo, Long> receivers, Set<String> drainingIds, boolean rebalancingSuspended) {}
 
-    private final long[] unitBytes;
+    private long[] unitBytes;
     private final Duration repairDelay;
     private final Map<String, Long> incompleteSinceNanos = new HashMap<>();
     private Set<String> underloadedIds = Set.of();
@@ -38,6 +38,11 @@ public final class MovePlanner {
     public MovePlanner(long[] unitBytes, Duration repairDelay) {
         this.unitBytes = unitBytes;
         this.repairDelay = repairDelay;
+    }
+
+    /** Replaces the units. The time for which each worker has lacked a replica continues to count. */
+    public void setUnitBytes(long[] newUnitBytes) {
+        unitBytes = newUnitBytes;
     }
 
     /** Returns the next moves. A placement that needs no change is returned as the same instance. */

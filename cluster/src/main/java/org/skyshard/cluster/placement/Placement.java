@@ -180,6 +180,13 @@ public final class Placement {
         return slots;
     }
 
+    /** Returns the placement whose unit i has the replicas of this one's unit {@code units[i]}. */
+    public Placement selectUnits(int[] units) {
+        int[] slots = new int[units.length * replicaCount];
+        Arrays.setAll(slots, slot -> getWorkerIndex(units[slot / replicaCount], slot % replicaCount));
+        return fromSlots(mapFailureDomains(), replicationFactor, replicaCount, slots);
+    }
+
     /** Returns the same replicas in an order that balances scans. */
     Placement orderReplicas(long[] unitBytes) {
         int[] ordered = workerIndexes.clone();

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
@@ -45,8 +46,10 @@ public final class CatalogFiles {
     private final ReleaseServices services;
     private final Map<String, ReleaseManifest> manifestsByHash = new ConcurrentHashMap<>();
     private final Map<String, Placement> placementsByName = new ConcurrentHashMap<>();
-    private final Map<ReleaseManifest, long[]> unitBytesByManifest =
+    private final Map<ReleaseManifest, long[]> unitKeysByManifest =
             new MapMaker().weakKeys().makeMap();
+    /** The key has the manifest hashes of a release's predecessor, if any, and of the release. */
+    private final Map<List<String>, long[]> addedBytesByHashes = new ConcurrentHashMap<>();
 
     /** The local copies of intermediate placements of which this node is not an initial holder. */
     private final Set<String> evictableNames = ConcurrentHashMap.newKeySet();
@@ -57,7 +60,7 @@ public final class CatalogFiles {
         this.services = services;
     }
 
-    private static String getPlacementDirectory(String releaseDirectory) {
+    static String getPlacementDirectory(String releaseDirectory) {
         return releaseDirectory + "/.placements";
     }
 
@@ -70,7 +73,7 @@ public final class CatalogFiles {
         return new FileInfo(file.name(), file.size(), file.checksum());
     }
 
-    static long[] computeUnitBytes(ReleaseManifest manifest) {
+    private static long[] computeUnitBytes(ReleaseManifest manifest) {
         return IntStream.range(0, manifest.getUnitCount())
                 .mapToLong(manifest::getUnitBytes)
                 .toArray();
@@ -93,9 +96,23 @@ public final class CatalogFiles {
         });
     }
 
-    /** Returns the size of each unit. The caller must not modify the array. */
-    long[] loadUnitBytes(ReleaseRecord release) {
-        return unitBytesByManifest.computeIfAbsent(loadManifest(release), CatalogFiles::computeUnitBytes);
+    /** Returns the size of each unit, without the files of the preceding release of its lineage. The caller must not modify the array. */
+    long[] loadAddedBytes(CatalogSnapshot snapshot, ReleaseRecord release) {
+        ReleaseManifest manifest = loadManifest(release);
+        return snapshot.listVersions(manifest.getLineage()).stream()
+                .takeWhile(version -> !version.getManifestHash().equals(manifest.getHash()))
+                .flatMap(version -> Stream.ofNullable(findCachedManifest(version.getManifestHash())))
+                .reduce((_, later) -> later)
+                .map(predecessor -> addedBytesByHashes.computeIfAbsent(
+                        List.of(predecessor.getHash(), manifest.getHash()),
+                        _ -> BaseUnits.computeAddedBytes(predecessor, manifest)))
+                .orElseGet(() -> addedBytesByHashes.computeIfAbsent(
+                        List.of(manifest.getHash()), _ -> computeUnitBytes(manifest)));
+    }
+
+    /** See {@link BaseUnits#computeUnitKeys}. The caller must not modify the array. */
+    long[] loadUnitKeys(ReleaseRecord release) {
+        return unitKeysByManifest.computeIfAbsent(loadManifest(release), BaseUnits::computeUnitKeys);
     }
 
     public Placement loadPlacement(FileReferenceMessage reference) {
@@ -142,6 +159,7 @@ public final class CatalogFiles {
         placementsByName
                 .keySet()
                 .removeIf(name -> releases.stream().noneMatch(release -> refersToPlacement(release, name)));
+        addedBytesByHashes.keySet().removeIf(hashes -> !manifestsByHash.keySet().containsAll(hashes));
         for (String name : List.copyOf(evictableNames)) {
             if (releases.stream().noneMatch(release -> refersToPlacement(release, name))
                     && evictableNames.remove(name)) {

@@ -1,5 +1,6 @@
 package org.skyshard.cluster.release;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.skyshard.cluster.metadata.MetadataOperation;
@@ -18,6 +19,27 @@ public record CatalogSnapshot(CatalogRecord catalog, int version) {
     public static boolean haveSamePlacements(ReleaseRecord first, ReleaseRecord second) {
         return first.getPlacement().equals(second.getPlacement())
                 && first.getTargetPlacement().equals(second.getTargetPlacement());
+    }
+
+    /** See {@code ReleaseManifest.getLineage}. */
+    public static String getLineage(ReleaseRecord release) {
+        return release.getLineage().isEmpty() ? release.getDirectory() : release.getLineage();
+    }
+
+    /** Returns the complete releases of a lineage, in the order of their staging. */
+    List<ReleaseRecord> listVersions(String lineage) {
+        return listCompleteReleases().stream()
+                .filter(release -> getLineage(release).equals(lineage))
+                .sorted(Comparator.comparingLong(ReleaseRecord::getStagedAtMillis)
+                        .thenComparing(ReleaseRecord::getName))
+                .toList();
+    }
+
+    boolean isBaseOfLoad(ReleaseRecord base) {
+        return base.hasManifest()
+                && catalog.getReleasesList().stream()
+                        .anyMatch(release -> getState(release) == ReleaseState.LOADING
+                                && release.getBaseHash().equals(base.getManifestHash()));
     }
 
     Optional<ReleaseRecord> findByName(String name) {

@@ -1,13 +1,13 @@
 package org.skyshard.cluster.release;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
@@ -15,7 +15,6 @@ import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.UnknownCommitOutcomeException;
 import org.skyshard.cluster.metadata.VersionedValue;
 import org.skyshard.cluster.proto.CatalogRecord;
-import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
@@ -25,6 +24,9 @@ public final class CatalogStore {
     static final String RELEASES_DIRECTORY = "releases";
 
     private static final int FORMAT_VERSION = 1;
+    /** Set by the first derived load. A reader of version 1 would delete the shared files of a dropped release. */
+    static final int SHARING_FORMAT_VERSION = 2;
+
     private static final Pattern VALID_DIRECTORY = Pattern.compile(RELEASES_DIRECTORY + "/[A-Za-z0-9_][A-Za-z0-9._-]*");
 
     private final MetadataStore metadata;
@@ -62,7 +64,7 @@ public final class CatalogStore {
         return "/releases/loads" + directory.substring(RELEASES_DIRECTORY.length());
     }
 
-    /** Returns the path whose existence permits the deletion of {@code directory}. */
+    /** Returns the path whose existence lets the {@link DroppedFileCollector} delete files in {@code directory}. */
     static String getTombstonePath(String directory) {
         return "/releases/tombstones" + directory.substring(RELEASES_DIRECTORY.length());
     }
@@ -85,11 +87,11 @@ public final class CatalogStore {
         }
         try {
             CatalogRecord catalog = CatalogRecord.parseFrom(value.get().data());
-            if (catalog.getFormatVersion() != FORMAT_VERSION) {
+            if (catalog.getFormatVersion() != FORMAT_VERSION && catalog.getFormatVersion() != SHARING_FORMAT_VERSION) {
                 throw new SkyshardException(
                         ErrorCode.INVALID_INPUT,
                         "release catalog has format version " + catalog.getFormatVersion() + ", expected "
-                                + FORMAT_VERSION);
+                                + FORMAT_VERSION + " or " + SHARING_FORMAT_VERSION);
             }
             return new CatalogSnapshot(catalog, value.get().version());
         } catch (InvalidProtocolBufferException failure) {
@@ -139,18 +141,11 @@ public final class CatalogStore {
                                 names.contains(release.getDirectory().substring(RELEASES_DIRECTORY.length() + 1)));
     }
 
-    /** Deletes the local release directories that have a tombstone, and returns their names. */
-    public List<String> deleteDroppedDirectories(CatalogSnapshot snapshot, FileStore files) {
-        Set<String> liveDirectories = snapshot.catalog().getReleasesList().stream()
-                .map(ReleaseRecord::getDirectory)
-                .collect(Collectors.toSet());
-        List<String> dropped = files.listDirectory(RELEASES_DIRECTORY).stream()
-                .map(name -> RELEASES_DIRECTORY + "/" + name)
-                .filter(directory -> !liveDirectories.contains(directory)
-                        && VALID_DIRECTORY.matcher(directory).matches()
-                        && metadata.getValue(getTombstonePath(directory)).isPresent())
-                .toList();
-        dropped.forEach(files::deleteByPrefix);
-        return dropped;
+    /** Returns the lineage of the deleted release that had {@code directory}, or nothing if there is no tombstone. */
+    Optional<String> readTombstone(String directory) {
+        return Optional.of(directory)
+                .filter(VALID_DIRECTORY.asMatchPredicate())
+                .flatMap(_ -> metadata.getValue(getTombstonePath(directory)))
+                .map(value -> value.data().length == 0 ? directory : new String(value.data(), StandardCharsets.UTF_8));
     }
 }

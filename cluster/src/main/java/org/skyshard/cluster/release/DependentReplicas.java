@@ -1,21 +1,26 @@
 package org.skyshard.cluster.release;
 
 import com.google.common.collect.ImmutableList;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.placement.ReplicaMoves;
+import org.skyshard.cluster.placement.ReplicaPolicy;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.StoredFile;
 
 /**
- * The replicas of a value-added catalog that is being staged. It gets its parent's placement in the commit, and that may
+ * The replicas of the new files of a value-added catalog or a derived release that is being staged. It gets its parent's or base's placement in the commit, and that may
  * have changed since the load wrote the files. For one thread.
  */
 final class DependentReplicas {
@@ -26,32 +31,91 @@ final class DependentReplicas {
     private final ReleaseServices services;
     private final ReleaseManifest manifest;
     private final Placement verifiedPlacement;
-    private final Set<Replica> copiedReplicas = ConcurrentHashMap.newKeySet();
+    private final Set<String> verifiedIds;
+    /** The units that have new files. */
+    private final List<Integer> units;
 
-    DependentReplicas(ReleaseServices services, ReleaseManifest manifest, Placement verifiedPlacement) {
+    private final Map<Integer, Set<String>> receiverIdsByUnit = new ConcurrentHashMap<>();
+
+    /** The workers with {@code verifiedIds} have verified and synced their files of {@code verifiedPlacement}. */
+    DependentReplicas(
+            ReleaseServices services, ReleaseManifest manifest, Placement verifiedPlacement, Set<String> verifiedIds) {
         this.services = services;
         this.manifest = manifest;
         this.verifiedPlacement = verifiedPlacement;
+        this.verifiedIds = verifiedIds;
+        units = IntStream.range(0, manifest.getUnitCount())
+                .filter(unit -> !listNewFiles(unit).isEmpty())
+                .boxed()
+                .toList();
     }
 
     /**
-     * Returns once every worker of the parent's current placement has verified and synced its files. If it has to copy any, it
+     * Returns once every usable worker of the current placement has verified and synced its files. If it has to copy any, it
      * also copies for the unfinished moves, since the commit would otherwise conflict until all moves have finished.
      */
-    void followMoves(ReplicaMoves parentMoves) {
-        List<Replica> requiredReplicas = listMissingReplicas(parentMoves.current());
+    void followMoves(ReplicaMoves moves, Predicate<String> isUsable) {
+        List<Replica> requiredReplicas = listMissingReplicas(moves.current(), isUsable);
         if (!requiredReplicas.isEmpty()) {
             copyReplicas(requiredReplicas, true);
-            copyReplicas(listMissingReplicas(parentMoves.target()), false);
+            copyReplicas(listMissingReplicas(moves.target(), isUsable), false);
         }
     }
 
-    private List<Replica> listMissingReplicas(Placement placement) {
-        return IntStream.range(0, manifest.getUnitCount())
-                .boxed()
-                .flatMap(unit -> placement.getReplicas(unit).stream().map(id -> new Replica(unit, id)))
-                .filter(replica -> !verifiedPlacement.isAssigned(replica.unit(), replica.workerId())
-                        && !copiedReplicas.contains(replica))
+    /**
+     * As {@link #followMoves}, and then copies new files to further workers until {@code policy} finds them safe. Such a copy is a surplus replica,
+     * which stays until every worker of the placement has verified its own.
+     */
+    void followBase(ReplicaMoves moves, List<NodeInfo> usableWorkers, ReplicaPolicy policy) {
+        List<String> usableIds = usableWorkers.stream().map(NodeInfo::id).toList();
+        followMoves(moves, Set.copyOf(usableIds)::contains);
+        int replicationFactor = moves.current().getReplicationFactor();
+        List<Replica> surplusReplicas = new ArrayList<>();
+        for (int unit : units) {
+            List<String> holderIds = listHolderIds(unit);
+            if (Collections.disjoint(holderIds, moves.current().getReplicas(unit))) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        "no replica of unit " + unit + " is reachable: "
+                                + moves.current().getReplicas(unit));
+            }
+            for (int offset = 0; offset < usableIds.size() && !policy.isSafe(holderIds, replicationFactor); offset++) {
+                int domainCount = policy.countDomains(holderIds);
+                holderIds.add(usableIds.get((unit + offset) % usableIds.size()));
+                if (policy.countDomains(holderIds) > domainCount) {
+                    surplusReplicas.add(new Replica(unit, holderIds.getLast()));
+                } else {
+                    holderIds.removeLast();
+                }
+            }
+            if (!policy.isSafe(holderIds, replicationFactor)) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        "the new files of unit " + unit + " are in only " + policy.countDomains(holderIds) + " of "
+                                + replicationFactor + " failure domains" + policy.describeMissingWorkers());
+            }
+        }
+        copyReplicas(surplusReplicas, true);
+    }
+
+    private List<StoredFile> listNewFiles(int unit) {
+        return manifest.getUnitFiles(unit).stream()
+                .filter(file -> manifest.isOwnFile(file.name()))
+                .toList();
+    }
+
+    private List<String> listHolderIds(int unit) {
+        List<String> holderIds = verifiedPlacement.getReplicas(unit);
+        holderIds.retainAll(verifiedIds);
+        holderIds.addAll(receiverIdsByUnit.getOrDefault(unit, Set.of()));
+        return holderIds;
+    }
+
+    private List<Replica> listMissingReplicas(Placement placement, Predicate<String> isUsable) {
+        return units.stream()
+                .flatMap(unit -> placement.getReplicas(unit).stream()
+                        .filter(id -> isUsable.test(id) && !listHolderIds(unit).contains(id))
+                        .map(id -> new Replica(unit, id)))
                 .toList();
     }
 
@@ -71,15 +135,16 @@ final class DependentReplicas {
     }
 
     private void copyReplica(Replica replica) {
-        List<NodeInfo> sources =
-                ImmutableList.copyOf(services.iteratePeers(verifiedPlacement.getReplicas(replica.unit()).stream()));
-        for (StoredFile file : manifest.getUnitFiles(replica.unit())) {
+        List<NodeInfo> sources = ImmutableList.copyOf(services.iteratePeers(listHolderIds(replica.unit()).stream()));
+        for (StoredFile file : listNewFiles(replica.unit())) {
             NodeInfo target = services.membership()
                     .findNode(replica.workerId())
                     .orElseThrow(() ->
                             new SkyshardException(ErrorCode.UNAVAILABLE, "worker " + replica.workerId() + " is down"));
             services.remoteFiles().copyFile(target, CatalogFiles.describeFile(file), sources);
         }
-        copiedReplicas.add(replica);
+        receiverIdsByUnit
+                .computeIfAbsent(replica.unit(), _ -> ConcurrentHashMap.newKeySet())
+                .add(replica.workerId());
     }
 }

@@ -40,6 +40,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     private final ReleaseServices services;
     private final CatalogFiles catalogFiles;
     private final ReleaseStager stager;
+    private final DroppedFileCollector collector;
     private final ReleaseTransitions transitions;
     private final ReplicationReporter reporter;
     private final MaintenanceRoles roles;
@@ -60,6 +61,8 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         this.services = services;
         catalogFiles = new CatalogFiles(services);
         stager = new ReleaseStager(services, catalogFiles);
+        collector = new DroppedFileCollector(
+                services.metadata(), services.files(), catalogFiles::loadManifest, _ -> false, _ -> {});
         transitions = new ReleaseTransitions(services.metadata(), flags);
         lease = new CatalogLease(
                 services.metadata(),
@@ -184,7 +187,12 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
                         release.getUnitCount(),
                         release.getTotalBytes(),
                         Instant.ofEpochMilli(release.getStagedAtMillis()),
-                        release.getExternal()))
+                        release.getExternal(),
+                        release.getBaseName(),
+                        release.getBaseHash(),
+                        CatalogSnapshot.getLineage(release),
+                        release.getTotalBytes() - release.getInheritedBytes(),
+                        release.getParentHash()))
                 .sorted(Comparator.comparing(ReleaseStatus::name))
                 .toList();
     }
@@ -326,7 +334,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         CatalogSnapshot snapshot = lease.getSnapshot();
         catalogFiles.evictUnreferenced(snapshot);
         if (services.membership().isConnected()) {
-            new CatalogStore(services.metadata()).deleteDroppedDirectories(snapshot, services.files());
+            var _ = collector.deleteDroppedFiles(snapshot);
         }
     }
 

@@ -9,13 +9,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.placement.ReplicaMoves;
 import org.skyshard.cluster.placement.ReplicaPolicy;
+import org.skyshard.cluster.proto.CatalogRecord;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.PendingSwitch;
 import org.skyshard.cluster.proto.ReleaseRecord;
@@ -23,6 +26,7 @@ import org.skyshard.cluster.proto.VerifyReplicasResponse;
 import org.skyshard.cluster.rpc.NodeCalls;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.storage.proto.BaseEntry;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.StoredFile;
 
@@ -64,13 +68,8 @@ final class ReleaseStager {
                         throw new SkyshardException(
                                 ErrorCode.CONFLICT, "directory " + proposed.directory() + " was used by another load");
                     }
-                    ReleaseRecord loading = ReleaseRecord.newBuilder()
-                            .setName(name)
-                            .setState(ReleaseState.LOADING.name())
-                            .setDirectory(proposed.directory())
-                            .build();
                     return List.of(
-                            snapshot.createUpdate(snapshot.putRelease(loading)),
+                            snapshot.createUpdate(addLoad(snapshot, name, proposed)),
                             new MetadataOperation.Create(
                                     CatalogStore.getLoadPath(proposed.directory()), proposed.data()));
                 })
@@ -78,6 +77,28 @@ final class ReleaseStager {
         return readLoad(release)
                 .orElseThrow(() -> new SkyshardException(
                         ErrorCode.CONFLICT, "release " + name + " already exists and is " + release.getState()));
+    }
+
+    private static CatalogRecord.Builder addLoad(CatalogSnapshot snapshot, String name, LoadRecord load) {
+        ReleaseRecord.Builder release = ReleaseRecord.newBuilder()
+                .setName(name)
+                .setState(ReleaseState.LOADING.name())
+                .setDirectory(load.directory());
+        if (load.baseHash().isEmpty()) {
+            return snapshot.putRelease(release.build());
+        }
+        ReleaseRecord base = getBase(snapshot, name, load.baseHash());
+        return snapshot.putRelease(release.setBaseName(base.getName())
+                        .setBaseHash(load.baseHash())
+                        .setLineage(CatalogSnapshot.getLineage(base))
+                        .build())
+                .setFormatVersion(CatalogStore.SHARING_FORMAT_VERSION);
+    }
+
+    private static ReleaseRecord getBase(CatalogSnapshot snapshot, String name, String baseHash) {
+        return snapshot.findByHash(baseHash)
+                .orElseThrow(() ->
+                        new SkyshardException(ErrorCode.INVALID_INPUT, "the base of release " + name + " was dropped"));
     }
 
     Optional<LoadRecord> findLoad(String name) {
@@ -88,7 +109,7 @@ final class ReleaseStager {
         return services.metadata()
                 .getValue(CatalogStore.getLoadPath(release.getDirectory()))
                 .filter(_ -> CatalogSnapshot.getState(release) == ReleaseState.LOADING)
-                .map(value -> new LoadRecord(release.getDirectory(), value.data()));
+                .map(value -> new LoadRecord(release.getDirectory(), value.data(), release.getBaseHash()));
     }
 
     void stageRelease(ReleaseManifest manifest, Placement placement, Supplier<List<NodeInfo>> usableWorkers) {
@@ -101,7 +122,8 @@ final class ReleaseStager {
         }
         // The write waits for a second failure domain that is starting, so that the load's next attempt can use it.
         FileReferenceMessage manifestReference = catalogFiles.writeManifest(manifest);
-        if (manifest.getParentHash().isEmpty()) {
+        BaseEntry base = manifest.getBase();
+        if (manifest.getParentHash().isEmpty() && !base.getSharesUnits()) {
             checkPlacement(store.readCatalog(), placement, usableWorkers.get());
         }
         ReleaseRecord release = ReleaseRecord.newBuilder()
@@ -116,10 +138,14 @@ final class ReleaseStager {
                 .setReplicationFactor(placement.getReplicationFactor())
                 .setUnitCount(manifest.getUnitCount())
                 .setTotalBytes(
-                        Arrays.stream(CatalogFiles.computeUnitBytes(manifest)).sum()
-                                + manifest.getReplicatedFiles().stream()
-                                        .mapToLong(StoredFile::size)
-                                        .sum())
+                        manifest.streamFiles().mapToLong(StoredFile::size).sum())
+                .setBaseName(base.getName())
+                .setBaseHash(base.getManifestHash())
+                .setLineage(base.getLineage())
+                .setInheritedBytes(manifest.streamFiles()
+                        .filter(file -> !manifest.isOwnFile(file.name()))
+                        .mapToLong(StoredFile::size)
+                        .sum())
                 .setStagedAtMillis(Instant.now().toEpochMilli())
                 .build();
         // A load writes replicated tables on the first unit's workers; the others look for them on the manifest's
@@ -129,7 +155,8 @@ final class ReleaseStager {
                 .sorted(Comparator.comparing(worker -> !likelyHolderIds.contains(worker.id())))
                 .toList();
         services.iteratePeers(manifestReference.getHolderIdsList().stream())
-                .forEachRemaining(holder -> manifest.getReplicatedFiles()
+                .forEachRemaining(holder -> manifest.getReplicatedFiles().stream()
+                        .filter(file -> manifest.isOwnFile(file.name()))
                         .forEach(file ->
                                 services.remoteFiles().copyFile(holder, CatalogFiles.describeFile(file), sources)));
         ReleaseRecord loading =
@@ -137,12 +164,21 @@ final class ReleaseStager {
         List<VerifyReplicasResponse> responses = List.of();
         List<String> problems = List.of();
         for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-            responses = verifyOnWorkers(loading, placement);
+            // The base determines the workers, so one that is down cannot be replaced in the placement.
+            Set<String> workerIds = base.getSharesUnits()
+                    ? usableWorkers.get().stream().map(NodeInfo::id).collect(Collectors.toSet())
+                    : listWorkerIds(placement);
+            responses = verifyOnWorkers(loading, placement, workerIds);
             problems = responses.stream()
                     .flatMap(response -> response.getUnrepairedList().stream())
                     .toList();
             if (problems.isEmpty()) {
-                commitRelease(release, manifest, placement, usableWorkers);
+                commitRelease(
+                        release,
+                        manifest,
+                        placement,
+                        new DependentReplicas(services, manifest, placement, workerIds),
+                        usableWorkers);
                 return;
             }
             Concurrency.sleepFor(Duration.ofMillis(500));
@@ -160,18 +196,43 @@ final class ReleaseStager {
             ReleaseRecord release,
             ReleaseManifest manifest,
             Placement placement,
+            DependentReplicas dependentReplicas,
             Supplier<List<NodeInfo>> usableWorkers) {
-        DependentReplicas dependentReplicas = new DependentReplicas(services, manifest, placement);
         store.updateCatalog(snapshot -> {
             if (isStaged(snapshot, manifest)) {
                 return List.of();
             }
-            snapshot.findByHash(manifest.getParentHash())
-                    .ifPresentOrElse(
-                            parent -> dependentReplicas.followMoves(catalogFiles.loadMoves(parent)),
-                            () -> checkPlacement(snapshot, placement, usableWorkers.get()));
+            ReleaseRecord.Builder staged = release.toBuilder();
+            ReleaseRecord base = release.getBaseHash().isEmpty()
+                    ? null
+                    : getBase(snapshot, release.getName(), release.getBaseHash());
+            if (base != null) {
+                // This time orders the versions, whatever the coordinators' clocks show.
+                staged.setStagedAtMillis(Math.max(release.getStagedAtMillis(), base.getStagedAtMillis() + 1));
+            }
+            if (base != null && manifest.getBase().getSharesUnits()) {
+                int[] baseUnits = BaseUnits.mapUnits(catalogFiles.loadManifest(base), manifest);
+                ReplicaMoves baseMoves = catalogFiles.loadMoves(base);
+                ReplicaMoves moves = new ReplicaMoves(
+                        baseMoves.current().selectUnits(baseUnits),
+                        baseMoves.target().selectUnits(baseUnits));
+                List<NodeInfo> workers = usableWorkers.get();
+                dependentReplicas.followBase(moves, workers, createPolicy(snapshot, workers));
+                if (!Arrays.equals(moves.current().toBytes(), placement.toBytes())) {
+                    staged.setPlacement(catalogFiles.writePlacement(manifest.getDirectory(), moves.current()));
+                }
+                if (base.hasTargetPlacement()) {
+                    staged.setTargetPlacement(
+                            catalogFiles.writeIntermediatePlacement(manifest.getDirectory(), moves.target()));
+                }
+            } else {
+                snapshot.findByHash(manifest.getParentHash())
+                        .ifPresentOrElse(
+                                parent -> dependentReplicas.followMoves(catalogFiles.loadMoves(parent), _ -> true),
+                                () -> checkPlacement(snapshot, placement, usableWorkers.get()));
+            }
             return List.of(
-                    snapshot.createUpdate(snapshot.putRelease(release)),
+                    snapshot.createUpdate(snapshot.putRelease(staged.build())),
                     new MetadataOperation.Delete(
                             CatalogStore.getLoadPath(release.getDirectory()), MetadataOperation.ANY_VERSION),
                     new MetadataOperation.Create(CatalogStore.getPinsPath(manifest.getHash()), new byte[0]));
@@ -179,9 +240,13 @@ final class ReleaseStager {
     }
 
     /** A known worker that is not among {@code usableWorkers} counts as down, so its failure domain is still one of several. */
-    private void checkPlacement(CatalogSnapshot snapshot, Placement placement, List<NodeInfo> usableWorkers) {
+    private ReplicaPolicy createPolicy(CatalogSnapshot snapshot, List<NodeInfo> usableWorkers) {
         Set<String> drainingIds = Set.copyOf(snapshot.catalog().getDrainingWorkerIdsList());
-        ReplicaPolicy policy = new ReplicaPolicy(usableWorkers, drainingIds::contains, services.metadata());
+        return new ReplicaPolicy(usableWorkers, drainingIds::contains, services.metadata());
+    }
+
+    private void checkPlacement(CatalogSnapshot snapshot, Placement placement, List<NodeInfo> usableWorkers) {
+        ReplicaPolicy policy = createPolicy(snapshot, usableWorkers);
         for (int unit = 0; unit < placement.getUnitCount(); unit++) {
             List<String> holderIds = placement.getReplicas(unit);
             if (policy.countDomains(holderIds) < placement.getReplicaCount()) {
@@ -206,7 +271,8 @@ final class ReleaseStager {
             throw new SkyshardException(
                     ErrorCode.CONFLICT, "release " + name + " cannot be verified, because it is " + release.getState());
         }
-        return verifyOnWorkers(release, catalogFiles.loadPlacement(release.getPlacement())).stream()
+        Placement placement = catalogFiles.loadPlacement(release.getPlacement());
+        return verifyOnWorkers(release, placement, listWorkerIds(placement)).stream()
                 .flatMap(response ->
                         Stream.concat(response.getUnrepairedList().stream(), response.getRepairedList().stream()))
                 .toList();
@@ -238,10 +304,16 @@ final class ReleaseStager {
         return release.hasManifest();
     }
 
-    /** Asks the live workers and the placement's workers; only the failure of one that holds units is a problem. */
-    private List<VerifyReplicasResponse> verifyOnWorkers(ReleaseRecord release, Placement placement) {
+    /** Returns the live workers and the placement's workers. */
+    private Set<String> listWorkerIds(Placement placement) {
         Set<String> workerIds = new TreeSet<>(placement.getWorkerIds());
         services.membership().getWorkers().forEach(worker -> workerIds.add(worker.id()));
+        return workerIds;
+    }
+
+    /** Only the failure of a worker that holds units is a problem. */
+    private List<VerifyReplicasResponse> verifyOnWorkers(
+            ReleaseRecord release, Placement placement, Set<String> workerIds) {
         return Concurrency.mapInParallel(workerIds, workerId -> {
             try {
                 NodeInfo worker = services.membership()

@@ -245,7 +245,7 @@ final class ReleaseTransitions {
      * coordinator's pin until it has committed a durable one.
      */
     private boolean deleteIfUnpinned(CatalogSnapshot snapshot, ReleaseRecord release) {
-        if (!snapshot.listDependents(release).isEmpty()) {
+        if (!snapshot.listDependents(release).isEmpty() || snapshot.isBaseOfLoad(release)) {
             return false;
         }
         String hash = release.getManifestHash();
@@ -256,8 +256,9 @@ final class ReleaseTransitions {
             return false;
         }
         try {
-            store.updateCatalog(latest -> latest.findByName(release.getName())
-                            .filter(found -> found.getDirectory().equals(release.getDirectory()))
+            CatalogSnapshot updated = store.updateCatalog(latest -> latest.findByName(release.getName())
+                            .filter(found ->
+                                    found.getDirectory().equals(release.getDirectory()) && !latest.isBaseOfLoad(found))
                             .isEmpty()
                     ? List.of()
                     : List.of(
@@ -268,7 +269,11 @@ final class ReleaseTransitions {
                                             : CatalogStore.getLoadPath(release.getDirectory()),
                                     MetadataOperation.ANY_VERSION),
                             new MetadataOperation.Create(
-                                    CatalogStore.getTombstonePath(release.getDirectory()), new byte[0])));
+                                    CatalogStore.getTombstonePath(release.getDirectory()),
+                                    release.getLineageBytes().toByteArray())));
+            if (updated.isBaseOfLoad(release)) {
+                return false;
+            }
             LOG.info("deleted release {}", release.getName());
             return true;
         } catch (CommitConflictException _) {

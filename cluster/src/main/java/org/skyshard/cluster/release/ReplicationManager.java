@@ -1,13 +1,16 @@
 package org.skyshard.cluster.release;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.CopyPrioritizer;
+import org.skyshard.cluster.placement.JointUnits;
 import org.skyshard.cluster.placement.MovePlanner;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.placement.ReplicaIndex;
@@ -19,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores replication and balance. In each round it polls the workers, runs the {@link MovePlanner} of each release,
+ * Restores replication and balance. In each round it polls the workers, runs the {@link MovePlanner} of each {@link ReleaseGroup},
  * and publishes the changed placements, which the workers then reconcile their files with. Every coordinator plans, and
  * the leader of the {@link MaintenanceRoles} publishes; a second publisher is harmless, because each change compares and sets the
  * catalog. Called by one thread.
@@ -41,13 +44,15 @@ final class ReplicationManager {
 
     private static final class ReleasePlan {
         final MovePlanner planner;
+        ReleaseGroup group;
         List<Object> settledInputs = List.of();
         long plannedNanos;
         Set<String> publishedFailedIds = Set.of();
         long nextCommitNanos = System.nanoTime();
 
-        ReleasePlan(MovePlanner planner) {
-            this.planner = planner;
+        ReleasePlan(ReleaseGroup group, Duration repairDelay) {
+            this.group = group;
+            planner = new MovePlanner(group.getUnits().getUnitBytes(), repairDelay);
         }
     }
 
@@ -59,7 +64,7 @@ final class ReplicationManager {
     private final MaintenanceRoles roles;
     private final Duration repairDelay;
     private final CopyStallDetector stallDetector;
-    private final Map<String, ReleasePlan> plansByHash = new HashMap<>();
+    private final Map<ReleaseGroup.Key, ReleasePlan> plans = new HashMap<>();
     private CopyPrioritizer prioritizer = new CopyPrioritizer();
     private long nextPollNanos = System.nanoTime();
 
@@ -88,12 +93,10 @@ final class ReplicationManager {
                         * services.membership().getWorkers().size();
         ReplicaMonitor.PollResult poll = monitor.pollWorkers(roles.isLeader() ? prioritizer : null);
         roles.recordPoll(poll, System.nanoTime());
-        plansByHash
-                .keySet()
-                .removeIf(hash -> !services.membership().isConnected()
-                        || snapshot.findByHash(hash).isEmpty());
         if (services.membership().isConnected()) {
             maintainReleases(snapshot, poll);
+        } else {
+            plans.clear();
         }
         reporter.updateReport(snapshot, poll);
     }
@@ -102,65 +105,101 @@ final class ReplicationManager {
         Map<NodeInfo, Long> receivers = stallDetector.selectReceivers(poll.statuses(), System.nanoTime());
         Set<String> drainingIds = Set.copyOf(snapshot.catalog().getDrainingWorkerIdsList());
         prioritizer = new CopyPrioritizer();
+        Map<ReleaseGroup.Key, List<ReleaseRecord>> groups = new LinkedHashMap<>();
         boolean isComplete = true;
         for (ReleaseRecord release : snapshot.listCompleteReleases()) {
-            try {
-                if (!release.getParentHash().isEmpty()) {
-                    prioritizer.addRelease(
-                            release.getManifestHash(), catalogFiles.loadMoves(release), poll.getIndex(release));
-                    continue;
+            isComplete &= runStep(release, () -> {
+                ReplicaMoves moves = catalogFiles.loadMoves(release);
+                if (release.getParentHash().isEmpty()) {
+                    ReleaseGroup.Key key = new ReleaseGroup.Key(
+                            catalogFiles.loadManifest(release).getLineage(),
+                            release.getReplicationFactor(),
+                            moves.current().getReplicaCount(),
+                            moves.target().getReplicaCount());
+                    groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(release);
+                } else {
+                    prioritizer.addRelease(release.getManifestHash(), moves, poll.getIndex(release));
                 }
-                ReleasePlan plan = plansByHash.computeIfAbsent(
-                        release.getManifestHash(),
-                        _ -> new ReleasePlan(new MovePlanner(catalogFiles.loadUnitBytes(release), repairDelay)));
-                // A dropped release may be read for hours, so it still leaves a draining worker.
-                boolean rebalancingSuspended = (CatalogSnapshot.getState(release) == ReleaseState.DROPPING
-                                && Collections.disjoint(
-                                        catalogFiles
-                                                .loadPlacement(release.getPlacement())
-                                                .getWorkerIds(),
-                                        drainingIds))
-                        || plansByHash.values().stream()
-                                .anyMatch(other -> !other.equals(plan) && other.planner.isRepairing());
-                ReplicaIndex index = poll.getIndex(release);
-                ReplicaMoves moves = maintainRelease(
-                        snapshot,
-                        release,
-                        plan,
-                        new MovePlanner.Inputs(
-                                poll.getJointIndex(
-                                        release,
-                                        snapshot.listDependents(release),
-                                        catalogFiles.loadPlacement(release.getPlacement())),
-                                receivers,
-                                drainingIds,
-                                rebalancingSuspended));
-                prioritizer.addRelease(release.getManifestHash(), moves, index);
-            } catch (SkyshardException failure) {
-                LOG.warn("cannot maintain the replication of release {}: {}", release.getName(), failure.getMessage());
-                isComplete = false;
-            }
+            });
+        }
+        plans.keySet().retainAll(groups.keySet());
+        for (Map.Entry<ReleaseGroup.Key, List<ReleaseRecord>> group : groups.entrySet()) {
+            List<ReleaseRecord> releases = group.getValue();
+            isComplete &= runStep(releases.getLast(), () -> {
+                ReleasePlan plan = updatePlan(snapshot, group.getKey(), releases);
+                JointUnits units = plan.group.getUnits();
+                ReplicaMoves moves = maintainGroup(snapshot, plan, poll, receivers, drainingIds);
+                for (int member = 0; member < releases.size(); member++) {
+                    ReleaseRecord release = releases.get(member);
+                    prioritizer.addRelease(
+                            release.getManifestHash(),
+                            moves.equals(units.getMoves())
+                                    ? catalogFiles.loadMoves(release)
+                                    : new ReplicaMoves(
+                                            units.selectPlacement(member, moves.current()),
+                                            units.selectPlacement(member, moves.target())),
+                            poll.getIndex(release));
+                }
+            });
         }
         if (isComplete) {
             roles.recordRound();
         }
     }
 
+    /** Returns whether {@code step} succeeded. */
+    private static boolean runStep(ReleaseRecord release, Runnable step) {
+        try {
+            step.run();
+            return true;
+        } catch (SkyshardException failure) {
+            LOG.warn("cannot maintain the replication of release {}: {}", release.getName(), failure.getMessage());
+            return false;
+        }
+    }
+
+    private ReleasePlan updatePlan(CatalogSnapshot snapshot, ReleaseGroup.Key key, List<ReleaseRecord> releases) {
+        ReleasePlan plan = plans.computeIfAbsent(
+                key, _ -> new ReleasePlan(new ReleaseGroup(snapshot, releases, catalogFiles), repairDelay));
+        if (!plan.group.getReleases().equals(releases)) {
+            plan.group = new ReleaseGroup(snapshot, releases, catalogFiles);
+            plan.planner.setUnitBytes(plan.group.getUnits().getUnitBytes());
+        }
+        return plan;
+    }
+
+    private boolean isRebalancingSuspended(ReleasePlan plan, Set<String> drainingIds) {
+        // A dropped release may be read for hours, so it still leaves a draining worker.
+        return (plan.group.getReleases().stream()
+                                .allMatch(release -> CatalogSnapshot.getState(release) == ReleaseState.DROPPING)
+                        && Collections.disjoint(
+                                plan.group.getUnits().getMoves().current().getWorkerIds(), drainingIds))
+                || plans.values().stream().anyMatch(other -> !other.equals(plan) && other.planner.isRepairing());
+    }
+
     /** Returns the moves that are published afterwards. */
-    private ReplicaMoves maintainRelease(
-            CatalogSnapshot snapshot, ReleaseRecord release, ReleasePlan plan, MovePlanner.Inputs inputs) {
-        ReplicaMoves published = catalogFiles.loadMoves(release);
+    private ReplicaMoves maintainGroup(
+            CatalogSnapshot snapshot,
+            ReleasePlan plan,
+            ReplicaMonitor.PollResult poll,
+            Map<NodeInfo, Long> receivers,
+            Set<String> drainingIds) {
+        ReplicaMoves published = plan.group.getUnits().getMoves();
         long nowNanos = System.nanoTime();
-        List<Object> comparedInputs = List.of(
-                published,
-                inputs.index(),
-                inputs.receivers().keySet(),
-                inputs.drainingIds(),
-                inputs.rebalancingSuspended());
+        List<ReplicaIndex> indexes = plan.group.getReleases().stream()
+                .map(release -> poll.getJointIndex(
+                        release, snapshot.listDependents(release), catalogFiles.loadPlacement(release.getPlacement())))
+                .toList();
+        boolean isSuspended = isRebalancingSuspended(plan, drainingIds);
+        List<Object> comparedInputs = List.of(published, indexes, receivers.keySet(), drainingIds, isSuspended);
         if (comparedInputs.equals(plan.settledInputs) && nowNanos - plan.plannedNanos < IDLE_PLAN_INTERVAL.toNanos()) {
             return published;
         }
-        ReplicaMoves planned = plan.planner.planMoves(published, inputs, nowNanos);
+        ReplicaMoves planned = plan.planner.planMoves(
+                published,
+                new MovePlanner.Inputs(
+                        plan.group.getUnits().intersectIndexes(indexes), receivers, drainingIds, isSuspended),
+                nowNanos);
         plan.plannedNanos = nowNanos;
         boolean needsCommit = roles.isLeader() && !planned.equals(published);
         plan.settledInputs =
@@ -169,11 +208,11 @@ final class ReplicationManager {
         if (!needsCommit || (!hasNewFailure && nowNanos - plan.nextCommitNanos < 0)) {
             return published;
         }
-        publishMoves(release, listDependentHashes(snapshot, release), published, planned);
+        int placementCount = plan.group.publishMoves(snapshot, planned, catalogFiles, store);
         if (!planned.target().equals(published.target())) {
             LOG.info(
                     "release {} has {} units to move; workers with missing replicas: {}",
-                    release.getName(),
+                    plan.group.getReleases().getLast().getName(),
                     planned.streamMovingUnits().count(),
                     plan.planner.getFailedIds());
         }
@@ -181,41 +220,10 @@ final class ReplicationManager {
         Placement target = planned.target();
         plan.nextCommitNanos = nowNanos
                 + COMMIT_INTERVAL_NANOS_PER_ENTRY
+                        * placementCount
                         * target.getUnitCount()
                         * target.getReplicaCount()
                         * target.getWorkerIds().size();
         return planned;
-    }
-
-    private static List<String> listDependentHashes(CatalogSnapshot snapshot, ReleaseRecord release) {
-        return snapshot.listDependents(release).stream()
-                .map(ReleaseRecord::getManifestHash)
-                .toList();
-    }
-
-    /** Changes the catalog only if the release still has the placements of {@code expected}, and no new dependent catalog. */
-    private void publishMoves(
-            ReleaseRecord expected, List<String> dependentHashes, ReplicaMoves published, ReplicaMoves planned) {
-        String directory = expected.getDirectory();
-        ReleaseRecord.Builder changed = expected.toBuilder();
-        if (planned.isEmpty()) {
-            changed.setPlacement(catalogFiles.writePlacement(directory, planned.current()))
-                    .clearTargetPlacement();
-        } else {
-            if (!planned.current().equals(published.current())) {
-                changed.setPlacement(catalogFiles.writeIntermediatePlacement(directory, planned.current()));
-            }
-            if (!planned.target().equals(published.target())) {
-                changed.setTargetPlacement(catalogFiles.writeIntermediatePlacement(directory, planned.target()));
-            }
-        }
-        store.updateCatalog(snapshot -> snapshot
-                .findByHash(expected.getManifestHash())
-                .filter(release -> CatalogSnapshot.haveSamePlacements(release, expected)
-                        && dependentHashes.containsAll(listDependentHashes(snapshot, release)))
-                .map(release -> snapshot.createUpdate(
-                        snapshot.putRelease(changed.setState(release.getState()).build())))
-                .stream()
-                .toList());
     }
 }

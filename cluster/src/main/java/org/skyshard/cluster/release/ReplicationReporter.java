@@ -128,7 +128,7 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
                     .forEach(id -> getWorker(workers, id).setDraining(true));
             ReplicationReport.Builder report = ReplicationReport.newBuilder();
             for (ReleaseRecord release : snapshot.listCompleteReleases()) {
-                report.addReleases(describeReleaseAndWorkers(release, poll, workers));
+                report.addReleases(describeReleaseAndWorkers(snapshot, release, poll, workers));
             }
             workers.values().forEach(report::addWorkers);
             lastReport = report.build();
@@ -138,10 +138,14 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
     }
 
     private ReleaseReplication describeReleaseAndWorkers(
-            ReleaseRecord release, ReplicaMonitor.PollResult poll, Map<String, WorkerReplication.Builder> workers) {
+            CatalogSnapshot snapshot,
+            ReleaseRecord release,
+            ReplicaMonitor.PollResult poll,
+            Map<String, WorkerReplication.Builder> workers) {
         try {
-            ReleaseReplication replication = describeRelease(release, poll.getIndex(release));
-            addWorkerCounts(release, poll, workers);
+            long[] unitBytes = catalogFiles.loadAddedBytes(snapshot, release);
+            ReleaseReplication replication = describeRelease(release, unitBytes, poll.getIndex(release));
+            addWorkerCounts(release, unitBytes, poll, workers);
             return replication;
         } catch (SkyshardException failure) {
             if (!failure.getCode().isRetryable()) {
@@ -167,10 +171,9 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
                 workerId, id -> WorkerReplication.newBuilder().setId(id));
     }
 
-    private ReleaseReplication describeRelease(ReleaseRecord release, ReplicaIndex index) {
+    private ReleaseReplication describeRelease(ReleaseRecord release, long[] unitBytes, ReplicaIndex index) {
         ReplicaMoves moves = catalogFiles.loadMoves(release);
         Placement placement = moves.current();
-        long[] unitBytes = catalogFiles.loadUnitBytes(release);
         ReleaseReplication.Builder report = ReleaseReplication.newBuilder();
         int underReplicatedCount = 0;
         int unavailableCount = 0;
@@ -197,9 +200,11 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
     }
 
     private void addWorkerCounts(
-            ReleaseRecord release, ReplicaMonitor.PollResult poll, Map<String, WorkerReplication.Builder> workers) {
+            ReleaseRecord release,
+            long[] unitBytes,
+            ReplicaMonitor.PollResult poll,
+            Map<String, WorkerReplication.Builder> workers) {
         Placement placement = catalogFiles.loadPlacement(release.getPlacement());
-        long[] unitBytes = catalogFiles.loadUnitBytes(release);
         ReplicaIndex index = poll.getIndex(release);
         List<WorkerReplication.Builder> placedWorkers = placement.getWorkerIds().stream()
                 .map(id -> getWorker(workers, id))

@@ -4,7 +4,9 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -95,8 +97,9 @@ final class CopyScheduler implements AutoCloseable {
             for (LocalReplica replica : inventory.getReplicas()) {
                 if (!replica.isVerified()) {
                     Copy copy = createCopy(inventory, replica, liveIds.get());
-                    boolean hasSource =
-                            !copy.sourceIds().isEmpty() || replica.getUnit() == LocalReplica.REPLICATED_TABLES;
+                    boolean hasSource = !copy.sourceIds().isEmpty()
+                            || replica.getUnit() == LocalReplica.REPLICATED_TABLES
+                            || inventory.mayHaveUnlistedSources();
                     if (replica.hasFile(ReplicaFile.State.SUSPECT) || (replica.isAssigned() && hasSource)) {
                         copies.put(replica, copy);
                     }
@@ -145,8 +148,13 @@ final class CopyScheduler implements AutoCloseable {
     }
 
     private synchronized void startCopies() {
+        List<Copy> deferredCopies = new ArrayList<>();
         while (running.size() < MAX_RUNNING_COPIES && !queue.isEmpty() && !executor.isShutdown()) {
             Copy copy = queue.remove();
+            if (sharesFileWithRunningCopy(copy.replica())) {
+                deferredCopies.add(copy);
+                continue;
+            }
             Backoff backoff = backoffs.get(copy.replica());
             if ((backoff == null || System.nanoTime() - backoff.retryNanos() >= 0) && running.add(copy.replica())) {
                 // A copy that keeps failing after its last block would otherwise hide the stall.
@@ -154,6 +162,13 @@ final class CopyScheduler implements AutoCloseable {
                 executor.execute(() -> runCopy(copy, countsAsProgress ? copiedBytes::add : _ -> {}));
             }
         }
+        queue.addAll(deferredCopies);
+    }
+
+    private boolean sharesFileWithRunningCopy(LocalReplica replica) {
+        return running.stream()
+                .anyMatch(
+                        other -> !other.equals(replica) && !Collections.disjoint(other.getFiles(), replica.getFiles()));
     }
 
     private void runCopy(Copy copy, IntConsumer progressListener) {

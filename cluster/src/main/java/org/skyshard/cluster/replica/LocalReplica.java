@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.release.CatalogFiles;
 import org.skyshard.storage.release.ReleaseManifest;
 
@@ -20,11 +19,11 @@ final class LocalReplica {
     private final List<ReplicaFile> files;
     private volatile @Nullable Long surplusSinceNanos;
 
-    LocalReplica(LocalFileStore store, ReleaseManifest manifest, int unit) {
+    LocalReplica(ReplicaFiles sharedFiles, ReleaseManifest manifest, int unit) {
         this.unit = unit;
         files = (unit == REPLICATED_TABLES ? manifest.getReplicatedFiles() : manifest.getUnitFiles(unit))
                 .stream()
-                        .map(file -> new ReplicaFile(store, CatalogFiles.describeFile(file)))
+                        .map(file -> sharedFiles.getFile(CatalogFiles.describeFile(file)))
                         .toList();
     }
 

@@ -39,6 +39,11 @@ final class ReplicaFile {
         state = store.hasExpectedSize(info) ? State.VERIFIED : State.MISSING;
     }
 
+    /** Returns the name of the file that a marker belongs to, and any other name unchanged. */
+    static String removeMarkerSuffix(String name) {
+        return name.endsWith(MARKER_SUFFIX) ? name.substring(0, name.length() - MARKER_SUFFIX.length()) : name;
+    }
+
     FileInfo getInfo() {
         return info;
     }

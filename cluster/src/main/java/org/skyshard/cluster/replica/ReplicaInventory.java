@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -29,6 +30,7 @@ final class ReplicaInventory {
     private final ReleaseServices services;
     private final CatalogFiles catalogFiles;
     private final ReleaseManifest manifest;
+    private final ReplicaFiles sharedFiles;
     private final Map<Integer, LocalReplica> replicasByUnit = new ConcurrentSkipListMap<>();
     private final Map<String, ReplicaFile> filesByName = new ConcurrentHashMap<>();
     private volatile ReleaseRecord release;
@@ -36,7 +38,9 @@ final class ReplicaInventory {
     private volatile boolean lacksCatalogFiles;
     private volatile boolean needsSweep;
 
-    ReplicaInventory(ReleaseServices services, CatalogFiles catalogFiles, ReleaseRecord release) {
+    ReplicaInventory(
+            ReleaseServices services, CatalogFiles catalogFiles, ReplicaFiles sharedFiles, ReleaseRecord release) {
+        this.sharedFiles = sharedFiles;
         this.services = services;
         this.catalogFiles = catalogFiles;
         this.release = release;
@@ -55,6 +59,15 @@ final class ReplicaInventory {
 
     String getManifestHash() {
         return manifest.getHash();
+    }
+
+    ReleaseManifest getManifest() {
+        return manifest;
+    }
+
+    /** Staging may have copied a derived release's files to any worker, in place of one that was down. */
+    boolean mayHaveUnlistedSources() {
+        return !release.getBaseHash().isEmpty();
     }
 
     ReplicaMoves getMoves() {
@@ -78,9 +91,9 @@ final class ReplicaInventory {
         return getReplicas().stream().filter(LocalReplica::isAssigned).flatMap(replica -> replica.getFiles().stream());
     }
 
-    /** Detects files that were deleted or truncated. The manifest and the placement are restored at once. */
-    void checkFileSizes() {
-        filesByName.values().forEach(ReplicaFile::checkSize);
+    /** Detects files that were deleted or truncated, other than {@code checkedFiles}, to which it adds. The manifest and the placement are restored at once. */
+    void checkFileSizes(Set<ReplicaFile> checkedFiles) {
+        filesByName.values().stream().filter(checkedFiles::add).forEach(ReplicaFile::checkSize);
         lacksCatalogFiles = !catalogFiles.restoreMissingCopies(release);
     }
 
@@ -108,18 +121,23 @@ final class ReplicaInventory {
 
     /** Returns the registered nodes that should hold the unit. */
     Iterator<NodeInfo> iterateSources(int unit) {
-        return unit == LocalReplica.REPLICATED_TABLES
-                ? services.iterateSharedFileSources(release.getManifest().getHolderIdsList())
-                : services.iteratePeers(listPeerIds(unit).stream());
+        if (unit == LocalReplica.REPLICATED_TABLES) {
+            return services.iterateSharedFileSources(release.getManifest().getHolderIdsList());
+        }
+        Stream<String> otherIds = mayHaveUnlistedSources()
+                ? services.membership().getWorkers().stream().map(NodeInfo::id)
+                : Stream.empty();
+        return services.iteratePeers(
+                Stream.concat(listPeerIds(unit).stream(), otherIds).distinct());
     }
 
     /**
-     * Deletes the files that are not in the manifest, which the load left behind, and adds the units that are stored
+     * Deletes the files in the release's own directory that are not in the manifest, which the load left behind, and adds the units that are stored
      * here but assigned to other workers.
      */
     void sweepDirectory() {
         Set<String> unassignedNames = new HashSet<>();
-        collectUnassignedNames(release.getDirectory(), unassignedNames);
+        listDirectories().forEach(directory -> collectUnassignedNames(directory, unassignedNames));
         for (int unit = 0; unit < manifest.getUnitCount() && !unassignedNames.isEmpty(); unit++) {
             if (unassignedNames.removeAll(
                     manifest.getUnitFiles(unit).stream().map(StoredFile::name).collect(Collectors.toSet()))) {
@@ -127,12 +145,23 @@ final class ReplicaInventory {
             }
         }
         for (String name : unassignedNames) {
-            Optional.of(name)
-                    .filter(_ -> name.endsWith(ReplicaFile.MARKER_SUFFIX))
-                    .flatMap(_ -> findFile(name.substring(0, name.length() - ReplicaFile.MARKER_SUFFIX.length())))
-                    .ifPresentOrElse(
-                            ReplicaFile::adoptMarker, () -> services.files().deleteByPrefix(name));
+            ReplicaFile markedFile = filesByName.get(ReplicaFile.removeMarkerSuffix(name));
+            if (markedFile != null && name.endsWith(ReplicaFile.MARKER_SUFFIX)) {
+                markedFile.adoptMarker();
+            } else if (manifest.isOwnFile(name)) {
+                services.files().deleteByPrefix(name);
+            }
         }
+    }
+
+    private Set<String> listDirectories() {
+        Set<String> directories = Sets.newHashSet(release.getDirectory());
+        if (!release.getBaseHash().isEmpty()) {
+            manifest.streamFiles()
+                    .forEach(file -> directories.add(file.name()
+                            .substring(0, file.name().indexOf('/', file.name().indexOf('/') + 1))));
+        }
+        return directories;
     }
 
     /** Call this when a disk has returned, whose surplus replicas and markers {@link #sweepDirectory} may have missed. */
@@ -147,14 +176,18 @@ final class ReplicaInventory {
         }
     }
 
-    /** Deletes a replica, unless it has been assigned here again. */
-    synchronized void deleteSurplusReplica(LocalReplica replica, Consumer<String> deletionListener) {
+    /** Deletes the files of a replica other than those that {@code isRetained} accepts, unless it has been assigned here again. */
+    synchronized void deleteSurplusReplica(
+            LocalReplica replica, Predicate<String> isRetained, Consumer<String> deletionListener) {
         if (!replica.isAssigned() && replicasByUnit.remove(replica.getUnit(), replica)) {
             for (ReplicaFile file : replica.getFiles()) {
                 String name = file.getInfo().name();
                 filesByName.remove(name);
-                services.files().deleteByPrefix(name);
-                deletionListener.accept(name);
+                if (!isRetained.test(name)) {
+                    services.files().deleteByPrefix(name);
+                    file.checkSize();
+                    deletionListener.accept(name);
+                }
             }
         }
     }
@@ -170,7 +203,7 @@ final class ReplicaInventory {
     }
 
     private LocalReplica addReplica(int unit) {
-        LocalReplica replica = new LocalReplica(services.files(), manifest, unit);
+        LocalReplica replica = new LocalReplica(sharedFiles, manifest, unit);
         replica.getFiles().forEach(file -> filesByName.put(file.getInfo().name(), file));
         replicasByUnit.put(unit, replica);
         return replica;

@@ -26,6 +26,7 @@ import org.skyshard.cluster.proto.VerifyReplicasResponse;
 import org.skyshard.cluster.release.CatalogFiles;
 import org.skyshard.cluster.release.CatalogSnapshot;
 import org.skyshard.cluster.release.CatalogStore;
+import org.skyshard.cluster.release.DroppedFileCollector;
 import org.skyshard.cluster.release.ReleaseServices;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -50,6 +51,8 @@ final class ReplicaReconciler implements AutoCloseable {
 
     private final CatalogStore store;
     private final CatalogFiles catalogFiles;
+    private final ReplicaFiles sharedFiles;
+    private final DroppedFileCollector collector;
     private final Map<String, ReplicaInventory> inventoriesByHash = new ConcurrentHashMap<>();
     private final Consumer<String> invalidationListener;
     private final ReplicaService service;
@@ -81,6 +84,13 @@ final class ReplicaReconciler implements AutoCloseable {
         this.services = services;
         store = new CatalogStore(services.metadata());
         catalogFiles = new CatalogFiles(services);
+        sharedFiles = new ReplicaFiles(services.files());
+        collector = new DroppedFileCollector(
+                services.metadata(),
+                services.files(),
+                catalogFiles::loadManifest,
+                name -> findFile(ReplicaFile.removeMarkerSuffix(name)).isPresent(),
+                this::invalidateFile);
         copies = new CopyScheduler(services, new ReplicaFetcher(services, this::invalidateFile));
         snapshot = store.readCatalog();
         services.counters().registerGauge("replica_files_missing", this::countMissingFiles);
@@ -155,7 +165,7 @@ final class ReplicaReconciler implements AutoCloseable {
         boolean hadFailedDisk = hasFailedDisk.getAsBoolean();
         if (request.getRefresh()) {
             loadCatalogChanges();
-            inventoriesByHash.values().forEach(ReplicaInventory::checkFileSizes);
+            checkFileSizes();
             task.requestRun();
         }
         if (request.hasCopyHints() && copies.updateHints(request.getCopyHints())) {
@@ -228,7 +238,14 @@ final class ReplicaReconciler implements AutoCloseable {
     }
 
     private Stream<ReplicaFile> streamAssignedFiles() {
-        return inventoriesByHash.values().stream().flatMap(ReplicaInventory::streamAssignedFiles);
+        return inventoriesByHash.values().stream()
+                .flatMap(ReplicaInventory::streamAssignedFiles)
+                .distinct();
+    }
+
+    private void checkFileSizes() {
+        Set<ReplicaFile> checkedFiles = new HashSet<>();
+        inventoriesByHash.values().forEach(inventory -> inventory.checkFileSizes(checkedFiles));
     }
 
     private long countMissingFiles() {
@@ -243,7 +260,7 @@ final class ReplicaReconciler implements AutoCloseable {
         if (System.nanoTime() - nextFullPassNanos >= 0) {
             nextFullPassNanos = System.nanoTime() + FULL_PASS_INTERVAL.toNanos();
             catalogChangeCount.incrementAndGet();
-            inventoriesByHash.values().forEach(ReplicaInventory::checkFileSizes);
+            checkFileSizes();
         }
         try {
             loadCatalogChanges();
@@ -271,15 +288,23 @@ final class ReplicaReconciler implements AutoCloseable {
                 inventoriesByHash.remove(inventory.getManifestHash());
                 // Cancels the running copies.
                 inventory.getReplicas().forEach(replica -> replica.setAssigned(false));
+                // The others may have left the deletion of a shared surplus file to this inventory.
+                inventoriesByHash.values().stream()
+                        .filter(other -> other.getManifest()
+                                .getLineage()
+                                .equals(inventory.getManifest().getLineage()))
+                        .forEach(ReplicaInventory::requestSweep);
             }
         }
         if (!services.files().isReadOnly()) {
             catalogFiles.evictUnreferenced(latest);
-            store.deleteDroppedDirectories(latest, services.files()).forEach(this::invalidateFile);
         }
         boolean complete = true;
         for (ReleaseRecord release : latest.listCompleteReleases()) {
             complete &= updateInventory(release);
+        }
+        if (!services.files().isReadOnly()) {
+            complete &= collector.deleteDroppedFiles(latest);
         }
         if (complete) {
             loadedChangeCount = changeCount;
@@ -299,7 +324,7 @@ final class ReplicaReconciler implements AutoCloseable {
         try {
             ReplicaInventory inventory = inventoriesByHash.get(release.getManifestHash());
             if (inventory == null) {
-                inventory = new ReplicaInventory(services, catalogFiles, release);
+                inventory = new ReplicaInventory(services, catalogFiles, sharedFiles, release);
                 inventory.sweepDirectory();
                 markInheritedSuspects(inventory);
                 inventoriesByHash.put(release.getManifestHash(), inventory);

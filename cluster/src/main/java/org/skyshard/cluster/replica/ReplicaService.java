@@ -81,6 +81,7 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
             ReplicaInventory inventory = new ReplicaInventory(
                     services,
                     catalogFiles,
+                    new ReplicaFiles(services.files()),
                     release.toBuilder().clearTargetPlacement().build());
             Set<FileInfo> durableFiles = CatalogSnapshot.getState(release) == ReleaseState.LOADING
                     ? durableFilesByLoad.get(release.getDirectory())
@@ -89,6 +90,10 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
             List<Callable<VerifyReplicasResponse>> checks = new ArrayList<>();
             for (LocalReplica replica : inventory.getReplicas()) {
                 for (ReplicaFile file : replica.getFiles()) {
+                    if (CatalogSnapshot.getState(release) == ReleaseState.LOADING
+                            && !inventory.getManifest().isOwnFile(file.getInfo().name())) {
+                        continue;
+                    }
                     checks.add(() -> call.isCancelled()
                             ? VerifyReplicasResponse.getDefaultInstance()
                             : verifyFile(
@@ -142,6 +147,8 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
         Context call = Context.current();
         Predicate<ReplicaFile> isIntact = file -> file.isVerified()
                 && (!request.getVerifyChecksums()
+                        || request.getRetainedNamesList()
+                                .contains(file.getInfo().name())
                         || (!call.isCancelled() && file.verifyChecksum(IoClass.SCRUB, _ -> {})));
         Executor executor = request.getVerifyChecksums() ? checksumExecutor : Runnable::run;
         executor.execute(() -> RpcErrors.sendResponse(

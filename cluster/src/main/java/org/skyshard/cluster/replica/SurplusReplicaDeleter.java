@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -18,7 +19,7 @@ import org.skyshard.common.SkyshardException;
 
 /**
  * Deletes the replicas that have moved to other workers, after a delay for running queries, and only when every worker
- * of the current placement has just compared its replica with the checksums.
+ * of the current placement has just compared its replica with the checksums. A file of several releases is deleted with the last of their replicas.
  */
 final class SurplusReplicaDeleter implements AutoCloseable {
     private final ReleaseServices services;
@@ -40,10 +41,19 @@ final class SurplusReplicaDeleter implements AutoCloseable {
                 for (LocalReplica replica : inventory.getReplicas()) {
                     if (replica.getUnit() != LocalReplica.REPLICATED_TABLES
                             && replica.isSurplusFor(deletionDelay)
-                            && !copies.isRunning(replica)
-                            && (isAbsent(replica, hasFailedDisk)
-                                    || isVerifiedElsewhere(inventory, replica.getUnit()))) {
-                        inventory.deleteSurplusReplica(replica, deletionListener);
+                            && !copies.isRunning(replica)) {
+                        Predicate<String> isShared = name -> inventories.stream()
+                                .anyMatch(other -> !other.equals(inventory)
+                                        && other.findFile(name).isPresent());
+                        List<String> retainedNames = replica.getFiles().stream()
+                                .map(file -> file.getInfo().name())
+                                .filter(isShared)
+                                .toList();
+                        if (isAbsent(replica, hasFailedDisk)
+                                || isVerifiedElsewhere(inventory, replica.getUnit(), retainedNames)) {
+                            inventory.deleteSurplusReplica(
+                                    replica, isShared.or(retainedNames::contains), deletionListener);
+                        }
                     }
                 }
             }
@@ -66,14 +76,15 @@ final class SurplusReplicaDeleter implements AutoCloseable {
     }
 
     /** Asks without checksums first, so that one missing replica does not make the others read theirs on every attempt. */
-    private boolean isVerifiedElsewhere(ReplicaInventory inventory, int unit) {
+    private boolean isVerifiedElsewhere(ReplicaInventory inventory, int unit, List<String> retainedNames) {
         List<String> workerIds = inventory.getMoves().current().getReplicas(unit);
         List<NodeInfo> workers = services.membership().getWorkers().stream()
                 .filter(worker -> workerIds.contains(worker.id()))
                 .toList();
         VerifyUnitRequest.Builder request = VerifyUnitRequest.newBuilder()
                 .setManifestHash(inventory.getManifestHash())
-                .setUnit(unit);
+                .setUnit(unit)
+                .addAllRetainedNames(retainedNames);
         return workers.size() == workerIds.size()
                 && verifyOnWorkers(workers, request.build())
                 && verifyOnWorkers(workers, request.setVerifyChecksums(true).build());

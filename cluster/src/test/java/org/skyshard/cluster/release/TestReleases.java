@@ -1,10 +1,14 @@
 package org.skyshard.cluster.release;
 
+import com.google.common.collect.Lists;
+import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import org.skyshard.cluster.InProcessCluster;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.placement.PlacementPlanner;
 import org.skyshard.storage.proto.ChunkEntry;
@@ -69,12 +73,53 @@ public final class TestReleases {
                     cluster.getNode(placement.getReplicas(unit).getFirst()).getFileStore();
             entry.addChunks(ChunkEntry.newBuilder()
                     .setId(unit)
+                    .setOrder(8)
+                    .setCell(unit)
                     .addTables(ChunkTableEntry.newBuilder()
                             .setRows(writeFile(store, directory, "chunk-" + (100 + unit), fileBytes)))
                     .build()
                     .toByteString());
         }
         writeFile(tableStore, directory, "temporary", 1);
+        return ReleaseManifest.parse(entry.build().toByteArray());
+    }
+
+    /** Begins the load of a release that keeps the files of {@code base}, except in the units that {@code isReplaced} accepts. */
+    static ReleaseManifest writeDerivedRelease(
+            InProcessCluster cluster, String name, ReleaseManifest base, Placement placement, IntPredicate isReplaced) {
+        ReleaseCatalog catalog = cluster.getNode("coordinator-0").getReleaseCatalog();
+        String directory = catalog.beginLoad(
+                        name, new LoadRecord("releases/" + UUID.randomUUID(), new byte[0], base.getHash()))
+                .directory();
+        List<String> liveIds = Lists.transform(catalog.getPlacementWorkers(), NodeInfo::id);
+        ManifestEntry.Builder entry = base.getEntry().toBuilder()
+                .setFormatVersion(3)
+                .setName(name)
+                .setDirectory(directory)
+                .clearChunks();
+        entry.getBaseBuilder()
+                .setName(base.getName())
+                .setManifestHash(base.getHash())
+                .setLineage(base.getLineage())
+                .setSharesUnits(true);
+        for (int unit = 0; unit < base.getChunkCount(); unit++) {
+            ChunkEntry.Builder chunk = base.getChunk(unit).toBuilder();
+            if (isReplaced.test(unit)) {
+                String writerId = placement.getReplicas(unit).stream()
+                        .filter(liveIds::contains)
+                        .findFirst()
+                        .orElseThrow();
+                chunk.getTablesBuilder(0)
+                        .setRows(writeFile(
+                                        cluster.getNode(writerId).getFileStore(),
+                                        directory,
+                                        "chunk-" + (100 + unit),
+                                        (int) base.getUnitBytes(unit))
+                                .toBuilder()
+                                .setDirectory(directory));
+            }
+            entry.addChunks(chunk.build().toByteString());
+        }
         return ReleaseManifest.parse(entry.build().toByteArray());
     }
 }

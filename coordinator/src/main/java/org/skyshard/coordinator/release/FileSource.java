@@ -6,10 +6,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
@@ -34,6 +36,7 @@ final class FileSource implements LoadSource {
 
     private final LoadManifest manifest;
     private final @Nullable ParentRelease parent;
+    private final @Nullable BaseRelease base;
     private final LoadOptions options;
     private final BiFunction<Integer, TableFile, InputSplit> describeFile;
     private final InputWatchdog watchdog;
@@ -42,11 +45,13 @@ final class FileSource implements LoadSource {
     FileSource(
             LoadManifest manifest,
             @Nullable ParentRelease parent,
+            @Nullable BaseRelease base,
             LoadOptions options,
             BiFunction<Integer, TableFile, InputSplit> describeFile,
             InputWatchdog watchdog) {
         this.manifest = manifest;
         this.parent = parent;
+        this.base = base;
         this.options = options;
         this.describeFile = describeFile;
         this.watchdog = watchdog;
@@ -80,6 +85,17 @@ final class FileSource implements LoadSource {
     @Override
     public @Nullable ParentRelease getParent() {
         return parent;
+    }
+
+    @Override
+    public @Nullable BaseRelease getBase() {
+        return base;
+    }
+
+    @Override
+    public Map<String, String> getDefinitions() {
+        return manifest.tables().stream()
+                .collect(Collectors.toMap(table -> table.name().text(), LoadManifest.Table::definition));
     }
 
     @Override
@@ -131,8 +147,10 @@ final class FileSource implements LoadSource {
     @Override
     public WritePlan prepareRows(PhaseRunner runner, LoadSettings settings) {
         InputPlan input =
-                new InputPlan(manifest, inspectFiles(runner, settings), settings, parent, runner.getWorkers());
-        ChunkMap parentChunks = parent == null ? null : ChunkMap.fromManifest(parent.getManifest());
+                new InputPlan(manifest, inspectFiles(runner, settings), settings, parent, base, runner.getWorkers());
+        ChunkMap parentChunks = parent != null
+                ? ChunkMap.fromManifest(parent.getManifest())
+                : base != null && base.sharesUnits() ? ChunkMap.fromManifest(base.getManifest()) : null;
         long chunkBytes = options.getChunkBytes(
                 input.estimatePartitionedBytes(), input.getSchemas(), input::estimateRowBytes, settings);
         PhaseContext context = PhaseContext.newBuilder()
@@ -205,7 +223,9 @@ final class FileSource implements LoadSource {
     }
 
     private String getParentHash() {
-        return parent == null ? "" : parent.getManifest().getHash();
+        return base != null
+                ? base.getHash()
+                : parent == null ? "" : parent.getManifest().getHash();
     }
 
     /** In the context of this phase, a table has only its partition columns. */

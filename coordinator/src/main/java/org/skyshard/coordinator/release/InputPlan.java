@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.release;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,7 +51,9 @@ final class InputPlan {
     private static final int ID_BUCKETS_PER_CHUNK = 8;
 
     private final LoadSettings settings;
+    /** The tables of {@link #inputs}, and then those that a derived load rewrites. */
     private final List<TableSchema> schemas;
+
     private final List<InspectedTable> inputs;
     private final List<TablePlan> tables = new ArrayList<>();
     private final List<UnitRequest> units = new ArrayList<>();
@@ -63,23 +66,37 @@ final class InputPlan {
             List<InspectedTable> inputs,
             LoadSettings settings,
             @Nullable ParentRelease parent,
+            @Nullable BaseRelease base,
             List<NodeInfo> workers) {
         this.settings = settings;
         this.inputs = inputs;
-        schemas = SchemaResolver.resolveSchemas(
-                manifest,
-                inputs.stream().map(InspectedTable::getLayouts).toList(),
-                parent == null ? Map.of() : parent.getTablesByReference());
+        Map<String, TableSchema> storedParents = base != null
+                ? Maps.uniqueIndex(base.streamKeptTables().iterator(), TableSchema::name)
+                : parent == null ? Map.of() : parent.getTablesByReference();
+        schemas = new ArrayList<>(SchemaResolver.resolveSchemas(
+                manifest, inputs.stream().map(InspectedTable::getLayouts).toList(), storedParents));
+        if (base != null) {
+            base.listRewrittenTables().forEach(table -> addRewrittenTable(manifest, table));
+        }
         long unitBytes = getUnitBytes(estimatePartitionedBytes(), settings);
         for (int table = 0; table < schemas.size(); table++) {
-            inputs.get(table).checkRowCounts(manifest.tables().get(table).files());
+            if (table < inputs.size()) {
+                inputs.get(table).checkRowCounts(manifest.tables().get(table).files());
+            }
             TableKind kind = schemas.get(table).kind();
             long rowBytes = estimateRowBytes(table);
             TablePlan.Builder plan = TablePlan.newBuilder()
                     .setSchema(TableEntries.toEntry(schemas.get(table)))
                     .setRowBytes(rowBytes)
                     .setFirstUnit(units.size());
-            if (kind != TableKind.REPLICATED) {
+            if (base != null && table >= inputs.size()) {
+                plan.setBaseTable(base.getBaseName(schemas.get(table).name()));
+                int chunkCount = base.getManifest().getChunkCount();
+                int chunksPerUnit = Math.clamp(
+                        (long) ((double) chunkCount * unitBytes / estimateBytes(IntStream.of(table))), 1, chunkCount);
+                units.addAll(LoadPlacement.groupStoredChunks(
+                        base.getPlacement(), chunkCount, chunksPerUnit, table, workers));
+            } else if (kind != TableKind.REPLICATED) {
                 units.addAll(groupSplits(
                         GeneratedIds.numberRows(
                                 inputs.get(table).getSplits(),
@@ -91,7 +108,7 @@ final class InputPlan {
             if (indexCount > 0) {
                 plan.setIndexShardCount(indexCount
                         * Math.min(
-                                LoadSource.getIndexShardCount(inputs.get(table).getRowCount(), settings),
+                                LoadSource.getIndexShardCount(getRowCount(table), settings),
                                 parent == null
                                         ? Integer.MAX_VALUE
                                         : parent.getMaximumShardCount(schemas.stream()
@@ -103,6 +120,28 @@ final class InputPlan {
         if (parent != null) {
             addStoredTables(parent, workers);
         }
+    }
+
+    private void addRewrittenTable(LoadManifest manifest, TableSchema table) {
+        for (int parent = 0; parent < inputs.size(); parent++) {
+            if (schemas.get(parent).name().equals(table.parent())
+                    && LoadOptions.hasTextIds(schemas.get(parent)) != LoadOptions.hasTextIds(table)) {
+                throw manifest.tables()
+                        .get(parent)
+                        .name()
+                        .createError("the ID of table " + table.parent() + " must be "
+                                + (LoadOptions.hasTextIds(table) ? "VARCHAR" : "an integer")
+                                + ", as the parent ID of its child " + table.name()
+                                + " is; declare that type under 'columns', or replace both tables");
+            }
+        }
+        schemas.add(table);
+    }
+
+    private long getRowCount(int table) {
+        return table < inputs.size()
+                ? inputs.get(table).getRowCount()
+                : schemas.get(table).rowCount();
     }
 
     private static int countShardedIndexes(TableSchema table) {
@@ -186,9 +225,7 @@ final class InputPlan {
     Map<String, Long> getRowCounts() {
         return IntStream.range(0, schemas.size())
                 .boxed()
-                .collect(Collectors.toMap(
-                        table -> schemas.get(table).name(),
-                        table -> inputs.get(table).getRowCount()));
+                .collect(Collectors.toMap(table -> schemas.get(table).name(), this::getRowCount));
     }
 
     double estimatePartitionedBytes() {
@@ -197,7 +234,7 @@ final class InputPlan {
 
     private double estimateBytes(IntStream tableIndexes) {
         return tableIndexes
-                .mapToDouble(table -> (double) inputs.get(table).getRowCount() * estimateRowBytes(table))
+                .mapToDouble(table -> (double) getRowCount(table) * estimateRowBytes(table))
                 .sum();
     }
 
@@ -241,21 +278,23 @@ final class InputPlan {
     }
 
     private long countRows(TableKind kind) {
-        return findTables(kind)
-                .mapToLong(table -> inputs.get(table).getRowCount())
-                .sum();
+        return findTables(kind).mapToLong(this::getRowCount).sum();
     }
 
     /** The lengths of strings are not known yet, so a table that has any is also judged by the size of its files. */
     long estimateRowBytes(int table) {
         List<DataType> types = ColumnTypes.getTypes(schemas.get(table).columns());
+        long valueBytes = types.stream().mapToInt(InputPlan::getValueBytes).sum();
+        if (table >= inputs.size()) {
+            return Math.max(valueBytes, (long) schemas.get(table).estimateBytes(1));
+        }
         InspectedTable input = inputs.get(table);
         long textBytes = types.stream().anyMatch(DataType::isBytes)
                 ? input.getFileBytes()
                         / Math.max(256, input.getRowCount())
                         / (types.stream().anyMatch(DataType::isArray) ? 1 : TEXT_EXPANSION)
                 : 0;
-        return Math.max(types.stream().mapToInt(InputPlan::getValueBytes).sum(), textBytes);
+        return Math.max(valueBytes, textBytes);
     }
 
     private static int getValueBytes(DataType type) {

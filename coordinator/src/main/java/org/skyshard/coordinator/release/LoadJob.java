@@ -148,7 +148,10 @@ final class LoadJob {
             return null;
         }
         String directory = getDirectoryPrefix() + UUID.randomUUID().toString().substring(0, 8);
-        LoadRecord record = catalog.beginLoad(name, new LoadRecord(directory, compressSettings(createSettings())));
+        BaseRelease base = source.getBase();
+        LoadRecord record = catalog.beginLoad(
+                name,
+                new LoadRecord(directory, compressSettings(createSettings()), base == null ? "" : base.getHash()));
         adoptReservation(record);
         return record;
     }
@@ -261,13 +264,13 @@ final class LoadJob {
         }
     }
 
-    /** Returns the workers that can store files. A value-added catalog is stored wherever its parent is, also on a draining one. */
+    /** Returns the workers that can store files. An inherited placement may include a draining one. */
     private List<NodeInfo> listCandidates() {
         Set<String> failedIds = catalog.getReplicationReport().getWorkersList().stream()
                 .filter(worker -> worker.getReadOnly() || !worker.getHungFile().isEmpty())
                 .map(WorkerReplication::getId)
                 .collect(Collectors.toSet());
-        return (source.getParent() == null ? catalog.getPlacementWorkers() : membership.getWorkers())
+        return (source.inheritsPlacement() ? membership.getWorkers() : catalog.getPlacementWorkers())
                 .stream().filter(worker -> !failedIds.contains(worker.id())).toList();
     }
 
@@ -315,7 +318,7 @@ final class LoadJob {
         progress.startPhase("staging", 0);
 
         long startNanos = System.nanoTime();
-        catalog.stageRelease(manifest, writer.getPlacement(), () -> listUsableWorkers(runner));
+        catalog.stageRelease(manifest, writer.getPlacement(manifest), () -> listUsableWorkers(runner));
         LOG.info(
                 "{}: staging took {} ms",
                 directory,

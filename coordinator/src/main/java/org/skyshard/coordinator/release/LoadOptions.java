@@ -76,7 +76,7 @@ public record LoadOptions(
         return chunkBytes;
     }
 
-    private static boolean hasTextIds(TableSchema table) {
+    static boolean hasTextIds(TableSchema table) {
         return table.columns().get(table.idColumn()).type() == DataType.VARCHAR;
     }
 

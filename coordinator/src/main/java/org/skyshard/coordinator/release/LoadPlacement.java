@@ -1,13 +1,17 @@
 package org.skyshard.coordinator.release;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.Placement;
@@ -16,6 +20,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.ingest.proto.LoadSettings;
 import org.skyshard.ingest.proto.Peer;
+import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.shuffle.Peers;
 import org.skyshard.storage.release.IdKeys;
 
@@ -59,6 +64,24 @@ final class LoadPlacement {
                     "no replica of chunk " + unit + " is reachable: " + placement.getReplicas(unit));
         }
         return peers;
+    }
+
+    /** Returns units that read a table of a stored release. Each has at most {@code chunksPerUnit} chunks, which have the same replicas. */
+    static List<UnitRequest> groupStoredChunks(
+            Placement placement, int chunkCount, int chunksPerUnit, int table, List<NodeInfo> workers) {
+        Map<String, NodeInfo> workersById = Maps.uniqueIndex(workers, NodeInfo::id);
+        return IntStream.range(0, chunkCount)
+                .boxed()
+                .collect(Collectors.groupingBy(placement::getReplicas, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(chunks -> Lists.partition(chunks, chunksPerUnit).stream())
+                .map(chunks -> UnitRequest.newBuilder()
+                        .setTable(table)
+                        .addAllReplicas(listPeers(placement, chunks.getFirst(), workersById))
+                        .addAllStoredChunks(chunks)
+                        .build())
+                .toList();
     }
 
     /** Substitutes by rendezvous hashing, so that a further failure changes no earlier choice. */

@@ -42,6 +42,22 @@ sealed interface LoadSource permits FileSource, GeneratorSource {
         return null;
     }
 
+    /** Returns null unless the release is derived. */
+    default @Nullable BaseRelease getBase() {
+        return null;
+    }
+
+    /** Returns whether the release is stored wherever its parent or its base is. */
+    default boolean inheritsPlacement() {
+        BaseRelease base = getBase();
+        return getParent() != null || (base != null && base.sharesUnits());
+    }
+
+    /** Returns {@code TableEntry.definition} by table name. */
+    default Map<String, String> getDefinitions() {
+        return Map.of();
+    }
+
     /** Adds bytes that differ whenever the rows may differ. Stored loads resume only while these bytes stay the same. */
     void hashInputs(Hasher hasher);
 

@@ -1,11 +1,9 @@
 package org.skyshard.coordinator.release;
 
-import com.google.common.collect.Maps;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.Placement;
@@ -107,17 +105,7 @@ final class ParentRelease {
 
     /** Returns the units of READ_KEYS for a parent table: one for all chunks with the same replicas. */
     List<UnitRequest> createKeyUnits(int table, List<NodeInfo> workers) {
-        Placement placement = getPlacement();
-        Map<String, NodeInfo> workersById = Maps.uniqueIndex(workers, NodeInfo::id);
-        Map<List<String>, UnitRequest.Builder> unitsByReplicas = new LinkedHashMap<>();
-        IntStream.range(0, manifest.getChunkCount())
-                .forEach(chunk -> unitsByReplicas
-                        .computeIfAbsent(
-                                placement.getReplicas(chunk),
-                                _ -> UnitRequest.newBuilder()
-                                        .setTable(table)
-                                        .addAllReplicas(LoadPlacement.listPeers(placement, chunk, workersById)))
-                        .addStoredChunks(chunk));
-        return unitsByReplicas.values().stream().map(UnitRequest.Builder::build).toList();
+        return LoadPlacement.groupStoredChunks(
+                getPlacement(), manifest.getChunkCount(), Integer.MAX_VALUE, table, workers);
     }
 }

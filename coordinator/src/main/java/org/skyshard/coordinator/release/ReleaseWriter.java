@@ -3,6 +3,7 @@ package org.skyshard.coordinator.release;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
@@ -12,8 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.release.BaseUnits;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.TableKind;
@@ -40,7 +43,13 @@ final class ReleaseWriter {
     private final List<TableSchema> tables;
     private final List<UnitRequest> shardUnits = new ArrayList<>();
     private final long[] unitBytes;
+    /** Of the units that this load writes. */
     private final Placement placement;
+
+    private final @Nullable BaseRelease base;
+    /** Null unless the release shares units with its base. */
+    private final @Nullable Placement basePlacement;
+
     private final Map<String, NodeInfo> workersById;
     private final ManifestBuilder manifest;
     private final Map<String, BigInteger> totals = new TreeMap<>();
@@ -78,13 +87,17 @@ final class ReleaseWriter {
         }
         unitBytes = byteCounts.toLongArray();
         ParentRelease parent = source.getParent();
-        placement = parent != null
-                ? parent.getPlacement()
-                : LoadPlacement.createPlacement(
-                        unitBytes,
-                        settings,
-                        runner.getWorkers(),
-                        source.getOptions().getReplicationFactor());
+        base = source.getBase();
+        basePlacement = base != null && base.sharesUnits() ? base.getPlacement() : null;
+        placement = base != null && basePlacement != null
+                ? basePlacement.selectUnits(mapWrittenUnits(base.getManifest()))
+                : parent != null
+                        ? parent.getPlacement()
+                        : LoadPlacement.createPlacement(
+                                unitBytes,
+                                settings,
+                                runner.getWorkers(),
+                                source.getOptions().getReplicationFactor());
         workersById = Maps.uniqueIndex(runner.getWorkers(), NodeInfo::id);
         manifest = new ManifestBuilder(
                 source.getRelease(),
@@ -95,10 +108,29 @@ final class ReleaseWriter {
         if (source.isExternal()) {
             manifest.setExternal(parent == null ? null : parent.getManifest());
         }
+        if (base != null) {
+            base.describeBase(manifest);
+        }
+        source.getDefinitions().forEach(manifest::setDefinition);
     }
 
-    Placement getPlacement() {
-        return placement;
+    private int[] mapWrittenUnits(ReleaseManifest baseManifest) {
+        return BaseUnits.mapUnits(
+                baseManifest,
+                Longs.toArray(plan.chunks().getStarts()),
+                Maps.toMap(
+                        tables,
+                        table -> plan.context().getTables(tables.indexOf(table)).getIndexShardCount()));
+    }
+
+    /** Returns the placement of {@code release}, which is the result of {@link #writeRelease}. */
+    Placement getPlacement(ReleaseManifest release) {
+        if (base == null) {
+            return placement;
+        }
+        return basePlacement != null
+                ? basePlacement.selectUnits(BaseUnits.mapUnits(base.getManifest(), release))
+                : placement.selectUnits(BaseUnits.mapUnits(manifest.build(), release));
     }
 
     /** See {@link LoadStatus#totals}. */
@@ -108,8 +140,18 @@ final class ReleaseWriter {
 
     ReleaseManifest writeRelease() {
         writeReplicatedTables();
-        PhaseContext context = writeChunks();
-        writeIndex(context.hasGenerator() ? plan.context() : groupIndexEntries(context));
+        if (base != null
+                && basePlacement != null
+                && tables.stream().allMatch(table -> table.kind() == TableKind.REPLICATED)) {
+            for (int chunk = 0; chunk < plan.chunks().getChunkCount(); chunk++) {
+                addChunk(base.getManifest().getChunk(chunk).toBuilder()
+                        .clearTables()
+                        .build());
+            }
+        } else {
+            PhaseContext context = writeChunks();
+            writeIndex(context.hasGenerator() ? plan.context() : groupIndexEntries(context));
+        }
         ReleaseManifest release = manifest.build();
         plan.rowCounts()
                 .forEach((table, expected) -> checkRowCount(
@@ -118,7 +160,7 @@ final class ReleaseWriter {
         if (expectedAttachedCount != null) {
             checkRowCount("the child tables without their orphans", attachedRowCount, expectedAttachedCount);
         }
-        return release;
+        return base == null ? release : base.addKeptTables(release);
     }
 
     private static void checkRowCount(String subject, long actual, long expected) {

@@ -1,9 +1,12 @@
 package org.skyshard.coordinator.release;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
@@ -15,6 +18,7 @@ import org.skyshard.coordinator.protocol.StoredLoad;
 import org.skyshard.ingest.manifest.LoadManifest;
 import org.skyshard.ingest.manifest.ManifestParser;
 import org.skyshard.ingest.unit.InputSplits;
+import org.skyshard.storage.release.ReleaseManifest;
 
 /** The requests of the running loads in the metadata store, by release name. Thread-safe. */
 final class StoredLoads {
@@ -46,11 +50,24 @@ final class StoredLoads {
         if (load.hasGenerator()) {
             return new GeneratorSource(load.getRelease(), load.getGenerator(), options);
         }
+        AtomicReference<ReleaseManifest> baseManifest = new AtomicReference<>();
         LoadManifest manifest = watchdog.runAccess(
                 "reading " + load.getManifestPath() + " or listing its files",
-                () -> ManifestParser.parseManifest(Path.of(load.getManifestPath())));
-        return new FileSource(
-                manifest, ParentRelease.findParent(manifest, catalog), options, InputSplits::describeFile, watchdog);
+                () -> ManifestParser.parseManifest(
+                        Path.of(load.getManifestPath()),
+                        (release, baseName) ->
+                                baseManifest.updateAndGet(_ -> BaseRelease.findManifest(catalog, release, baseName))));
+        if (manifest.derivation() == null) {
+            return new FileSource(
+                    manifest,
+                    ParentRelease.findParent(manifest, catalog),
+                    null,
+                    options,
+                    InputSplits::describeFile,
+                    watchdog);
+        }
+        BaseRelease base = new BaseRelease(catalog, requireNonNull(baseManifest.get()), manifest);
+        return new FileSource(manifest, null, base, base.resolveOptions(options), InputSplits::describeFile, watchdog);
     }
 
     List<Entry> listEntries() {

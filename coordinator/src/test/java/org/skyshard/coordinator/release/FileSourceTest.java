@@ -38,11 +38,15 @@ class FileSourceTest {
                         null,
                         false,
                         List.of(),
-                        List.of())),
+                        List.of(),
+                        LoadManifest.Mode.NEW,
+                        "",
+                        null)),
                 false);
         Hasher hasher = Hashing.sha256().newHasher();
         new FileSource(
                         manifest,
+                        null,
                         null,
                         LoadOptions.DEFAULT,
                         (_, file) -> InputSplit.newBuilder()

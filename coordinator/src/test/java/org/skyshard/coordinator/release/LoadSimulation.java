@@ -119,6 +119,7 @@ final class LoadSimulation {
         FileSource source = new FileSource(
                 new LoadManifest("dr2", 1.0 / 60, List.of(createTable(0), createTable(1)), false),
                 null,
+                null,
                 LoadOptions.DEFAULT,
                 (table, file) -> InputSplit.newBuilder()
                         .setTable(table)
@@ -153,7 +154,7 @@ final class LoadSimulation {
                 largestMessageBytes.get() >> 10,
                 unitCounts);
         assertThat(manifest.getName()).isEqualTo(source.getRelease());
-        return new Outcome(manifest, writer.getPlacement(), unitCounts, largestMessageBytes.get());
+        return new Outcome(manifest, writer.getPlacement(manifest), unitCounts, largestMessageBytes.get());
     }
 
     private LoadManifest.Table createTable(int table) {
@@ -175,7 +176,10 @@ final class LoadSimulation {
                 table == 1 && survey.indexesDetections() ? new ManifestValue("detection_id", "") : null,
                 false,
                 List.of(),
-                List.of());
+                List.of(),
+                LoadManifest.Mode.NEW,
+                "",
+                null);
     }
 
     private UnitResult simulateUnit(UnitRequest unit) {

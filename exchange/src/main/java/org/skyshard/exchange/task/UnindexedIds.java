@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.exchange.protocol.ChunkRows;
@@ -57,7 +58,12 @@ public final class UnindexedIds {
         Set<Long> indexedKeys = new HashSet<>();
         // Different strings can have the same key.
         if (parent.columns().get(parent.idColumn()).type() != DataType.VARCHAR) {
-            rowsByChunk.values().forEach(rows -> indexedKeys.addAll(rows.getKeysList()));
+            // An entry for orphans outlives the child table that a derived release drops.
+            rowsByChunk
+                    .values()
+                    .forEach(rows -> IntStream.range(0, rows.getKeysCount())
+                            .filter(index -> rows.getRows(index) != RowLocation.ORPHANS)
+                            .forEach(index -> indexedKeys.add(rows.getKeys(index))));
         }
         for (long key : keys) {
             int chunk = getChunk(key, manifest.getChunkCount());

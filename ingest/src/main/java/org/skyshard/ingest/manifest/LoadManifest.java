@@ -8,6 +8,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.FrameName;
 import org.skyshard.ingest.reader.input.TableFile;
 
@@ -15,8 +16,33 @@ import org.skyshard.ingest.reader.input.TableFile;
  * A syntactically valid manifest whose file patterns have been expanded.
  *
  * @param external true for an external catalog, whose tables have the names {@code CATALOG.TABLE}
+ * @param derivation null unless the manifest has a base
  */
-public record LoadManifest(String release, double overlapDegrees, List<Table> tables, boolean external) {
+public record LoadManifest(
+        String release,
+        double overlapDegrees,
+        List<Table> tables,
+        boolean external,
+        @Nullable Derivation derivation) {
+    public LoadManifest(String release, double overlapDegrees, List<Table> tables, boolean external) {
+        this(release, overlapDegrees, tables, external, null);
+    }
+
+    /** What a table of the manifest does with the base's table of the same name. */
+    public enum Mode {
+        NEW,
+        APPEND,
+        REPLACE,
+        DROP
+    }
+
+    /**
+     * The part of a manifest that refers to its base. {@link #tables} omits the dropped tables.
+     *
+     * @param source the manifest in a canonical form, without anything that comes from the base
+     */
+    public record Derivation(ManifestValue base, List<ManifestValue> droppedTables, String source) {}
+
     /**
      * A table of the manifest.
      *
@@ -25,6 +51,8 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
      * @param generatesIds true if the load adds {@code idColumn} to the files' columns
      * @param orderColumns the columns that sort the child rows of one parent
      * @param indexes the columns of each secondary index
+     * @param definition the table's YAML without its files, which a derived release inherits
+     * @param columnDefaults the base's table if that has no stored definition
      */
     public record Table(
             ManifestValue name,
@@ -39,7 +67,10 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
             @Nullable ManifestValue ownIdColumn,
             boolean generatesIds,
             List<ManifestValue> orderColumns,
-            List<List<ManifestValue>> indexes) {
+            List<List<ManifestValue>> indexes,
+            Mode mode,
+            String definition,
+            @Nullable TableSchema columnDefaults) {
         public @Nullable ManifestValue findGeneratedIdColumn() {
             return generatesIds ? idColumn : null;
         }
@@ -91,7 +122,7 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
 
     private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}");
 
-    /** Returns the parents, as {@code RELEASE.TABLE}, of the value-added tables. */
+    /** Returns the parents, as {@code RELEASE.TABLE}, of the value-added tables. In a derived release, returns those that the base has. */
     public List<ManifestValue> listStoredParents() {
         return tables.stream()
                 .flatMap(table -> Stream.ofNullable(table.parent()))
@@ -103,6 +134,9 @@ public record LoadManifest(String release, double overlapDegrees, List<Table> ta
     /** This text identifies a stored load, like that of a {@link Table}. */
     @Override
     public String toString() {
+        if (derivation != null) {
+            return derivation.source();
+        }
         return "LoadManifest[release=%s, overlapDegrees=%s, tables=%s%s]"
                 .formatted(release, overlapDegrees, tables, external ? ", external=true" : "");
     }

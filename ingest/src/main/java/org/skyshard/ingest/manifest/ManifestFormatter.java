@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.skyshard.common.geometry.BoundsColumns;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.Coordinate;
@@ -31,6 +32,29 @@ public final class ManifestFormatter {
                 release.tables().stream()
                         .map(table -> describeTable(release, table))
                         .toList());
+        return formatYaml(root);
+    }
+
+    /** Returns the keys of a table's YAML that its schema determines, for files like those that it was loaded from. */
+    static String formatDefinition(ReleaseSchema release, TableSchema table) {
+        Map<String, Object> entry = describeTable(release, table);
+        entry.keySet().removeAll(Set.of("files", "columns"));
+        List<String> sources = getColumnNames(table, table.findPositionSources());
+        if (!sources.isEmpty()) {
+            entry.put("ra_column", sources.getFirst());
+            entry.put("dec_column", sources.getLast());
+        }
+        if (table.kind() == TableKind.PARTITIONED
+                && table.columns()
+                        .get(table.idColumn())
+                        .description()
+                        .equals(SchemaResolver.GENERATED_ID_DESCRIPTION)) {
+            entry.put("generated_id_column", entry.remove("id_column"));
+        }
+        return formatYaml(entry);
+    }
+
+    private static String formatYaml(Map<String, Object> root) {
         DumperOptions options = new DumperOptions();
         options.setWidth(LINE_WIDTH);
         options.setNonPrintableStyle(DumperOptions.NonPrintableStyle.ESCAPE);

@@ -10,12 +10,15 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,9 +26,12 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.GeometryType;
+import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.reader.input.ReadOptions;
 import org.skyshard.ingest.reader.input.TableFile;
+import org.skyshard.storage.release.ReleaseManifest;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
@@ -35,9 +41,10 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /** Reads and validates a manifest; docs/loading.md describes the format. Every error is INVALID_INPUT. */
 public final class ManifestParser {
-    private static final List<String> ROOT_KEYS = List.of("release", "catalog", "overlap_arcsec", "tables");
+    private static final List<String> ROOT_KEYS = List.of("release", "catalog", "base", "overlap_arcsec", "tables");
     private static final List<String> TABLE_KEYS = List.of(
             "name",
+            "mode",
             "kind",
             "description",
             "files",
@@ -63,6 +70,8 @@ public final class ManifestParser {
     private static final List<DataType> TYPES = Arrays.stream(DataType.values())
             .filter(type -> type != DataType.BINARY && !type.isArray())
             .toList();
+    private static final List<LoadManifest.Mode> MODES =
+            List.of(LoadManifest.Mode.APPEND, LoadManifest.Mode.REPLACE, LoadManifest.Mode.DROP);
     private static final double DEFAULT_OVERLAP_ARCSEC = 60;
     private static final int MAXIMUM_OVERLAP_ARCSEC = 36_000;
     private static final int MAXIMUM_CODE_POINTS = 64 << 20;
@@ -73,14 +82,18 @@ public final class ManifestParser {
     /** For each partitioned table, the files of its children that have a nested column. */
     private final ListMultimap<YamlMapping, TableFile> nestedChildFiles = ArrayListMultimap.create();
 
+    private @Nullable BaseDefinitions definitions;
+
     private ManifestParser(Path path) {
         fileName = path.toString();
         inputs =
                 new TableInputs(fileName, new FilePatterns(path.toAbsolutePath().resolveSibling("")));
     }
 
-    public static LoadManifest parseManifest(Path path) {
-        return new ManifestParser(path).parseRoot(readDocument(path));
+    /** {@code baseResolver} receives the release's name and the value of {@code base}, and returns the manifest that defines the tables. */
+    public static LoadManifest parseManifest(
+            Path path, BiFunction<String, ManifestValue, ReleaseManifest> baseResolver) {
+        return new ManifestParser(path).parseRoot(readDocument(path), baseResolver);
     }
 
     private static Node readDocument(Path path) {
@@ -107,7 +120,7 @@ public final class ManifestParser {
         }
     }
 
-    private LoadManifest parseRoot(Node node) {
+    private LoadManifest parseRoot(Node node, BiFunction<String, ManifestValue, ReleaseManifest> baseResolver) {
         YamlMapping root = new YamlMapping(fileName, node, "the manifest", ROOT_KEYS);
         ManifestValue catalog = root.findScalar("catalog");
         if (catalog != null && root.findScalar("release") != null) {
@@ -117,7 +130,14 @@ public final class ManifestParser {
                         catalog == null ? root.getScalar("release") : catalog, LoadManifest::findReleaseNameProblem)
                 .text();
         String tablePrefix = catalog == null ? "" : release + ".";
-        double overlapArcsec = parseOverlap(root.findScalar("overlap_arcsec"));
+        double overlapDegrees = parseOverlap(root.findScalar("overlap_arcsec")) / 3600;
+        ManifestValue baseName = root.findScalar("base");
+        if (baseName != null) {
+            ReleaseManifest base = baseResolver.apply(release, baseName);
+            checkBase(root, base.getSchema(), overlapDegrees);
+            overlapDegrees = base.getSchema().overlapDegrees();
+            definitions = new BaseDefinitions(base);
+        }
         List<YamlMapping> mappings = root.getItems("tables").stream()
                 .map(item -> new YamlMapping(fileName, item, "a table", TABLE_KEYS))
                 .toList();
@@ -131,14 +151,74 @@ public final class ManifestParser {
                 throw name.createError("duplicate table name '" + name.text() + "'");
             }
         }
-        mappings.forEach(table -> resolveNestedChild(table, tablesByName, tablePrefix));
+
+        List<ManifestValue> droppedTables = new ArrayList<>();
+        Map<YamlMapping, @Nullable TableSchema> columnDefaults = new LinkedHashMap<>();
+        for (YamlMapping table : mappings) {
+            LoadManifest.Mode mode = parseMode(table);
+            if (mode == LoadManifest.Mode.DROP) {
+                if (table.containsKey("files")) {
+                    throw table.createError("files does not apply to a table with mode drop");
+                }
+                droppedTables.add(resolveName(table.getScalar("name"), tablePrefix));
+                tablesByName.remove(table.getScalar("name").text());
+            } else {
+                columnDefaults.put(
+                        table,
+                        definitions == null || mode == LoadManifest.Mode.NEW
+                                ? null
+                                : definitions.completeTable(table, TABLE_KEYS));
+            }
+        }
+        columnDefaults.keySet().forEach(table -> resolveNestedChild(table, tablesByName, tablePrefix));
         return new LoadManifest(
                 release,
-                overlapArcsec / 3600,
-                mappings.stream()
-                        .map(table -> parseTable(table, tablesByName, tablePrefix))
+                overlapDegrees,
+                columnDefaults.keySet().stream()
+                        .map(table -> parseTable(table, tablesByName, tablePrefix, columnDefaults.get(table)))
                         .toList(),
-                catalog != null);
+                catalog != null,
+                baseName == null
+                        ? null
+                        : new LoadManifest.Derivation(baseName, droppedTables, root.formatYaml(List.of())));
+    }
+
+    private static void checkBase(YamlMapping root, ReleaseSchema base, double overlapDegrees) {
+        if (base.external() != root.containsKey("catalog")) {
+            throw root.getScalar("base")
+                    .createError("the base " + base.name()
+                            + (base.external()
+                                    ? " is an external catalog, so the manifest needs the key 'catalog'"
+                                    : " is a survey release, so the manifest needs the key 'release'"));
+        }
+        if (!base.parentRelease().isEmpty()) {
+            throw root.getScalar("base")
+                    .createError("catalog " + base.name()
+                            + " has value-added tables, and so cannot be a base; load all files of the new catalog");
+        }
+        if (root.containsKey("overlap_arcsec") && (float) overlapDegrees != (float) base.overlapDegrees()) {
+            throw root.getScalar("overlap_arcsec")
+                    .createError("overlap_arcsec must be omitted or equal that of the base " + base.name()
+                            + ", which is " + (float) (base.overlapDegrees() * 3600));
+        }
+    }
+
+    private LoadManifest.Mode parseMode(YamlMapping table) {
+        ManifestValue mode = table.findScalar("mode");
+        if (mode != null && definitions == null) {
+            throw mode.createError("mode needs the key 'base' in the manifest");
+        }
+        if (mode == null && definitions != null && !table.containsKey("kind")) {
+            throw table.createError(
+                    "a table needs the key 'mode' (append, replace or drop) or, if it is new, a full definition with 'kind'");
+        }
+        return mode == null ? LoadManifest.Mode.NEW : parseConstant(mode, "mode", MODES);
+    }
+
+    private ManifestValue resolveName(ManifestValue name, String tablePrefix) {
+        return new ManifestValue(
+                tablePrefix + (definitions == null ? name.text() : definitions.resolveName(name.text())),
+                name.location());
     }
 
     private static double parseOverlap(@Nullable ManifestValue value) {
@@ -154,7 +234,10 @@ public final class ManifestParser {
     }
 
     private LoadManifest.Table parseTable(
-            YamlMapping table, Map<String, YamlMapping> tablesByName, String tablePrefix) {
+            YamlMapping table,
+            Map<String, YamlMapping> tablesByName,
+            String tablePrefix,
+            @Nullable TableSchema columnDefaults) {
         TableKind kind = parseKind(table);
         List<String> inapplicableKeys = kind == TableKind.CHILD
                 ? List.of("generated_id_column")
@@ -175,9 +258,7 @@ public final class ManifestParser {
         };
         boolean hasPosition = table.findScalar("ra_column") != null || table.findScalar("dec_column") != null;
         return new LoadManifest.Table(
-                new ManifestValue(
-                        tablePrefix + table.getScalar("name").text(),
-                        table.getScalar("name").location()),
+                resolveName(table.getScalar("name"), tablePrefix),
                 kind,
                 Objects.requireNonNullElse(table.findText("description"), ""),
                 findFiles(table),
@@ -191,7 +272,10 @@ public final class ManifestParser {
                 parseOrderColumns(table, kind),
                 table.findItems("indexes").stream()
                         .map(item -> table.toScalars(item, "a column of an index"))
-                        .toList());
+                        .toList(),
+                parseMode(table),
+                columnDefaults == null ? table.formatYaml(BaseDefinitions.UNSTORED_KEYS) : "",
+                columnDefaults);
     }
 
     private static List<ManifestValue> parseOrderColumns(YamlMapping table, TableKind kind) {
@@ -256,11 +340,20 @@ public final class ManifestParser {
         return options;
     }
 
-    private static ManifestValue findParent(
-            ManifestValue name, Map<String, YamlMapping> tablesByName, String tablePrefix) {
+    private ManifestValue findParent(ManifestValue name, Map<String, YamlMapping> tablesByName, String tablePrefix) {
         boolean hasPrefix = name.text().startsWith(tablePrefix);
-        YamlMapping parent = tablesByName.get(name.text().substring(hasPrefix ? tablePrefix.length() : 0));
+        String simpleName = name.text().substring(hasPrefix ? tablePrefix.length() : 0);
+        YamlMapping parent = tablesByName.get(simpleName);
+        if (parent == null
+                && definitions != null
+                && definitions.findTable(simpleName).isPresent()) {
+            return resolveName(new ManifestValue(simpleName, name.location()), tablePrefix);
+        }
         if (parent == null && !hasPrefix && name.text().contains(".")) {
+            if (definitions != null) {
+                throw name.createError("the parent '" + name.text()
+                        + "' is in another release, but a catalog with a base cannot have value-added tables");
+            }
             return name;
         }
         if (parent == null || parseKind(parent) != TableKind.PARTITIONED) {
@@ -273,7 +366,7 @@ public final class ManifestParser {
             throw name.createError(
                     "the parent '" + name.text() + "' has generated_id_column, so no file can refer to its IDs");
         }
-        return new ManifestValue(tablePrefix + parent.getScalar("name").text(), name.location());
+        return resolveName(new ManifestValue(parent.getScalar("name").text(), name.location()), tablePrefix);
     }
 
     private LoadManifest.Column parseColumn(Node node) {

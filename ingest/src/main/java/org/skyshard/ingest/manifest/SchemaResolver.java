@@ -20,6 +20,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AngleUnit;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.schema.ObsCore;
 import org.skyshard.common.schema.TableKind;
@@ -31,6 +32,7 @@ import org.skyshard.ingest.reader.input.TableFile;
 
 /** Derives the tables' schemas from their files' columns and the manifest's overrides. */
 public final class SchemaResolver {
+    static final String GENERATED_ID_DESCRIPTION = "Row number in the input files";
     private static final Set<DataType> ID_TYPES =
             Set.of(DataType.SMALLINT, DataType.INTEGER, DataType.BIGINT, DataType.VARCHAR);
 
@@ -52,6 +54,10 @@ public final class SchemaResolver {
         names = new ArrayList<>(ColumnNames.getNames(columns));
         untypedColumns = new HashSet<>(layouts.getFirst().untypedColumns());
         table.columns().forEach(this::applyOverride);
+        List<ColumnSchema> defaults = table.columnDefaults() == null
+                ? List.of()
+                : table.columnDefaults().columns();
+        defaults.forEach(this::inheritColumn);
         checkUnits(table.files().getFirst(), layouts.getFirst());
         // A million files may share one layout object.
         Set<FileLayout> mergedLayouts = Sets.newIdentityHashSet();
@@ -71,12 +77,40 @@ public final class SchemaResolver {
         }
     }
 
+    /** Gives a column the type that it has in the base, unless the manifest declares one, and the annotations that the files lack. */
+    private void inheritColumn(ColumnSchema base) {
+        int index = ColumnNames.find(names, base.name());
+        if (index < 0) {
+            return;
+        }
+        ColumnSchema column = columns.get(index);
+        if (overriddenColumns.add(index)) {
+            column = column.withType(base.type()).withGeometryType(base.geometryType());
+        }
+        ColumnSchema annotated = column.withAnnotations(
+                column.unit().isEmpty() ? base.unit() : column.unit(),
+                column.ucd().isEmpty() ? base.ucd() : column.ucd(),
+                column.description().isEmpty() ? base.description() : column.description());
+        Coordinate coordinate = base.coordinate();
+        boolean inheritsFrame = coordinate != null
+                && coordinate.isDeclared()
+                && column.coordinate() == null
+                && annotated.ucd().equals(base.ucd());
+        columns.set(
+                index,
+                inheritsFrame
+                        ? annotated.withCoordinate(annotated
+                                .getCoordinate()
+                                .withFrame(base.getCoordinate().frame(), Coordinate.Evidence.DECLARED))
+                        : annotated);
+    }
+
     private void addGeneratedId(ManifestValue name) {
         if (name.text().isEmpty() || ColumnNames.find(names, name.text()) >= 0) {
             throw name.createError("generated_id_column must be a name that the files lack, but is '" + name.text()
                     + "'; id_column names an existing column");
         }
-        columns.add(new ColumnSchema(name.text(), DataType.BIGINT, "", "", "Row number in the input files"));
+        columns.add(new ColumnSchema(name.text(), DataType.BIGINT, "", "", GENERATED_ID_DESCRIPTION));
         names.add(name.text());
     }
 

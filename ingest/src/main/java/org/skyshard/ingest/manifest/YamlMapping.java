@@ -1,10 +1,16 @@
 package org.skyshard.ingest.manifest;
 
+import com.google.common.collect.Maps;
+import java.io.StringWriter;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
+import org.yaml.snakeyaml.DumperOptions;
+import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.Mark;
 import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
@@ -115,5 +121,27 @@ final class YamlMapping {
             throw createError(subject.text() + " lacks the required key '" + key + "'");
         }
         return value;
+    }
+
+    /** Adds the values of {@code defaults} for the keys that this mapping lacks, other than {@code excludedKeys}. */
+    void addDefaults(YamlMapping defaults, Collection<String> excludedKeys) {
+        Maps.filterKeys(defaults.values, key -> !excludedKeys.contains(key)).forEach(values::putIfAbsent);
+    }
+
+    boolean containsKey(String key) {
+        return values.containsKey(key);
+    }
+
+    /** Returns the mapping as a YAML document with sorted keys. */
+    String formatYaml(Collection<String> excludedKeys) {
+        Yaml yaml = new Yaml();
+        List<NodeTuple> entries = new TreeMap<>(values)
+                .entrySet().stream()
+                        .filter(entry -> !excludedKeys.contains(entry.getKey()))
+                        .map(entry -> new NodeTuple(yaml.represent(entry.getKey()), entry.getValue()))
+                        .toList();
+        StringWriter text = new StringWriter();
+        yaml.serialize(new MappingNode(Tag.MAP, entries, DumperOptions.FlowStyle.BLOCK), text);
+        return text.toString();
     }
 }

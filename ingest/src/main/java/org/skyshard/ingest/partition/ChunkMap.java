@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.storage.release.ReleaseManifest;
@@ -27,10 +26,7 @@ public final class ChunkMap {
     }
 
     public static ChunkMap fromManifest(ReleaseManifest manifest) {
-        return new ChunkMap(IntStream.range(0, manifest.getChunkCount())
-                .mapToObj(manifest::getChunk)
-                .mapToLong(chunk -> Healpix.getFirstIndex(chunk.getOrder(), chunk.getCell()))
-                .toArray());
+        return new ChunkMap(manifest.listChunkStarts());
     }
 
     public List<Long> getStarts() {

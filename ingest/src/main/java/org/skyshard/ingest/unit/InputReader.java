@@ -13,7 +13,7 @@ import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.reader.input.TableFile;
 
-/** Reads the splits of a unit. IDs and positions are validated, and ra is normalized. For one thread. */
+/** Reads the splits of a unit, or its chunks of the base. IDs and positions are validated, and ra is normalized. For one thread. */
 final class InputReader {
     interface RowConsumer {
         /** The rows are valid only during the call. {@code firstSource} locates the first; see {@link InputSplits#getSource}. */
@@ -33,6 +33,10 @@ final class InputReader {
     /** {@code table} is the unit's table, or a projection of it. */
     static void readRows(
             LoadPhase phase, UnitRequest unit, TableSchema table, ExecutionContext context, RowConsumer consumer) {
+        if (unit.getStoredChunksCount() > 0) {
+            phase.getStoredParents().readRewrittenRows(phase, unit, table, context, consumer);
+            return;
+        }
         PositionConverter converter = PositionConverter.findConverter(phase.getTable(unit.getTable()), table);
         List<ColumnSchema> fileColumns =
                 converter == null ? BoundsColumns.getVisibleColumns(table) : converter.getFileColumns();

@@ -3,6 +3,7 @@ package org.skyshard.ingest.unit;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.file.FileStore;
@@ -18,6 +19,7 @@ import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.ingest.partition.ChunkPlanner;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
+import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.shuffle.RowPartitioner;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
 import org.skyshard.storage.file.CorruptFileException;
@@ -27,7 +29,7 @@ import org.skyshard.storage.proto.FileEntry;
 import org.skyshard.storage.release.ChunkColumnReader;
 import org.skyshard.storage.release.ReleaseManifest;
 
-/** Reads the parents of value-added tables from this worker's replicas of their release. Thread-safe. */
+/** Reads the parents of value-added tables, and the tables that a derived load rewrites, from this worker's replicas. Thread-safe. */
 public record StoredParents(WorkerReleases releases, FileStore files) {
     /** The source of an ID that only orphans of the release have. That of a parent row is 0. */
     static final long ORPHAN_SOURCE = -1;
@@ -65,6 +67,34 @@ public record StoredParents(WorkerReleases releases, FileStore files) {
             partitioner.finish();
         }
         return UnitResult.getDefaultInstance();
+    }
+
+    /** Passes the base's rows of the unit's chunks. {@code projection} has the name that the table has in the derived release. */
+    void readRewrittenRows(
+            LoadPhase phase,
+            UnitRequest unit,
+            TableSchema projection,
+            ExecutionContext context,
+            InputReader.RowConsumer consumer) {
+        ReleaseManifest manifest = releases.getManifest(phase.getContext().getParentHash());
+        String table = phase.getContext().getTables(unit.getTable()).getBaseTable();
+        List<String> names =
+                ColumnNames.getNames(manifest.getSchema().getTable(table).columns());
+        List<Integer> columns = projection.columns().stream()
+                .map(column -> names.indexOf(column.name()))
+                .toList();
+        AtomicLong nextSource = new AtomicLong(InputSplits.getSource(unit.getUnit(), 0));
+        for (int chunk : unit.getStoredChunksList()) {
+            readColumns(
+                    manifest,
+                    manifest.getChunkTable(manifest.getChunk(chunk), table).getRows(),
+                    columns,
+                    0,
+                    rows -> {
+                        context.checkCancelled();
+                        consumer.acceptRows(nextSource.getAndAdd(rows.rowCount()), rows);
+                    });
+        }
     }
 
     /** Passes the ID and the position of a stored table's rows in a chunk. */

@@ -114,7 +114,10 @@ class ManifestTest {
 
     private LoadManifest parseWithTableKeys(String keys) throws IOException {
         return ManifestParser.parseManifest(
-                Files.writeString(directory.resolve("options.yaml"), VALID.replace("dec}", "dec, " + keys + "}")));
+                Files.writeString(directory.resolve("options.yaml"), VALID.replace("dec}", "dec, " + keys + "}")),
+                (_, base) -> {
+                    throw base.createError("unknown base");
+                });
     }
 
     @Test
@@ -283,7 +286,9 @@ class ManifestTest {
     }
 
     private List<TableSchema> resolveSchemas(String yaml) throws IOException {
-        LoadManifest manifest = ManifestParser.parseManifest(writeFile("release.yaml", yaml));
+        LoadManifest manifest = ManifestParser.parseManifest(writeFile("release.yaml", yaml), (_, base) -> {
+            throw base.createError("unknown base");
+        });
         return SchemaResolver.resolveSchemas(
                 manifest,
                 manifest.tables().stream()

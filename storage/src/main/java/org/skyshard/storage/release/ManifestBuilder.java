@@ -5,7 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.geometry.BoundsColumns;
@@ -25,6 +27,7 @@ public final class ManifestBuilder {
 
     private final ManifestEntry.Builder manifest = ManifestEntry.newBuilder();
     private final List<TableSchema> tables;
+    private final Map<String, String> definitions = new HashMap<>();
     private final List<TableAccumulator> accumulators = new ArrayList<>();
     private final TreeMap<Integer, EncodedChunk> chunks = new TreeMap<>();
 
@@ -57,6 +60,11 @@ public final class ManifestBuilder {
     /** Makes the manifest that of a derived release. Call it before adding a file. */
     public void setBase(BaseEntry base) {
         manifest.setFormatVersion(ReleaseManifest.LATEST_FORMAT_VERSION).setBase(base);
+    }
+
+    /** See {@link TableEntry#getDefinition}. */
+    public void setDefinition(String table, String definition) {
+        definitions.put(table, definition);
     }
 
     public void addChunk(ChunkEntry chunk) {
@@ -117,7 +125,7 @@ public final class ManifestBuilder {
                     table.getName());
             checkState(
                     kind != TableKind.REPLICATED || table.hasReplicatedFile(), "table %s has no file", table.getName());
-            manifest.addTables(table);
+            manifest.addTables(table.toBuilder().setDefinition(definitions.getOrDefault(table.getName(), "")));
             if (table.getSecondaryIndexesCount() > 0
                     || table.getSentinelIdsCount() > 0
                     || !BoundsColumns.findAll(tables.get(index)).isEmpty()

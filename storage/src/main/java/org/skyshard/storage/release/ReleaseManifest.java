@@ -10,12 +10,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.Healpix;
 import org.skyshard.storage.proto.BaseEntry;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.ChunkTableEntry;
@@ -200,6 +202,14 @@ public final class ReleaseManifest {
         return chunk;
     }
 
+    /** Returns the first order-29 HEALPix index of each chunk. */
+    public long[] listChunkStarts() {
+        return IntStream.range(0, getChunkCount())
+                .mapToObj(this::parseChunk)
+                .mapToLong(chunk -> Healpix.getFirstIndex(chunk.getOrder(), chunk.getCell()))
+                .toArray();
+    }
+
     private ChunkEntry parseChunk(int chunkId) {
         try {
             return ChunkEntry.parseFrom(entry.getChunks(chunkId));
@@ -230,10 +240,11 @@ public final class ReleaseManifest {
 
     /** Returns the unit that holds a key ({@link IdKeys}) of an index of a partitioned or child table. */
     public int getIndexUnit(TableIndex index, long key) {
-        int shardCount = getShardsPerIndex(index.table());
-        return firstIndexUnits[getTableIndex(index.table())]
-                + index.number() * shardCount
-                + IdKeys.getShard(key, shardCount);
+        return getFirstIndexUnit(index) + IdKeys.getShard(key, getShardsPerIndex(index.table()));
+    }
+
+    public int getFirstIndexUnit(TableIndex index) {
+        return firstIndexUnits[getTableIndex(index.table())] + index.number() * getShardsPerIndex(index.table());
     }
 
     public int getShardsPerIndex(String table) {
@@ -268,6 +279,18 @@ public final class ReleaseManifest {
                         Stream.concat(Stream.of(table.getReplicatedFile()), table.getReplicatedIndexesList().stream()))
                 .map(this::toStoredFile)
                 .toList();
+    }
+
+    /** Returns the files of all units, and the replicated files. */
+    public Stream<StoredFile> streamFiles() {
+        return Stream.concat(
+                IntStream.range(0, getUnitCount()).mapToObj(this::getUnitFiles).flatMap(List::stream),
+                getReplicatedFiles().stream());
+    }
+
+    /** Returns whether the load of this release wrote the file with this {@link StoredFile#name}. */
+    public boolean isOwnFile(String name) {
+        return name.startsWith(getDirectory() + "/");
     }
 
     public StoredFile toStoredFile(FileEntry file) {

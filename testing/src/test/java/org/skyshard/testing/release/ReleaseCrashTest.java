@@ -47,7 +47,7 @@ import org.skyshard.testing.ProcessCluster;
 
 /**
  * Replaces the current release while clients query both coordinators, and kills processes when the operator's command is
- * exactly at one step. {@code -Dskyshard.crashes=all} runs every step with every victim, or name one victim.
+ * exactly at one step. {@code -Dskyshard.crashes=all} runs every step with every victim, or name one victim. With {@code -Dskyshard.derived=true}, each of those releases is derived from its predecessor.
  */
 class ReleaseCrashTest {
     private static final String QUERY =
@@ -108,6 +108,9 @@ class ReleaseCrashTest {
     private static final List<List<List<String>>> rowsByVariant = new ArrayList<>();
     private static int generation;
 
+    /** The releases whose files the current one lists, including itself. */
+    private static int expectedDirectoryCount = 1;
+
     @BeforeAll
     static void startCluster() throws IOException {
         cluster = ProcessCluster.startCluster(
@@ -139,21 +142,31 @@ class ReleaseCrashTest {
         String selection = System.getProperty("skyshard.crashes");
         if (selection == null) {
             return Stream.of(
-                    Arguments.of(Step.WRITE_CHUNKS, false, Victim.COORDINATOR),
-                    Arguments.of(Step.COMMIT_PUBLISH, false, Victim.METADATA_LEADER));
+                    Arguments.of(Step.WRITE_CHUNKS, false, Victim.COORDINATOR, false),
+                    Arguments.of(Step.COMMIT_PUBLISH, false, Victim.METADATA_LEADER, false),
+                    Arguments.of(Step.STAGE, false, Victim.COORDINATOR, true));
         }
         return Arrays.stream(Victim.values())
                 .filter(victim -> selection.equals("all") || selection.equals(victim.name()))
                 .flatMap(victim -> Arrays.stream(Step.values())
                         .flatMap(step -> (step.isCommit() ? Stream.of(false, true) : Stream.of(false))
-                                .map(committed -> Arguments.of(step, committed, victim))));
+                                .map(committed -> Arguments.of(
+                                        step, committed, victim, Boolean.getBoolean("skyshard.derived")))));
     }
 
-    @ParameterizedTest(name = "{2} at {0}, committed={1}")
+    @ParameterizedTest(name = "{2} at {0}, committed={1}, derived={3}")
     @MethodSource("listCrashes")
-    void showsOneWholeReleaseAndFinishesAfterACrash(Step step, boolean committed, Victim victim) throws Exception {
+    void showsOneWholeReleaseAndFinishesAfterACrash(Step step, boolean committed, Victim victim, boolean isDerived)
+            throws Exception {
+        if (isDerived && expectedDirectoryCount == 1) {
+            generation++;
+            replaceRelease(
+                    0,
+                    createDerivedRequest(
+                            "{name: shared, kind: partitioned, id_column: object_id, ra_column: ra, dec_column: dec, files: object/*.parquet}"));
+        }
         generation++;
-        LoadRequest request = createLoadRequest();
+        LoadRequest request = isDerived ? createDerivedRequest("") : createLoadRequest();
         AtomicBoolean finished = new AtomicBoolean();
         List<Answer> answers = new ArrayList<>();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -214,7 +227,10 @@ class ReleaseCrashTest {
         for (String workerId : cluster.listNodeIds(NodeRole.WORKER)) {
             Path releaseRoot = cluster.getNode(workerId).getDataDirectory().resolve("files/releases");
             await().atMost(TIMEOUT)
-                    .untilAsserted(() -> assertThat(releaseRoot.toFile().list()).hasSize(1));
+                    .untilAsserted(() -> assertThat(releaseRoot.toFile().listFiles())
+                            .filteredOn(release -> expectedDirectoryCount == 1
+                                    || !Arrays.equals(release.list(), new String[] {".placements"}))
+                            .hasSize(expectedDirectoryCount));
         }
     }
 
@@ -349,7 +365,25 @@ class ReleaseCrashTest {
         return answers;
     }
 
+    /** Replaces the tables that {@link #QUERY} reads, and keeps any other. {@code addedTable} is a table's YAML, or empty. */
+    private static LoadRequest createDerivedRequest(String addedTable) throws IOException {
+        expectedDirectoryCount = 2;
+        String manifest = """
+        release: %s
+        base: %s
+        tables: [{name: object, mode: replace, files: object/*.parquet},
+          {name: detection, mode: replace, files: detection/*.parquet},
+          {name: visit, mode: replace, files: visit/*.parquet}, %s]
+        """.formatted(getName(generation), getName(generation - 1), addedTable);
+        return new LoadRequest(
+                Files.writeString(
+                                directory.resolve("export-" + generation % 2, getName(generation) + ".yaml"), manifest)
+                        .toString(),
+                OPTIONS);
+    }
+
     private static LoadRequest createLoadRequest() throws IOException {
+        expectedDirectoryCount = 1;
         Path exportDirectory = directory.resolve("export-" + generation % 2);
         String manifest = Files.readString(exportDirectory.resolve("release.yaml"))
                 .replaceFirst("release: .*", "release: " + getName(generation));

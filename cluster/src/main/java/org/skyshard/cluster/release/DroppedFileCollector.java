@@ -1,0 +1,103 @@
+package org.skyshard.cluster.release;
+
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes a node's files of deleted releases. A file is deleted only if its directory has a tombstone, and no manifest of its lineage lists it in a
+ * catalog that was read after that tombstone. No later release can list it then: a derived release inherits files only from its base, which stays in the catalog
+ * until the load has ended. While one manifest of a lineage is unreadable, all its files stay. For one thread at a time.
+ */
+public final class DroppedFileCollector {
+    private static final Logger LOG = LoggerFactory.getLogger(DroppedFileCollector.class);
+
+    private final CatalogStore store;
+    private final LocalFileStore files;
+    private final Function<ReleaseRecord, ReleaseManifest> manifestLoader;
+    private final Predicate<String> isInUse;
+    private final Consumer<String> deletionListener;
+    /** The local directories that have a tombstone. */
+    private final Map<String, String> lineagesByDirectory = new HashMap<>();
+
+    /**
+     * @param isInUse accepts names of files that are known to be needed, which saves the search of the manifests
+     * @param deletionListener receives the name of each deleted file or directory
+     */
+    public DroppedFileCollector(
+            MetadataStore metadata,
+            LocalFileStore files,
+            Function<ReleaseRecord, ReleaseManifest> manifestLoader,
+            Predicate<String> isInUse,
+            Consumer<String> deletionListener) {
+        store = new CatalogStore(metadata);
+        this.files = files;
+        this.manifestLoader = manifestLoader;
+        this.isInUse = isInUse;
+        this.deletionListener = deletionListener;
+    }
+
+    /** Returns false if a lineage has failed, so that the call should be repeated. {@code snapshot} may be outdated. */
+    public boolean deleteDroppedFiles(CatalogSnapshot snapshot) {
+        Set<String> directories = files.listDirectory(CatalogStore.RELEASES_DIRECTORY).stream()
+                .map(name -> CatalogStore.RELEASES_DIRECTORY + "/" + name)
+                .collect(Collectors.toCollection(HashSet::new));
+        snapshot.catalog().getReleasesList().forEach(release -> directories.remove(release.getDirectory()));
+        lineagesByDirectory.keySet().retainAll(directories);
+        directories.removeAll(lineagesByDirectory.keySet());
+        directories.forEach(directory ->
+                store.readTombstone(directory).ifPresent(lineage -> lineagesByDirectory.put(directory, lineage)));
+        boolean isComplete = true;
+        for (String lineage : Set.copyOf(lineagesByDirectory.values())) {
+            try {
+                collectLineage(
+                        snapshot,
+                        lineage,
+                        Maps.filterValues(lineagesByDirectory, lineage::equals).keySet());
+            } catch (SkyshardException failure) {
+                LOG.warn("cannot delete the dropped files of {}: {}", lineage, failure.getMessage());
+                isComplete = false;
+            }
+        }
+        return isComplete;
+    }
+
+    private void collectLineage(CatalogSnapshot snapshot, String lineage, Set<String> directories) {
+        Set<String> names = directories.stream()
+                .flatMap(directory -> files.listFiles(directory).stream())
+                .filter(name -> !isInUse.test(name) && !name.startsWith(CatalogFiles.getPlacementDirectory(lineage)))
+                .collect(Collectors.toCollection(HashSet::new));
+        if (names.isEmpty() && !snapshot.listVersions(lineage).isEmpty()) {
+            return;
+        }
+        List<ReleaseRecord> versions = store.readLatestCatalog().listVersions(lineage);
+        if (versions.isEmpty()) {
+            directories.forEach(this::deletePath);
+            return;
+        }
+        for (ReleaseRecord version : versions) {
+            manifestLoader.apply(version).streamFiles().forEach(file -> names.remove(file.name()));
+        }
+        names.forEach(this::deletePath);
+        directories.forEach(files::deleteEmptyDirectories);
+    }
+
+    private void deletePath(String name) {
+        files.deleteByPrefix(name);
+        deletionListener.accept(name);
+    }
+}

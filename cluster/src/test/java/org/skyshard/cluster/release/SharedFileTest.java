@@ -1,0 +1,227 @@
+package org.skyshard.cluster.release;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cluster.ClusterRuntime;
+import org.skyshard.cluster.InProcessCluster;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.proto.CatalogRecord;
+import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.cluster.proto.WorkerReplication;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.StoredFile;
+
+@Tag("process")
+class SharedFileTest {
+    private static final int UNIT_COUNT = 24;
+    private static final int FILE_BYTES = 10_000;
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    @TempDir
+    Path directory;
+
+    private InProcessCluster cluster;
+    private ReleaseCatalog catalog;
+    private final List<ReleaseManifest> versions = new ArrayList<>();
+
+    private void startCluster(int workerCount, int replicationFactor, Map<String, String> settings) throws IOException {
+        cluster = new InProcessCluster(directory, settings);
+        cluster.startNode("coordinator-0");
+        cluster.startWorkers(workerCount);
+        catalog = cluster.getNode("coordinator-0").getReleaseCatalog();
+        versions.add(TestReleases.loadRelease(cluster, "v0", UNIT_COUNT, replicationFactor, FILE_BYTES));
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void keepsExactlyTheListedFilesInAnyOrderOfDrops() throws IOException {
+        startCluster(3, 2, Map.of("repair.deletion_delay", "0s"));
+        Random random = new Random(1);
+        for (int step = 1; step <= 8; step++) {
+            if (step == 3) {
+                stopWorker("worker-2");
+            }
+            int divisor = 2 + random.nextInt(4);
+            deriveVersion("v" + step, versions.get(random.nextInt(versions.size())), unit -> unit % divisor == 0);
+            if (step % 3 != 1) {
+                dropVersion(random.nextInt(versions.size()));
+            }
+        }
+        cluster.startNode("worker-2");
+        while (!versions.isEmpty()) {
+            awaitExactFiles();
+            dropVersion(random.nextInt(versions.size()));
+        }
+        await().atMost(TIMEOUT)
+                .untilAsserted(() ->
+                        assertThat(directory.resolve("worker-2/files/releases")).isEmptyDirectory());
+    }
+
+    @Test
+    void keepsADroppedBaseAndFollowsItsMovesUntilTheDerivedReleaseIsStaged() throws IOException {
+        startCluster(2, 1, Map.of("repair.deletion_delay", "0s"));
+        ReleaseManifest base = versions.removeFirst();
+        Placement written = getPlacement(base);
+        ReleaseManifest derived = TestReleases.writeDerivedRelease(cluster, "v1", base, written, unit -> unit % 2 == 0);
+        cluster.startNode("worker-2");
+        await().atMost(TIMEOUT).until(() -> getPlacement(base).findUnits("worker-2").length > 0);
+        assertThat(catalog.dropRelease("v0", Duration.ofSeconds(2))).isFalse();
+
+        catalog.stageRelease(derived, written, catalog::getPlacementWorkers);
+        versions.add(derived);
+
+        assertThat(getPlacement(derived).findUnits("worker-2")).isNotEmpty();
+        assertThat(catalog.verifyRelease("v1")).isEmpty();
+        await().atMost(TIMEOUT).until(() -> catalog.listReleases().size() == 1);
+        awaitExactFiles();
+    }
+
+    @Test
+    void movesAndRepairsASharedFileOnceForAllVersions() throws IOException {
+        startCluster(3, 2, Map.of("repair.deletion_delay", "0s", "repair.delay", "2s"));
+        for (int step = 1; step <= 5; step++) {
+            int remainder = step;
+            deriveVersion("v" + step, versions.getLast(), unit -> unit % 8 == remainder);
+        }
+        cluster.startNode("worker-3");
+        await().atMost(TIMEOUT).until(() -> getPlacement(versions.getLast()).findUnits("worker-3").length > 0);
+        awaitExactFiles();
+        assertThat(cluster.getNode("worker-3")
+                        .getCounters()
+                        .getCounter("repaired_files")
+                        .sum())
+                .isEqualTo(listStoredNames("worker-3").size());
+
+        stopWorker("worker-0");
+        await().atMost(TIMEOUT)
+                .until(() -> versions.stream()
+                        .allMatch(version -> getPlacement(version).findUnits("worker-0").length == 0));
+        awaitExactFiles();
+        dropVersion(0);
+        awaitExactFiles();
+        assertThat(catalog.verifyRelease("v5")).isEmpty();
+        long fileCount = versions.stream()
+                .flatMap(ReleaseManifest::streamFiles)
+                .filter(file -> file.size() == FILE_BYTES)
+                .distinct()
+                .count();
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(catalog.getReplicationReport().getWorkersList().stream()
+                                .mapToLong(WorkerReplication::getStoredBytes)
+                                .sum())
+                        .isEqualTo(2 * fileCount * FILE_BYTES));
+    }
+
+    @Test
+    void survivesTheLossOfTheOnlyAssignedWorkerThatWasUpDuringStaging() throws IOException {
+        startCluster(3, 2, Map.of("repair.deletion_delay", "0s"));
+        stopWorker("worker-0");
+        deriveVersion("v1", versions.getFirst(), _ -> true);
+
+        cluster.wipeNode("worker-1");
+        cluster.startNode("worker-0");
+        cluster.startNode("worker-1");
+
+        awaitExactFiles();
+        assertThat(catalog.verifyRelease("v1")).isEmpty();
+    }
+
+    @Test
+    void deletesNothingOfALineageWithAnOutdatedSnapshotOrAnUnreadableManifest() throws IOException {
+        startCluster(2, 2, Map.of());
+        ClusterRuntime worker = cluster.getNode("worker-0");
+        deriveVersion("v1", versions.getFirst(), unit -> unit == 0);
+        dropVersion(0);
+        awaitExactFiles();
+        CatalogSnapshot emptySnapshot = new CatalogSnapshot(CatalogRecord.getDefaultInstance(), 0);
+        List<String> deletedNames = new ArrayList<>();
+        Predicate<Function<ReleaseRecord, ReleaseManifest>> collector = loader -> new DroppedFileCollector(
+                        worker.getMetadataStore(),
+                        (LocalFileStore) worker.getFileStore(),
+                        loader,
+                        _ -> false,
+                        deletedNames::add)
+                .deleteDroppedFiles(emptySnapshot);
+
+        assertThat(collector.test(_ -> versions.getFirst())).isTrue();
+        assertThat(collector.test(_ -> {
+                    throw new SkyshardException(ErrorCode.UNAVAILABLE, "no replica");
+                }))
+                .isFalse();
+        assertThat(deletedNames).noneMatch(name -> name.contains("chunk") || name.contains("visit"));
+    }
+
+    private void stopWorker(String workerId) {
+        cluster.stopNode(workerId);
+        await().atMost(TIMEOUT)
+                .until(() -> catalog.getPlacementWorkers().stream()
+                        .noneMatch(worker -> worker.id().equals(workerId)));
+    }
+
+    private void deriveVersion(String name, ReleaseManifest base, IntPredicate isReplaced) {
+        Placement placement = getPlacement(base);
+        versions.add(TestReleases.writeDerivedRelease(cluster, name, base, placement, isReplaced));
+        catalog.stageRelease(versions.getLast(), placement, catalog::getPlacementWorkers);
+    }
+
+    private void dropVersion(int index) {
+        assertThat(catalog.dropRelease(versions.remove(index).getName(), TIMEOUT))
+                .isTrue();
+    }
+
+    private Placement getPlacement(ReleaseManifest manifest) {
+        try (PinnedRelease pin = catalog.pinReleaseByHash(manifest.getHash())) {
+            return pin.getPlacement();
+        }
+    }
+
+    private List<String> listStoredNames(String workerId) {
+        return ((LocalFileStore) cluster.getNode(workerId).getFileStore())
+                .listFiles("releases").stream()
+                        .filter(name -> !name.contains("/."))
+                        .toList();
+    }
+
+    /** Waits until all versions have one placement, and each live worker stores its files of them and no others. */
+    private void awaitExactFiles() {
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> catalog.getPlacementWorkers().forEach(worker -> {
+                    int[] units = getPlacement(versions.getFirst()).findUnits(worker.id());
+                    Set<StoredFile> expectedFiles = new HashSet<>();
+                    for (ReleaseManifest version : versions) {
+                        assertThat(getPlacement(version).findUnits(worker.id())).isEqualTo(units);
+                        expectedFiles.addAll(version.getReplicatedFiles());
+                        Arrays.stream(units).forEach(unit -> expectedFiles.addAll(version.getUnitFiles(unit)));
+                    }
+                    assertThat(listStoredNames(worker.id()))
+                            .as(worker.id())
+                            .hasSameElementsAs(Iterables.transform(expectedFiles, StoredFile::name));
+                }));
+    }
+}

@@ -1,0 +1,212 @@
+package org.skyshard.coordinator.release;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.skyshard.cluster.placement.Placement;
+import org.skyshard.cluster.release.PinnedRelease;
+import org.skyshard.cluster.release.ReleaseCatalog;
+import org.skyshard.cluster.release.ReleaseState;
+import org.skyshard.cluster.release.ReleaseStatus;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.ingest.manifest.LoadManifest;
+import org.skyshard.ingest.manifest.ManifestValue;
+import org.skyshard.storage.proto.BaseEntry;
+import org.skyshard.storage.proto.TableEntry;
+import org.skyshard.storage.release.DerivedManifests;
+import org.skyshard.storage.release.ManifestBuilder;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.TableEntries;
+
+/**
+ * The base of a derived load, and what the load does with each of its tables. Table names are those of the derived release. The catalog keeps the base from
+ * the reservation of the derived release's name until the load ends, even if it is dropped.
+ */
+final class BaseRelease {
+    private final ReleaseCatalog catalog;
+    private final ReleaseManifest manifest;
+    private final LoadManifest load;
+    private final LoadManifest.Derivation derivation;
+    private final Map<String, TableEntry> baseTables;
+    private final Map<String, LoadManifest.Table> loadedTables;
+    private final Set<String> droppedTables;
+
+    /** {@code manifest} is the result of {@link #findManifest}. */
+    BaseRelease(ReleaseCatalog catalog, ReleaseManifest manifest, LoadManifest load) {
+        this.catalog = catalog;
+        this.manifest = manifest;
+        this.load = load;
+        derivation = requireNonNull(load.derivation());
+        baseTables = Maps.uniqueIndex(DerivedManifests.renameTables(manifest, load.release()), TableEntry::getName);
+        loadedTables = Maps.uniqueIndex(load.tables(), table -> table.name().text());
+        droppedTables =
+                derivation.droppedTables().stream().map(ManifestValue::text).collect(Collectors.toSet());
+        if (!isDeleted()) {
+            checkTables();
+        }
+    }
+
+    /**
+     * Returns the base's manifest. A repeated load keeps the base that it began with, whatever has that name now. If the load has ended and the base was
+     * deleted since, returns the release's own manifest, whose definitions suffice to recognize the repetition.
+     */
+    static ReleaseManifest findManifest(ReleaseCatalog catalog, String release, ManifestValue baseName) {
+        if (baseName.text().equalsIgnoreCase(release)) {
+            throw baseName.createError(
+                    "a release cannot be its own base; give the new version another name than " + release);
+        }
+        List<ReleaseStatus> releases = catalog.listReleases();
+        List<ReleaseStatus> undropped = releases.stream()
+                .filter(status -> status.state() != ReleaseState.DROPPING)
+                .toList();
+        String hash = undropped.stream()
+                .filter(status -> status.name().equals(release) && status.base().equalsIgnoreCase(baseName.text()))
+                .findFirst()
+                .map(existing -> releases.stream()
+                                .anyMatch(status -> status.manifestHash().equals(existing.baseHash()))
+                        ? existing.baseHash()
+                        : existing.manifestHash())
+                .or(() -> undropped.stream()
+                        .filter(status -> status.name().equalsIgnoreCase(baseName.text())
+                                && status.state() != ReleaseState.LOADING)
+                        .map(ReleaseStatus::manifestHash)
+                        .findFirst())
+                .orElseThrow(() -> baseName.createError(
+                        "the base '" + baseName.text() + "' is not a staged or published release or catalog"));
+        try (PinnedRelease pin = catalog.pinReleaseByHash(hash)) {
+            return pin.getManifest();
+        }
+    }
+
+    private boolean isDeleted() {
+        return manifest.getName().equals(load.release());
+    }
+
+    private void checkTables() {
+        derivation.droppedTables().forEach(this::checkTableExists);
+        for (LoadManifest.Table table : load.tables()) {
+            if (table.mode() != LoadManifest.Mode.NEW) {
+                checkTableExists(table.name());
+            } else if (baseTables.containsKey(table.name().text())) {
+                throw table.name()
+                        .createError("the base " + manifest.getName() + " already has the table '"
+                                + table.name().text() + "'; give it the mode append or replace");
+            }
+            if (table.mode() == LoadManifest.Mode.APPEND) {
+                throw table.name()
+                        .createError("mode append is not supported; replace the table '"
+                                + table.name().text() + "'");
+            }
+            if (table.parent() != null) {
+                checkParent(table.name().text(), table.parent().text(), table.parent());
+            }
+        }
+        streamKeptTables()
+                .filter(table -> table.kind() == TableKind.CHILD)
+                .forEach(table -> checkParent(table.name(), table.parent(), derivation.base()));
+        if (load.tables().isEmpty() && droppedTables.containsAll(baseTables.keySet())) {
+            throw derivation.base().createError("the manifest drops every table of the base " + manifest.getName());
+        }
+    }
+
+    private void checkTableExists(ManifestValue name) {
+        if (!baseTables.containsKey(name.text())) {
+            throw name.createError("the base " + manifest.getName() + " has no table '" + name.text() + "'");
+        }
+    }
+
+    private void checkParent(String child, String parent, ManifestValue location) {
+        LoadManifest.Table loaded = loadedTables.get(parent);
+        if (loaded == null
+                ? streamKeptTables()
+                        .noneMatch(table -> table.name().equals(parent) && table.kind() == TableKind.PARTITIONED)
+                : loaded.kind() != TableKind.PARTITIONED || loaded.generatesIds()) {
+            throw location.createError("table '" + child + "' needs its parent '" + parent
+                    + "' as a partitioned table with id_column; keep that table, or drop both");
+        }
+    }
+
+    ReleaseManifest getManifest() {
+        return manifest;
+    }
+
+    String getHash() {
+        return isDeleted() ? manifest.getBase().getManifestHash() : manifest.getHash();
+    }
+
+    Placement getPlacement() {
+        try (PinnedRelease pin = catalog.pinReleaseByHash(getHash())) {
+            return pin.getPlacement();
+        }
+    }
+
+    /** Returns whether the derived release keeps files of chunks or index shards, and so the base's chunks and workers. */
+    boolean sharesUnits() {
+        return streamKeptTables().anyMatch(table -> table.kind() != TableKind.REPLICATED && !isRewritten(table));
+    }
+
+    /** Returns {@code options} with the base's replication factor as the default. */
+    LoadOptions resolveOptions(LoadOptions options) {
+        int replicationFactor = Objects.requireNonNullElse(options.replication(), manifest.getReplicationFactor());
+        if (sharesUnits() && (replicationFactor != manifest.getReplicationFactor() || options.gridOrder() != null)) {
+            throw derivation
+                    .base()
+                    .createError("the release shares the chunks of its base " + manifest.getName()
+                            + ", whose replication factor is " + manifest.getReplicationFactor()
+                            + "; omit the options for the replication factor and the grid order");
+        }
+        return new LoadOptions(replicationFactor, options.chunkSize(), options.gridOrder());
+    }
+
+    /** Returns the tables whose rows are read from the base and written again. Their sentinel IDs are determined again. */
+    List<TableSchema> listRewrittenTables() {
+        return streamKeptTables()
+                .filter(this::isRewritten)
+                .map(table -> table.withLayout(table.orderColumns(), table.secondaryIndexes(), List.of()))
+                .toList();
+    }
+
+    /** A child's files refer to its parent's rows, and the parent's ID index lists the children's unknown parent IDs. */
+    private boolean isRewritten(TableSchema keptTable) {
+        return load.tables().stream()
+                .anyMatch(loaded -> Objects.requireNonNullElse(loaded.parent(), loaded.name())
+                        .text()
+                        .equals(keptTable.getSliceTable()));
+    }
+
+    /** Returns the base's tables that the manifest does not name. */
+    Stream<TableSchema> streamKeptTables() {
+        return baseTables.values().stream()
+                .filter(table -> !loadedTables.containsKey(table.getName()) && !droppedTables.contains(table.getName()))
+                .map(TableEntries::toSchema);
+    }
+
+    /** Returns the name that a table has in the base. */
+    String getBaseName(String table) {
+        return load.external()
+                ? manifest.getName() + table.substring(load.release().length())
+                : table;
+    }
+
+    /** Adds the base and its tables' definitions to the manifest of the tables that the load writes. */
+    void describeBase(ManifestBuilder written) {
+        written.setBase(BaseEntry.newBuilder()
+                .setName(manifest.getName())
+                .setManifestHash(getHash())
+                .setLineage(manifest.getLineage())
+                .setSharesUnits(sharesUnits())
+                .build());
+        baseTables.forEach((name, table) -> written.setDefinition(name, table.getDefinition()));
+    }
+
+    ReleaseManifest addKeptTables(ReleaseManifest written) {
+        return DerivedManifests.addBaseTables(written, manifest, droppedTables);
+    }
+}

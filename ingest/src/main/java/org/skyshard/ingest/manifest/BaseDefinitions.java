@@ -1,0 +1,67 @@
+package org.skyshard.ingest.manifest;
+
+import java.io.StringReader;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.ingest.reader.input.ReadOptions;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.yaml.snakeyaml.Yaml;
+
+/** Completes the tables of a derived release's manifest with their definitions in the base. */
+record BaseDefinitions(ReleaseManifest base) {
+    /** The keys that a stored definition omits. A catalog's name, which {@code parent} may include, differs in each version. */
+    static final List<String> UNSTORED_KEYS = List.of("name", "mode", "files", "parent");
+
+    /** Finds a table by its name without that of the catalog, ignoring case. */
+    Optional<TableSchema> findTable(String simpleName) {
+        return base.getSchema().tables().stream()
+                .filter(table -> getSimpleName(table).equalsIgnoreCase(simpleName))
+                .findFirst();
+    }
+
+    /** Returns the base's spelling of a table name, or {@code simpleName} if the base has no such table. */
+    String resolveName(String simpleName) {
+        return findTable(simpleName).map(this::getSimpleName).orElse(simpleName);
+    }
+
+    /**
+     * Adds the keys that a table without {@code kind} lacks. Read options describe the files together, so a table that has one inherits none.
+     *
+     * @return the table whose columns stand in for the key {@code columns} if the base has no stored definition, otherwise null
+     */
+    @Nullable
+    TableSchema completeTable(YamlMapping table, List<String> allowedKeys) {
+        if (table.containsKey("kind")) {
+            return null;
+        }
+        ManifestValue name = table.getScalar("name");
+        TableSchema schema = findTable(name.text())
+                .orElseThrow(() -> name.createError("the base " + base.getName() + " has no table '" + name.text()
+                        + "'; a new table has a full definition and no mode"));
+        Function<String, YamlMapping> parser = text -> new YamlMapping(
+                "the definition of table " + schema.name() + " in " + base.getName(),
+                new Yaml().compose(new StringReader(text)),
+                "a table",
+                allowedKeys);
+        YamlMapping described = parser.apply(ManifestFormatter.formatDefinition(base.getSchema(), schema));
+        String definition = base.getTableEntry(schema.name()).getDefinition();
+        if (definition.isEmpty()) {
+            table.addDefaults(described, List.of());
+            return schema;
+        }
+        table.addDefaults(
+                parser.apply(definition),
+                ReadOptions.KEYS.stream().anyMatch(table::containsKey) ? ReadOptions.KEYS : List.of());
+        table.addDefaults(
+                described,
+                allowedKeys.stream().filter(key -> !key.equals("parent")).toList());
+        return null;
+    }
+
+    private String getSimpleName(TableSchema table) {
+        return base.getSchema().getSimpleName(table.name());
+    }
+}
