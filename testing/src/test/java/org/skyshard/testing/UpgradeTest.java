@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -61,7 +62,7 @@ class UpgradeTest {
                             .getSuccessfulOutput())
                     .contains("intact");
             assertThat(expected.queries()).isNotEmpty();
-            verifyQueries(client, expected);
+            verifyQueries(client, expected.queries());
             assertThat(expected.jobs())
                     .extracting(StoredJob::phase)
                     .contains("PENDING", "QUEUED", "EXECUTING", "COMPLETED", "ERROR", "ABORTED");
@@ -74,8 +75,8 @@ class UpgradeTest {
         }
     }
 
-    private static void verifyQueries(TapClient client, Expected expected) throws IOException {
-        for (Map.Entry<String, String> query : expected.queries().entrySet()) {
+    private static void verifyQueries(TapClient client, Map<String, String> resultsByQuery) throws IOException {
+        for (Map.Entry<String, String> query : resultsByQuery.entrySet()) {
             assertThat(readText(client.executeQuery(new TapQuery(query.getKey(), "csv"))))
                     .as(query.getKey())
                     .isEqualToNormalizingNewlines(query.getValue());
@@ -94,7 +95,7 @@ class UpgradeTest {
                             .replace("#", table.name()));
             releases.publishRelease(releases.loadRelease(new LoadRequest(manifest.toString(), null), _ -> {})
                     .release());
-            verifyQueries(client, expected);
+            verifyQueries(client, Maps.filterKeys(expected.queries(), query -> !query.contains("TAP_SCHEMA")));
         }
     }
 

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.proto.VerifiedReplicas;
 
@@ -115,15 +114,17 @@ public final class JointUnits {
         }
         Map<String, VerifiedReplicas> replicasByWorker = new TreeMap<>();
         storedUnits.forEach((workerId, units) -> {
-            Map<Boolean, List<Integer>> unitsBySurplus = units.elementSet().stream()
+            VerifiedReplicas.Builder replicas = VerifiedReplicas.newBuilder();
+            units.elementSet().stream()
                     .filter(unit -> units.count(unit) == memberCounts[unit])
-                    .collect(Collectors.partitioningBy(unit -> surplusUnits.containsEntry(workerId, unit)));
-            replicasByWorker.put(
-                    workerId,
-                    VerifiedReplicas.newBuilder()
-                            .addAllAssignedUnits(unitsBySurplus.get(false))
-                            .addAllSurplusUnits(unitsBySurplus.get(true))
-                            .build());
+                    .forEach(unit -> {
+                        if (surplusUnits.containsEntry(workerId, unit)) {
+                            replicas.addSurplusUnits(unit);
+                        } else {
+                            replicas.addAssignedUnits(unit);
+                        }
+                    });
+            replicasByWorker.put(workerId, replicas.build());
         });
         return new ReplicaIndex(unitBytes.length, replicasByWorker);
     }

@@ -90,6 +90,13 @@ public final class ManifestParser {
                 new TableInputs(fileName, new FilePatterns(path.toAbsolutePath().resolveSibling("")));
     }
 
+    /** Parses a manifest that has no base. */
+    public static LoadManifest parseManifest(Path path) {
+        return parseManifest(path, (_, base) -> {
+            throw base.createError("the base '" + base.text() + "' is unknown");
+        });
+    }
+
     /** {@code baseResolver} receives the release's name and the value of {@code base}, and returns the manifest that defines the tables. */
     public static LoadManifest parseManifest(
             Path path, BiFunction<String, ManifestValue, ReleaseManifest> baseResolver) {

@@ -114,10 +114,7 @@ class ManifestTest {
 
     private LoadManifest parseWithTableKeys(String keys) throws IOException {
         return ManifestParser.parseManifest(
-                Files.writeString(directory.resolve("options.yaml"), VALID.replace("dec}", "dec, " + keys + "}")),
-                (_, base) -> {
-                    throw base.createError("unknown base");
-                });
+                Files.writeString(directory.resolve("options.yaml"), VALID.replace("dec}", "dec, " + keys + "}")));
     }
 
     @Test
@@ -286,9 +283,7 @@ class ManifestTest {
     }
 
     private List<TableSchema> resolveSchemas(String yaml) throws IOException {
-        LoadManifest manifest = ManifestParser.parseManifest(writeFile("release.yaml", yaml), (_, base) -> {
-            throw base.createError("unknown base");
-        });
+        LoadManifest manifest = ManifestParser.parseManifest(writeFile("release.yaml", yaml));
         return SchemaResolver.resolveSchemas(
                 manifest,
                 manifest.tables().stream()

@@ -34,6 +34,9 @@ final class LoadSettings {
     @Option(names = "--load-files", description = "Load every second release from files, which all nodes must see.")
     boolean loadsFiles;
 
+    @Option(names = "--derive", description = "With --load-files, derive each release from its predecessor.")
+    boolean derivesReleases;
+
     @Option(names = "--timeout-factor", description = "Multiplies the clients' timeouts, for scans that take minutes.")
     int timeoutFactor = 1;
 

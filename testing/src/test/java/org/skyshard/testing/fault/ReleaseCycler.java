@@ -14,6 +14,7 @@ import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.release.LoadRequest;
+import org.skyshard.testing.DerivedManifest;
 
 /** Acts as the operator: loads the next generation, publishes it and drops the previous one, repeating failed commands. */
 final class ReleaseCycler {
@@ -95,7 +96,17 @@ final class ReleaseCycler {
                 .anyMatch(release -> release.name().equals(name) && release.state() == ReleaseState.STAGED)) {
             return true;
         }
-        if (settings.loadsFiles && generation % 2 == 1) {
+        if (settings.loadsFiles && settings.derivesReleases && generation > 0) {
+            releases.loadRelease(
+                    new LoadRequest(
+                            DerivedManifest.writeManifest(
+                                    exportDirectories.get(variant),
+                                    name,
+                                    generations.getName(generation - 1),
+                                    generation == 1),
+                            settings.createLoadOptions()),
+                    _ -> {});
+        } else if (settings.loadsFiles && generation % 2 == 1) {
             releases.loadRelease(
                     new LoadRequest(writeManifest(exportDirectories.get(variant), name), settings.createLoadOptions()),
                     _ -> {});

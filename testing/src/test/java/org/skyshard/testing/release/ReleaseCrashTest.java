@@ -42,6 +42,7 @@ import org.skyshard.common.client.TapResult;
 import org.skyshard.coordinator.release.GenerateRequest;
 import org.skyshard.coordinator.release.LoadOptions;
 import org.skyshard.coordinator.release.LoadRequest;
+import org.skyshard.testing.DerivedManifest;
 import org.skyshard.testing.NodeDebugger;
 import org.skyshard.testing.ProcessCluster;
 
@@ -160,13 +161,10 @@ class ReleaseCrashTest {
             throws Exception {
         if (isDerived && expectedDirectoryCount == 1) {
             generation++;
-            replaceRelease(
-                    0,
-                    createDerivedRequest(
-                            "{name: shared, kind: partitioned, id_column: object_id, ra_column: ra, dec_column: dec, files: object/*.parquet}"));
+            replaceRelease(0, createDerivedRequest(true));
         }
         generation++;
-        LoadRequest request = isDerived ? createDerivedRequest("") : createLoadRequest();
+        LoadRequest request = isDerived ? createDerivedRequest(false) : createLoadRequest();
         AtomicBoolean finished = new AtomicBoolean();
         List<Answer> answers = new ArrayList<>();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -365,20 +363,14 @@ class ReleaseCrashTest {
         return answers;
     }
 
-    /** Replaces the tables that {@link #QUERY} reads, and keeps any other. {@code addedTable} is a table's YAML, or empty. */
-    private static LoadRequest createDerivedRequest(String addedTable) throws IOException {
+    private static LoadRequest createDerivedRequest(boolean addsSharedTable) {
         expectedDirectoryCount = 2;
-        String manifest = """
-        release: %s
-        base: %s
-        tables: [{name: object, mode: replace, files: object/*.parquet},
-          {name: detection, mode: replace, files: detection/*.parquet},
-          {name: visit, mode: replace, files: visit/*.parquet}, %s]
-        """.formatted(getName(generation), getName(generation - 1), addedTable);
         return new LoadRequest(
-                Files.writeString(
-                                directory.resolve("export-" + generation % 2, getName(generation) + ".yaml"), manifest)
-                        .toString(),
+                DerivedManifest.writeManifest(
+                        directory.resolve("export-" + generation % 2),
+                        getName(generation),
+                        getName(generation - 1),
+                        addsSharedTable),
                 OPTIONS);
     }
 
