@@ -1,6 +1,6 @@
 package org.skyshard.cluster.release;
 
-import com.google.common.collect.MapMaker;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,11 +45,17 @@ public final class CatalogFiles {
     private static final Duration LOCAL_COPY_TIMEOUT = Duration.ofSeconds(1);
     private static final String INTERMEDIATE_SUFFIX = ".intermediate";
 
+    private static final int RECENT_MANIFEST_HEAP_DIVISOR = 16;
+
+    /** What maintenance needs of a manifest in each round. See {@link BaseUnits#computeUnitKeys}; the caller must not modify the array. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record UnitLayout(int chunkCount, long[] unitKeys) {}
+
     private final ReleaseServices services;
-    private final Map<String, ReleaseManifest> manifestsByHash = new ConcurrentHashMap<>();
+    private final ManifestCache manifests =
+            new ManifestCache(Runtime.getRuntime().maxMemory() / RECENT_MANIFEST_HEAP_DIVISOR);
     private final Map<String, Placement> placementsByName = new ConcurrentHashMap<>();
-    private final Map<ReleaseManifest, long[]> unitKeysByManifest =
-            new MapMaker().weakKeys().makeMap();
+    private final Map<String, UnitLayout> layoutsByHash = new ConcurrentHashMap<>();
     /** The key has the manifest hashes of a release's predecessor, if any, and of the release. */
     private final Map<List<String>, long[]> addedBytesByHashes = new ConcurrentHashMap<>();
 
@@ -79,44 +87,61 @@ public final class CatalogFiles {
                 .toArray();
     }
 
-    public @Nullable ReleaseManifest findCachedManifest(String manifestHash) {
-        return manifestsByHash.get(manifestHash);
+    /** Returns a manifest for a query, and keeps it in memory for further ones. {@code recordFinder} is called only if it must be read. */
+    public ReleaseManifest useManifest(String manifestHash, Function<String, ReleaseRecord> recordFinder) {
+        ReleaseManifest manifest = manifests.findManifest(manifestHash);
+        manifest = manifest != null ? manifest : loadManifest(recordFinder.apply(manifestHash));
+        manifests.recordUse(manifest);
+        return manifest;
     }
 
     public ReleaseManifest loadManifest(ReleaseRecord release) {
-        return loadOnce(manifestsByHash, release.getManifestHash(), () -> {
-            ReleaseManifest manifest = ReleaseManifest.parse(readFile(release.getManifest()));
-            if (!manifest.getHash().equals(release.getManifestHash())) {
-                throw new SkyshardException(
-                        ErrorCode.CORRUPT_DATA,
-                        "manifest of release " + release.getName() + " has hash " + manifest.getHash() + ", expected "
-                                + release.getManifestHash());
-            }
-            return manifest;
-        });
+        return loadOnce(
+                release.getManifestHash(),
+                manifests::findManifest,
+                (_, manifest) -> manifests.addManifest(manifest),
+                () -> {
+                    ReleaseManifest manifest = ReleaseManifest.parse(readFile(release.getManifest()));
+                    if (!manifest.getHash().equals(release.getManifestHash())) {
+                        throw new SkyshardException(
+                                ErrorCode.CORRUPT_DATA,
+                                "manifest of release " + release.getName() + " has hash " + manifest.getHash()
+                                        + ", expected " + release.getManifestHash());
+                    }
+                    return manifest;
+                });
     }
 
     /** Returns the size of each unit, without the files of the preceding release of its lineage. The caller must not modify the array. */
     long[] loadAddedBytes(CatalogSnapshot snapshot, ReleaseRecord release) {
-        ReleaseManifest manifest = loadManifest(release);
-        return snapshot.listVersions(manifest.getLineage()).stream()
-                .takeWhile(version -> !version.getManifestHash().equals(manifest.getHash()))
-                .flatMap(version -> Stream.ofNullable(findCachedManifest(version.getManifestHash())))
+        ReleaseRecord predecessor = snapshot.listVersions(CatalogSnapshot.getLineage(release)).stream()
+                .takeWhile(version -> !version.getManifestHash().equals(release.getManifestHash()))
+                .filter(version -> layoutsByHash.containsKey(version.getManifestHash()))
                 .reduce((_, later) -> later)
-                .map(predecessor -> addedBytesByHashes.computeIfAbsent(
-                        List.of(predecessor.getHash(), manifest.getHash()),
-                        _ -> BaseUnits.computeAddedBytes(predecessor, manifest)))
-                .orElseGet(() -> addedBytesByHashes.computeIfAbsent(
-                        List.of(manifest.getHash()), _ -> computeUnitBytes(manifest)));
+                .orElse(null);
+        List<String> hashes = Stream.of(predecessor, release)
+                .filter(Objects::nonNull)
+                .map(ReleaseRecord::getManifestHash)
+                .toList();
+        long[] addedBytes = addedBytesByHashes.get(hashes);
+        if (addedBytes == null) {
+            addedBytes = predecessor == null
+                    ? computeUnitBytes(loadManifest(release))
+                    : BaseUnits.computeAddedBytes(loadManifest(predecessor), loadManifest(release));
+            addedBytesByHashes.put(hashes, addedBytes);
+        }
+        return addedBytes;
     }
 
-    /** See {@link BaseUnits#computeUnitKeys}. The caller must not modify the array. */
-    long[] loadUnitKeys(ReleaseRecord release) {
-        return unitKeysByManifest.computeIfAbsent(loadManifest(release), BaseUnits::computeUnitKeys);
+    UnitLayout loadLayout(ReleaseRecord release) {
+        return loadOnce(release.getManifestHash(), layoutsByHash::get, layoutsByHash::put, () -> {
+            ReleaseManifest manifest = loadManifest(release);
+            return new UnitLayout(manifest.getChunkCount(), BaseUnits.computeUnitKeys(manifest));
+        });
     }
 
     public Placement loadPlacement(FileReferenceMessage reference) {
-        return loadOnce(placementsByName, reference.getName(), () -> {
+        return loadOnce(reference.getName(), placementsByName::get, placementsByName::put, () -> {
             Placement placement = Placement.parseBytes(readFile(reference));
             if (reference.getName().endsWith(INTERMEDIATE_SUFFIX)
                     && !reference
@@ -152,14 +177,12 @@ public final class CatalogFiles {
     /** Forgets whatever {@code snapshot} does not refer to. */
     public void evictUnreferenced(CatalogSnapshot snapshot) {
         List<ReleaseRecord> releases = snapshot.catalog().getReleasesList();
-        manifestsByHash
-                .values()
-                .removeIf(manifest -> releases.stream()
-                        .noneMatch(release -> release.getDirectory().equals(manifest.getDirectory())));
+        manifests.evictManifests(snapshot);
+        layoutsByHash.keySet().retainAll(Set.copyOf(Lists.transform(releases, ReleaseRecord::getManifestHash)));
         placementsByName
                 .keySet()
                 .removeIf(name -> releases.stream().noneMatch(release -> refersToPlacement(release, name)));
-        addedBytesByHashes.keySet().removeIf(hashes -> !manifestsByHash.keySet().containsAll(hashes));
+        addedBytesByHashes.keySet().removeIf(hashes -> !layoutsByHash.keySet().containsAll(hashes));
         for (String name : List.copyOf(evictableNames)) {
             if (releases.stream().noneMatch(release -> refersToPlacement(release, name))
                     && evictableNames.remove(name)) {
@@ -174,8 +197,12 @@ public final class CatalogFiles {
     }
 
     /** Unlike in {@code computeIfAbsent}, the wait for another thread's load can be interrupted: its holders may be silent. */
-    private <T> T loadOnce(Map<String, T> cache, String key, Supplier<T> loader) {
-        T cached = cache.get(key);
+    private <T> T loadOnce(
+            String key,
+            Function<String, @Nullable T> cacheReader,
+            BiConsumer<String, T> cacheWriter,
+            Supplier<T> loader) {
+        T cached = cacheReader.apply(key);
         if (cached != null) {
             return cached;
         }
@@ -186,8 +213,8 @@ public final class CatalogFiles {
             throw Concurrency.restoreInterrupt(interruption);
         }
         try {
-            T value = Objects.requireNonNullElseGet(cache.get(key), loader);
-            cache.put(key, value);
+            T value = Objects.requireNonNullElseGet(cacheReader.apply(key), loader);
+            cacheWriter.accept(key, value);
             return value;
         } finally {
             lock.unlock();

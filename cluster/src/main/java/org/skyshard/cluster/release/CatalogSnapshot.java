@@ -3,6 +3,8 @@ package org.skyshard.cluster.release;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.proto.CatalogRecord;
 import org.skyshard.cluster.proto.PendingSwitch;
@@ -33,6 +35,17 @@ public record CatalogSnapshot(CatalogRecord catalog, int version) {
                 .sorted(Comparator.comparingLong(ReleaseRecord::getStagedAtMillis)
                         .thenComparing(ReleaseRecord::getName))
                 .toList();
+    }
+
+    /** Returns the manifest hashes of the releases that are neither current nor the newest of their lineage. */
+    Set<String> listSupersededHashes() {
+        return listCompleteReleases().stream()
+                .map(CatalogSnapshot::getLineage)
+                .distinct()
+                .flatMap(lineage -> listVersions(lineage).reversed().stream().skip(1))
+                .filter(release -> !release.getName().equals(catalog.getCurrentName()))
+                .map(ReleaseRecord::getManifestHash)
+                .collect(Collectors.toSet());
     }
 
     boolean isBaseOfLoad(ReleaseRecord base) {

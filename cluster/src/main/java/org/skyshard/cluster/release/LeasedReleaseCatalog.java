@@ -286,7 +286,8 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
 
     private PinnedRelease openPin(ReleaseRecord release) {
         try {
-            return new Pin(catalogFiles.loadManifest(release), getPlacementCell(release));
+            return new Pin(
+                    catalogFiles.useManifest(release.getManifestHash(), _ -> release), getPlacementCell(release));
         } catch (RuntimeException failure) {
             lease.removePin(release.getManifestHash());
             throw failure;
@@ -310,10 +311,13 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
 
     private void loadReleases() {
         CatalogSnapshot snapshot = lease.getSnapshot();
+        Set<String> supersededHashes = snapshot.listSupersededHashes();
         for (ReleaseRecord release : snapshot.listCompleteReleases()) {
             try {
                 boolean wasLoaded = isLoaded(release);
-                catalogFiles.loadManifest(release);
+                if (!wasLoaded || !supersededHashes.contains(release.getManifestHash())) {
+                    catalogFiles.loadManifest(release);
+                }
                 getPlacementCell(release).set(catalogFiles.loadPlacement(release.getPlacement()));
                 if (!wasLoaded) {
                     lease.requestRenewal();

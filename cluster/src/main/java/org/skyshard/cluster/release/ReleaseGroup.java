@@ -28,7 +28,7 @@ final class ReleaseGroup {
         units = new JointUnits(releases.stream()
                 .map(release -> new JointUnits.Member(
                         catalogFiles.loadMoves(release),
-                        catalogFiles.loadUnitKeys(release),
+                        catalogFiles.loadLayout(release).unitKeys(),
                         catalogFiles.loadAddedBytes(snapshot, release)))
                 .toList());
     }

@@ -111,8 +111,10 @@ final class ReplicationManager {
             isComplete &= runStep(release, () -> {
                 ReplicaMoves moves = catalogFiles.loadMoves(release);
                 if (release.getParentHash().isEmpty()) {
+                    // An unreadable manifest fails here, and so excludes only its own release.
+                    var _ = catalogFiles.loadLayout(release);
                     ReleaseGroup.Key key = new ReleaseGroup.Key(
-                            catalogFiles.loadManifest(release).getLineage(),
+                            CatalogSnapshot.getLineage(release),
                             release.getReplicationFactor(),
                             moves.current().getReplicaCount(),
                             moves.target().getReplicaCount());

@@ -187,7 +187,7 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
         }
         return report.setName(release.getName())
                 .setUnitCount(unitBytes.length)
-                .setChunkCount(catalogFiles.loadManifest(release).getChunkCount())
+                .setChunkCount(catalogFiles.loadLayout(release).chunkCount())
                 .setReplicationFactor(placement.getReplicationFactor())
                 .setUnderReplicatedUnitCount(underReplicatedCount)
                 .setUnavailableUnitCount(unavailableCount)

@@ -1,5 +1,6 @@
 package org.skyshard.cluster.replica;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import java.util.Collection;
@@ -13,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -29,7 +31,7 @@ import org.skyshard.storage.release.StoredFile;
 final class ReplicaInventory {
     private final ReleaseServices services;
     private final CatalogFiles catalogFiles;
-    private final ReleaseManifest manifest;
+
     private final ReplicaFiles sharedFiles;
     private final Map<Integer, LocalReplica> replicasByUnit = new ConcurrentSkipListMap<>();
     private final Map<String, ReplicaFile> filesByName = new ConcurrentHashMap<>();
@@ -44,7 +46,7 @@ final class ReplicaInventory {
         this.services = services;
         this.catalogFiles = catalogFiles;
         this.release = release;
-        manifest = catalogFiles.loadManifest(release);
+
         moves = catalogFiles.loadMoves(release);
         assignUnits();
     }
@@ -52,17 +54,22 @@ final class ReplicaInventory {
     void updatePlacements(ReleaseRecord latest) {
         if (!CatalogSnapshot.haveSamePlacements(release, latest)) {
             moves = catalogFiles.loadMoves(latest);
-            release = latest;
             assignUnits();
+            release = latest;
         }
     }
 
     String getManifestHash() {
-        return manifest.getHash();
+        return release.getManifestHash();
     }
 
-    ReleaseManifest getManifest() {
-        return manifest;
+    String getLineage() {
+        return CatalogSnapshot.getLineage(release);
+    }
+
+    /** Returns whether the load of this release wrote the file. */
+    boolean isOwnFile(String name) {
+        return name.startsWith(release.getDirectory() + "/");
     }
 
     /** Staging may have copied a derived release's files to any worker, in place of one that was down. */
@@ -136,25 +143,26 @@ final class ReplicaInventory {
      * here but assigned to other workers.
      */
     void sweepDirectory() {
+        ReleaseManifest manifest = catalogFiles.loadManifest(release);
         Set<String> unassignedNames = new HashSet<>();
-        listDirectories().forEach(directory -> collectUnassignedNames(directory, unassignedNames));
+        listDirectories(manifest).forEach(directory -> collectUnassignedNames(directory, unassignedNames));
         for (int unit = 0; unit < manifest.getUnitCount() && !unassignedNames.isEmpty(); unit++) {
             if (unassignedNames.removeAll(
                     manifest.getUnitFiles(unit).stream().map(StoredFile::name).collect(Collectors.toSet()))) {
-                addReplica(unit).setAssigned(false);
+                addReplica(manifest, unit).setAssigned(false);
             }
         }
         for (String name : unassignedNames) {
             ReplicaFile markedFile = filesByName.get(ReplicaFile.removeMarkerSuffix(name));
             if (markedFile != null && name.endsWith(ReplicaFile.MARKER_SUFFIX)) {
                 markedFile.adoptMarker();
-            } else if (manifest.isOwnFile(name)) {
+            } else if (isOwnFile(name)) {
                 services.files().deleteByPrefix(name);
             }
         }
     }
 
-    private Set<String> listDirectories() {
+    private Set<String> listDirectories(ReleaseManifest manifest) {
         Set<String> directories = Sets.newHashSet(release.getDirectory());
         if (!release.getBaseHash().isEmpty()) {
             manifest.streamFiles()
@@ -193,16 +201,19 @@ final class ReplicaInventory {
     }
 
     private synchronized void assignUnits() {
+        Supplier<ReleaseManifest> manifest = Suppliers.memoize(() -> catalogFiles.loadManifest(release));
         Set<Integer> assignedUnits = Sets.newHashSet(LocalReplica.REPLICATED_TABLES);
         assignedUnits.addAll(
                 Ints.asList(moves.current().findUnits(services.localNode().id())));
         assignedUnits.addAll(
                 Ints.asList(moves.target().findUnits(services.localNode().id())));
-        assignedUnits.stream().filter(unit -> !replicasByUnit.containsKey(unit)).forEach(this::addReplica);
+        assignedUnits.stream()
+                .filter(unit -> !replicasByUnit.containsKey(unit))
+                .forEach(unit -> addReplica(manifest.get(), unit));
         getReplicas().forEach(replica -> replica.setAssigned(assignedUnits.contains(replica.getUnit())));
     }
 
-    private LocalReplica addReplica(int unit) {
+    private LocalReplica addReplica(ReleaseManifest manifest, int unit) {
         LocalReplica replica = new LocalReplica(sharedFiles, manifest, unit);
         replica.getFiles().forEach(file -> filesByName.put(file.getInfo().name(), file));
         replicasByUnit.put(unit, replica);

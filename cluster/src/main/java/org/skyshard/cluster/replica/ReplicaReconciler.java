@@ -133,11 +133,7 @@ final class ReplicaReconciler implements AutoCloseable {
     }
 
     ReleaseManifest getManifest(String manifestHash) {
-        ReleaseManifest cached = catalogFiles.findCachedManifest(manifestHash);
-        if (cached != null) {
-            return cached;
-        }
-        return catalogFiles.loadManifest(getRecord(manifestHash));
+        return catalogFiles.useManifest(manifestHash, this::getRecord);
     }
 
     Placement getPlacement(String manifestHash) {
@@ -290,9 +286,7 @@ final class ReplicaReconciler implements AutoCloseable {
                 inventory.getReplicas().forEach(replica -> replica.setAssigned(false));
                 // The others may have left the deletion of a shared surplus file to this inventory.
                 inventoriesByHash.values().stream()
-                        .filter(other -> other.getManifest()
-                                .getLineage()
-                                .equals(inventory.getManifest().getLineage()))
+                        .filter(other -> other.getLineage().equals(inventory.getLineage()))
                         .forEach(ReplicaInventory::requestSweep);
             }
         }

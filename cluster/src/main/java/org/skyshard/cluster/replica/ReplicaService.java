@@ -91,7 +91,7 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
             for (LocalReplica replica : inventory.getReplicas()) {
                 for (ReplicaFile file : replica.getFiles()) {
                     if (CatalogSnapshot.getState(release) == ReleaseState.LOADING
-                            && !inventory.getManifest().isOwnFile(file.getInfo().name())) {
+                            && !inventory.isOwnFile(file.getInfo().name())) {
                         continue;
                     }
                     checks.add(() -> call.isCancelled()
