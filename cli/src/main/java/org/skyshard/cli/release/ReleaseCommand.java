@@ -6,6 +6,7 @@ import static org.skyshard.cli.terminal.ByteSizeConverter.formatBytes;
 import com.google.common.base.Strings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiFunction;
@@ -30,6 +31,10 @@ import picocli.CommandLine.Parameters;
 /** {@code skyshard release}; each method is a subcommand. */
 @Command(name = "release", description = "Load, generate, publish and manage releases.")
 public final class ReleaseCommand {
+    enum ExportFormat {
+        PARQUET,
+        HATS
+    }
 
     @Command(
             name = "load",
@@ -153,21 +158,32 @@ public final class ReleaseCommand {
     @Command(
             name = "export",
             description =
-                    "Download a release as Parquet files with a manifest. Repeating the command resumes an interrupted export.")
+                    "Download a release as Parquet files or HATS catalogs, with a manifest. Repeating the command resumes an interrupted export.")
     void exportRelease(
             @Parameters(index = "0", paramLabel = "NAME") String name,
             @Parameters(index = "1", paramLabel = "DIRECTORY", description = "A new or empty directory.")
                     Path directory,
+            @Option(
+                            names = "--format",
+                            paramLabel = "FORMAT",
+                            defaultValue = "parquet",
+                            description =
+                                    "parquet (default), or hats: catalogs for LSDB, with margins and nested child tables.")
+                    ExportFormat format,
             @Mixin ConnectionOptions connection)
             throws IOException {
         Path manifest;
+        List<String> reportLines = new ArrayList<>();
         try (ReleaseClient client = new ReleaseClient(connection.createClient());
                 ProgressLine progress = new ProgressLine()) {
-            manifest = new ReleaseExporter(client, name, directory)
-                    .exportRelease(
-                            (finished, total) -> progress.showCount(name + ": downloading files", finished, total, ""));
+            manifest = format == ExportFormat.HATS
+                    ? new HatsExporter(client, name, directory, progress).exportRelease(reportLines::add)
+                    : new ReleaseExporter(client, name, directory)
+                            .exportRelease((finished, total) ->
+                                    progress.showCount(name + ": downloading files", finished, total, ""));
         }
         System.out.println("Exported " + name + "; its manifest is " + manifest + ".");
+        reportLines.forEach(line -> System.out.println("  " + line));
     }
 
     @Command(name = "drop", description = "Delete a release once no query uses it, or cancel its load.")

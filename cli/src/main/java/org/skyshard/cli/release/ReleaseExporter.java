@@ -94,7 +94,7 @@ public final class ReleaseExporter {
         }
     }
 
-    private Path downloadFile(ReleaseContents.ExportFile file) throws IOException {
+    Path downloadFile(ReleaseContents.ExportFile file) throws IOException {
         Path path = getPath(file);
         if (Files.exists(path)) {
             LocalFileStore.syncPath(path);

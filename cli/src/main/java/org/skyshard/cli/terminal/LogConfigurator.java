@@ -38,6 +38,11 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
                 format.equals("json"),
                 Level.toLevel(settings.getValue(NodeSettings.LOG_LEVEL), Level.INFO),
                 Level.toLevel(settings.getValue(NodeSettings.LOG_LIBRARY_LEVEL), Level.WARN));
+        redirectJdkLogging();
+    }
+
+    /** Applies the levels and the format to libraries that use {@code java.util.logging}. */
+    public static void redirectJdkLogging() {
         SLF4JBridgeHandler.removeHandlersForRootLogger();
         SLF4JBridgeHandler.install();
     }

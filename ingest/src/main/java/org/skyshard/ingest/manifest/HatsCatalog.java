@@ -24,16 +24,8 @@ import org.skyshard.ingest.reader.input.TableFile;
 
 /** The files that a pattern selects from one HATS catalog, and what the catalog declares about them. */
 final class HatsCatalog {
-    private record Partition(int order, long pixel) {
-        @Override
-        public String toString() {
-            return "Norder=" + order + "/Dir=" + pixel / PIXELS_PER_DIRECTORY * PIXELS_PER_DIRECTORY + "/Npix=" + pixel;
-        }
-    }
-
     static final String PARTITION_LIST_NAME = "partition_info.csv";
 
-    private static final int PIXELS_PER_DIRECTORY = 10_000;
     private static final Pattern DATA_PATH =
             Pattern.compile("(.*)/Norder=(\\d{1,2})/(?:Dir=\\d+/)?Npix=(\\d{1,18})(\\D.*)?");
 
@@ -43,7 +35,7 @@ final class HatsCatalog {
     /** What follows the pixel number in the path of the first file, such as {@code .parquet}. */
     private final String suffix;
 
-    private final Map<Partition, List<Path>> pathsByPartition = new LinkedHashMap<>();
+    private final Map<HatsPartition, List<Path>> pathsByPartition = new LinkedHashMap<>();
 
     private HatsCatalog(Path dataDirectory, String suffix) {
         this.dataDirectory = dataDirectory;
@@ -96,8 +88,8 @@ final class HatsCatalog {
         if (!Files.isRegularFile(listPath)) {
             return isWholeDirectory ? findRowCount() : null;
         }
-        Set<Partition> partitions = readPartitions(listPath);
-        List<Partition> missing = partitions.stream()
+        Set<HatsPartition> partitions = readPartitions(listPath);
+        List<HatsPartition> missing = partitions.stream()
                 .filter(partition -> !pathsByPartition.containsKey(partition)
                         && isSelected.test(dataDirectory.resolve(partition + suffix)))
                 .toList();
@@ -107,7 +99,7 @@ final class HatsCatalog {
                     "lists the partition " + missing.getFirst() + ", which has no file (" + missing.size() + " of "
                             + partitions.size() + " partitions are missing)");
         }
-        for (Partition partition : pathsByPartition.keySet()) {
+        for (HatsPartition partition : pathsByPartition.keySet()) {
             if (!partitions.contains(partition)) {
                 throw DeclaredRowCount.createError(
                         listPath, "does not list the partition " + partition + ", which has a file");
@@ -133,8 +125,8 @@ final class HatsCatalog {
         return null;
     }
 
-    private static Set<Partition> readPartitions(Path path) throws IOException {
-        Set<Partition> partitions = new LinkedHashSet<>();
+    private static Set<HatsPartition> readPartitions(Path path) throws IOException {
+        Set<HatsPartition> partitions = new LinkedHashSet<>();
         try (CsvReader<NamedCsvRecord> records =
                 CsvReader.builder().ofNamedCsvRecord(new TableFile(path, path.toString()).openText())) {
             records.forEach(row -> partitions.add(parsePartition(row.getField("Norder"), row.getField("Npix"))));
@@ -145,7 +137,7 @@ final class HatsCatalog {
         return partitions;
     }
 
-    private static Partition parsePartition(String order, String pixel) {
-        return new Partition(Integer.parseInt(order.strip()), Long.parseLong(pixel.strip()));
+    private static HatsPartition parsePartition(String order, String pixel) {
+        return new HatsPartition(Integer.parseInt(order.strip()), Long.parseLong(pixel.strip()));
     }
 }

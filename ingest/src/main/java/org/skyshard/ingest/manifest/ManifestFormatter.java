@@ -54,7 +54,7 @@ public final class ManifestFormatter {
         return formatYaml(entry);
     }
 
-    private static String formatYaml(Map<String, Object> root) {
+    public static String formatYaml(Map<String, Object> root) {
         DumperOptions options = new DumperOptions();
         options.setWidth(LINE_WIDTH);
         options.setNonPrintableStyle(DumperOptions.NonPrintableStyle.ESCAPE);

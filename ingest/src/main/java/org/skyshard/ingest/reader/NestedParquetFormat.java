@@ -110,7 +110,9 @@ final class NestedParquetFormat implements TableFormat {
                     ParquetColumn leaf = fields.leaves.get(leafIndexes[column]);
                     ColumnReader values = readers.get(Ints.indexOf(readIndexes, leafIndexes[column]));
                     if (!leaf.isRepeated()) {
-                        vectors.add(repeatValues(leaf.convert(values, file, target, firstParent), offsets));
+                        vectors.add(repeatValues(
+                                leaf.convert(values, file, target, firstParent, row -> offsets[row] < offsets[row + 1]),
+                                offsets));
                         continue;
                     }
                     int mismatch = Arrays.mismatch(offsets, ParquetColumn.getListOffsets(values));

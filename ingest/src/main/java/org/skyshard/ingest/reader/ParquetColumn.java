@@ -24,6 +24,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
@@ -140,6 +141,11 @@ final class ParquetColumn {
 
     /** Returns the reader's current batch as the target's type. {@code firstRow} locates errors. */
     ColumnVector convert(ColumnReader reader, TableFile file, ColumnSchema target, long firstRow) {
+        return convert(reader, file, target, firstRow, _ -> true);
+    }
+
+    /** A row that {@code isUsed} rejects may become NULL, and causes no error. */
+    ColumnVector convert(ColumnReader reader, TableFile file, ColumnSchema target, long firstRow, IntPredicate isUsed) {
         int rowCount = reader.getRecordCount();
         ColumnVector vector = target.type() == getType() && reader.getLayerCount() == 0 ? wrap(reader, rowCount) : null;
         if (vector != null) {
@@ -158,7 +164,7 @@ final class ParquetColumn {
             if (elements != null && offsets[row] < offsets[row + 1]) {
                 converter.appendArray(elements, offsets[row], offsets[row + 1], firstRow + row);
             } else {
-                converter.append(getValue(reader, 0, row), firstRow + row);
+                converter.append(isUsed.test(row) ? getValue(reader, 0, row) : null, firstRow + row);
             }
         }
         return builder.build();

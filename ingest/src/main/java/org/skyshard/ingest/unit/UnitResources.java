@@ -15,13 +15,13 @@ import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.api.MemoryBudget;
 
 /** The memory and the temporary directory of one running unit. Interrupting its thread cancels it. */
-final class UnitResources implements ExecutionContext, AutoCloseable {
+public final class UnitResources implements ExecutionContext, AutoCloseable {
     private final MemoryBudget memory;
     private final FileStore files;
     private final Path directory;
     private final AtomicInteger spillFileCount = new AtomicInteger();
 
-    UnitResources(MemoryBudget memory, FileStore files) throws IOException {
+    public UnitResources(MemoryBudget memory, FileStore files) throws IOException {
         this.memory = memory;
         this.files = files;
         directory = Files.createDirectories(files.createTemporaryPath());

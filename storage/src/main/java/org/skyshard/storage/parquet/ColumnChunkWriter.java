@@ -300,7 +300,7 @@ final class ColumnChunkWriter {
                 range == null ? Double.NEGATIVE_INFINITY : values.toDouble(range.maximum(), Double.POSITIVE_INFINITY));
     }
 
-    private static Statistics createStatistics(ColumnValues values, List<@Nullable WordRange> ranges) {
+    static Statistics createStatistics(ColumnValues values, List<@Nullable WordRange> ranges) {
         long[] bounds = new long[2 * ranges.size()];
         int count = 0;
         for (WordRange range : ranges) {

@@ -1,6 +1,7 @@
 package org.skyshard.storage.parquet;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DecimalType;
 import org.apache.parquet.format.FieldRepetitionType;
@@ -52,19 +53,20 @@ final class ParquetTypes {
     /** An array is a LIST of three levels. */
     static List<SchemaElement> toSchemaElements(ColumnSchema column) {
         SchemaElement leaf = createLeaf(getPath(column).getLast(), column.type().getElementType());
-        if (!column.type().isArray()) {
-            return List.of(leaf);
-        }
-        return List.of(
-                new SchemaElement(column.name())
+        return column.type().isArray() ? wrapInList(column.name(), List.of(leaf)) : List.of(leaf);
+    }
+
+    static List<SchemaElement> wrapInList(String name, List<SchemaElement> element) {
+        List<SchemaElement> groups = List.of(
+                new SchemaElement(name)
                         .setRepetition_type(FieldRepetitionType.OPTIONAL)
                         .setNum_children(1)
                         .setConverted_type(ConvertedType.LIST)
                         .setLogicalType(LogicalType.LIST(new ListType())),
                 new SchemaElement("list")
                         .setRepetition_type(FieldRepetitionType.REPEATED)
-                        .setNum_children(1),
-                leaf);
+                        .setNum_children(1));
+        return Stream.concat(groups.stream(), element.stream()).toList();
     }
 
     private static SchemaElement createLeaf(String name, DataType type) {
