@@ -2,7 +2,8 @@
 // A scatter plot of two numeric columns, or a histogram of one.
 /** @import {Field, Result, SampleLoader} from "./api.js" */
 /** @typedef {{minimum: number, maximum: number, logarithmic: boolean, toPixel: (value: number) => number}} Axis */
-import { formatCount, getElement } from "./dom.js";
+import { createSpan, formatCount, getElement } from "./dom.js";
+import { assignColors, findLightCurveColumns, foldTimes } from "./light-curve.js";
 
 const BIN_COUNT = 60;
 const GRID_STEP_QUANTILE = 0.1;
@@ -15,6 +16,9 @@ const canvas = getElement("plot-canvas", HTMLCanvasElement);
 const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
 const xColumn = getElement("plot-x", HTMLSelectElement);
 const yColumn = getElement("plot-y", HTMLSelectElement);
+const colorColumn = getElement("plot-color", HTMLSelectElement);
+const periodInput = getElement("plot-period", HTMLInputElement);
+const legend = getElement("plot-legend", HTMLElement);
 const note = getElement("plot-note", HTMLElement);
 /** @type {Field[]} */
 let fields = [];
@@ -37,8 +41,11 @@ export function setPlotData(newResult, newLoader) {
     xColumn.replaceChildren(...createOptions());
     yColumn.replaceChildren(...createOptions(), new Option("(histogram)", ""));
     const measurements = indexes.filter(index => !/(^|_)id$/i.test(fields[index].name));
-    xColumn.value = String(measurements[0] ?? indexes[0]);
-    yColumn.value = String(measurements[1] ?? "");
+    const lightCurve = findLightCurveColumns(fields);
+    xColumn.value = String(lightCurve?.time ?? measurements[0] ?? indexes[0]);
+    yColumn.value = String(lightCurve?.brightness ?? measurements[1] ?? "");
+    colorColumn.replaceChildren(new Option("(none)", ""), ...fields.map((field, index) => new Option(field.name, String(index), false, index === lightCurve?.band)));
+    periodInput.value = "";
   }
   drawPlot();
 }
@@ -65,9 +72,15 @@ function getSample(loader, columns) {
 /** @type {(id: string) => boolean} */
 const isChecked = id => getElement(id, HTMLInputElement).checked;
 
-/** Returns NaN for NULL. @type {(source: Result, column: number) => number[]} */
-const readValues = ({ rowCount, readCells }, column) =>
-  Array.from({ length: rowCount }, (_, rowIndex) => parseFloat(readCells(rowIndex, column, column + 1)[0] ?? ""));
+/** @type {(source: Result, column: number) => string[]} */
+const readTexts = ({ rowCount, readCells }, column) =>
+  Array.from({ length: rowCount }, (_, rowIndex) => readCells(rowIndex, column, column + 1)[0] ?? "NULL");
+
+/** Returns the period by which x is folded, or null if it is absent or invalid. @type {() => ?number} */
+function findPeriod() {
+  const period = Number(periodInput.value);
+  return period > 0 && Number.isFinite(period) ? period : null;
+}
 
 /** @type {(values: number[], name: string) => number[]} */
 const applyScale = (values, name) => (isChecked(`log-${name}`) ? values.map(value => Math.log10(value)) : values);
@@ -75,6 +88,7 @@ const applyScale = (values, name) => (isChecked(`log-${name}`) ? values.map(valu
 /** @type {(column: HTMLSelectElement) => string} */
 function getLabel(column) {
   const field = fields[Number(column.value)];
+  if (column === xColumn && findPeriod()) return `phase of ${field.name}, period ${findPeriod()} ${field.unit}`;
   return column.value === "" ? "rows" : field.unit ? `${field.name} [${field.unit}]` : field.name;
 }
 
@@ -173,30 +187,39 @@ function drawPlot() {
   canvas.width = canvas.clientWidth * devicePixelRatio;
   canvas.height = canvas.clientHeight * devicePixelRatio;
   note.textContent = "";
+  legend.replaceChildren();
   // A sample costs a scan, so it runs only while the plot is shown.
   if (plotBox.hidden && !sample?.rows) discardSample();
   if (plotBox.hidden || !result?.rowCount || xColumn.value === "") return;
-  const columns = [xColumn.value, yColumn.value].filter(Boolean).map(Number);
+  const selections = [xColumn.value, yColumn.value, yColumn.value && colorColumn.value];
+  colorColumn.disabled = yColumn.value === "";
+  const columns = selections.filter(Boolean).map(Number);
   const source = loadSample && getSample(loadSample, [...new Set(columns)]);
   const rows = source ? source.rows : result;
   note.textContent = note.title = source?.message ?? "";
   if (!rows) return;
-  const [xData, yData] = columns.map(column => readValues(rows, source ? source.columns.indexOf(column) : column));
+  const [xTexts, yTexts, colorTexts] = selections.map(column =>
+    column === "" ? [] : readTexts(rows, source ? source.columns.indexOf(Number(column)) : Number(column)));
+  const [xData, yData] = [xTexts, yTexts].map(texts => texts.map(parseFloat));
+  const series = assignColors(colorTexts);
+  for (const [label, color] of series.legend) legend.appendChild(createSpan("", label)).style.color = color;
+  const period = findPeriod();
   context.scale(devicePixelRatio, devicePixelRatio);
   context.font = FONT;
   const [right, bottom] = [canvas.clientWidth - MARGIN.right, canvas.clientHeight - MARGIN.bottom];
-  const xValues = applyScale(xData, "x");
+  const xValues = applyScale(period ? foldTimes(xData, period) : xData, "x");
   const bins = yColumn.value === "" ? countBins(xValues) : null;
   const yValues = applyScale(bins?.counts ?? yData, "y");
   const omittedCount = xValues.filter((value, index) => !Number.isFinite(value) || !(bins || Number.isFinite(yValues[index]))).length;
   if (omittedCount) note.append(source ? " · " : "", `${formatCount(omittedCount, "row")} not plotted: NULL, not finite, or not above 0 on a log axis`);
+  if (!period && periodInput.value.trim()) note.prepend("The period must be a positive number, such as 0.57", note.textContent ? " · " : "");
   const baseline = isChecked("log-y") ? -0.3 : 0;
   const yAxis = createAxis(bins ? [baseline, ...yValues] : yValues, "y", bottom, MARGIN.top);
   const left = MARGIN.label + Math.max(0, ...createTicks(yAxis).map(tick => measureLabel(tick.label)));
   const xAxis = createAxis(bins ? [bins.start, bins.start + bins.width * bins.counts.length] : xValues, "x", left, right);
   drawAxes(xAxis, yAxis, left, right, bottom);
   Object.assign(context, { fillStyle: COLORS.data, globalAlpha: bins || rows.rowCount < 3000 ? 0.8 : 0.45 });
-  const size = rows.rowCount < 300 ? 5 : 2;
+  const size = rows.rowCount < 300 ? 5 : rows.rowCount < 3000 ? 3 : 2;
   // The canvas ignores rectangles with NaN or infinite coordinates, which omits NULLs.
   yValues.forEach((value, index) => {
     const y = yAxis.toPixel(value);
@@ -204,6 +227,7 @@ function drawPlot() {
       const x = xAxis.toPixel(bins.start + index * bins.width);
       context.fillRect(x, y, xAxis.toPixel(bins.start + (index + 0.9) * bins.width) - x, yAxis.toPixel(baseline) - y);
     } else {
+      if (series.colors.length) context.fillStyle = series.colors[index];
       context.fillRect(xAxis.toPixel(xValues[index]) - size / 2, y - size / 2, size, size);
     }
   });

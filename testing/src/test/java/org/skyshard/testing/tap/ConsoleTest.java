@@ -315,6 +315,30 @@ class ConsoleTest {
     }
 
     @Test
+    void plotsALightCurveByBandAndFoldsIt() {
+        String expression = "this.fillStyle + ' ' + Math.round(value)";
+        List<String> points = recordDrawing(
+                "SELECT * FROM (VALUES (1, 5, 'r', -3.5), (2, 6, 'r', 60000.5), (3, 7, 'g', 20001), (4, 8, NULL, 40001.5)) AS t (flux_err, flux, band, mjd)",
+                "fillRect",
+                expression);
+        assertThat(browser.findElement("#plot-y :checked").getText()).isEqualTo("flux");
+        assertThat(browser.findElement("#plot-legend").getText()).isEqualToNormalizingWhitespace("g r NULL");
+        assertThat(points)
+                .doesNotHaveDuplicates()
+                .map(point -> point.substring(0, 7))
+                .containsExactly("#ff7b86", "#ff7b86", "#5fd3a0", "#b79cff");
+
+        browser.typeText("#plot-period", "2" + Keys.ENTER);
+        List<String> foldedPoints = recordRedrawing("fillRect", expression);
+        assertThat(foldedPoints.get(0)).isEqualTo(foldedPoints.get(1));
+        assertThat(recordRedrawing("fillText", "value.trim()")).contains("phase of mjd, period 2", "0.5");
+
+        browser.typeText("#plot-period", "2,5" + Keys.ENTER);
+        browser.waitForText("#plot-note", "The period must be a positive number");
+        assertThat(recordRedrawing("fillRect", expression)).isEqualTo(points);
+    }
+
+    @Test
     void drawsWholeTickLabels() {
         List<String> overflowingLabels = recordDrawing(
                 "SELECT * FROM (VALUES (60000.12451, -272.1234567), (60000.12459, -272.1234561)) AS t (x, y)",
@@ -493,6 +517,10 @@ class ConsoleTest {
         runQuery(sql);
         browser.waitForText("#result-status", "rows");
         browser.clickElement("#result-tabs [value=plot]");
+        return recordRedrawing(method, expression);
+    }
+
+    private List<String> recordRedrawing(String method, String expression) {
         return ((List<?>) browser.runScript("""
                 const calls = [];
                 document.querySelector('#plot-canvas').getContext('2d').%s = function (value, x) { calls.push(%s); };
