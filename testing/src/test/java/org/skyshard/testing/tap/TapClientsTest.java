@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
@@ -117,9 +118,14 @@ class TapClientsTest {
                 .results()
                 .map(block -> block.group(1))
                 .collect(Collectors.joining("\n"));
+        Matcher generation =
+                Pattern.compile("bin/skyshard (release generate .* --url) ").matcher(tutorial);
+        assertThat(generation.find()).isTrue();
+        runCommand((generation.group(1) + " " + url).split(" ", -1)).getSuccessfulOutput();
         programs.runPython(Files.writeString(directory.resolve("tutorial.py"), script))
                 .getSuccessfulOutput();
         assertThat(directory.resolve("colour_magnitude.png")).isNotEmptyFile();
+        assertThat(directory.resolve("folded_light_curve.png")).isNotEmptyFile();
     }
 
     @Test
