@@ -3,6 +3,8 @@ package org.skyshard.cli.node;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import org.skyshard.cluster.concurrent.BackgroundTask;
@@ -13,27 +15,36 @@ import org.skyshard.cluster.concurrent.BackgroundTask;
  */
 final class HeapWatchdog {
     static final Duration INTERVAL = Duration.ofSeconds(5);
-    /** Counting intervals disregards one long pause of the process within a collection. */
-    static final int FATAL_INTERVAL_COUNT = 6;
+    private static final Duration FATAL_DURATION = Duration.ofSeconds(30);
 
-    private static final double MAXIMUM_COLLECTION_SHARE = 0.9;
+    /** An allocation stall lengthens an interval. The limit disregards one long pause of the process within a collection. */
+    private static final long MAXIMUM_INTERVAL_MILLIS = FATAL_DURATION.toMillis() / 2;
+
+    private static final double MAXIMUM_COLLECTION_SHARE = 0.88;
 
     private static final double MAXIMUM_OCCUPANCY = 0.8;
     private static final Set<String> FULL_COLLECTOR_NAMES = Set.of("G1 Old Generation", "ZGC Major Cycles");
 
+    private record Interval(long durationMillis, long collectionMillis) {}
+
+    /** The intervals since the heap last had headroom, newest first. */
+    private final Deque<Interval> intervals = new ArrayDeque<>();
+
+    private long previousUptimeMillis;
     private long previousCollectionMillis;
-    private int saturatedIntervalCount;
 
     static BackgroundTask startWatchdog() {
         List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans().stream()
                 .filter(collector -> FULL_COLLECTOR_NAMES.contains(collector.getName()))
                 .toList();
         HeapWatchdog watchdog = new HeapWatchdog();
-        BackgroundTask task = new BackgroundTask(
-                "heap-watchdog",
-                INTERVAL,
-                () -> collectors.forEach(collector ->
-                        watchdog.checkCollectionTime(collector.getCollectionTime(), hasConcurrentHeadroom())));
+        BackgroundTask task = new BackgroundTask("heap-watchdog", INTERVAL, () -> {
+            boolean hasHeadroom = hasConcurrentHeadroom();
+            for (GarbageCollectorMXBean collector : collectors) {
+                watchdog.checkCollectionTime(
+                        ManagementFactory.getRuntimeMXBean().getUptime(), collector.getCollectionTime(), hasHeadroom);
+            }
+        });
         task.start();
         return task;
     }
@@ -47,15 +58,33 @@ final class HeapWatchdog {
                                         * (double) Runtime.getRuntime().maxMemory());
     }
 
-    /** Ends an interval, given the total time of full collections. Throws an Error if the heap is exhausted. */
-    void checkCollectionTime(long collectionMillis, boolean hasHeadroom) {
-        boolean saturated = !hasHeadroom
-                && collectionMillis - previousCollectionMillis > MAXIMUM_COLLECTION_SHARE * INTERVAL.toMillis();
+    /**
+     * Ends an interval, given the total time of full collections. Throws an Error if the heap is exhausted. ZGC reports a cycle's time
+     * only at its end, which can be several intervals later, so only a sum of intervals is meaningful.
+     */
+    void checkCollectionTime(long uptimeMillis, long collectionMillis, boolean hasHeadroom) {
+        intervals.addFirst(new Interval(
+                Math.min(uptimeMillis - previousUptimeMillis, MAXIMUM_INTERVAL_MILLIS),
+                Math.min(collectionMillis - previousCollectionMillis, MAXIMUM_INTERVAL_MILLIS)));
+        previousUptimeMillis = uptimeMillis;
         previousCollectionMillis = collectionMillis;
-        saturatedIntervalCount = saturated ? saturatedIntervalCount + 1 : 0;
-        if (saturatedIntervalCount >= FATAL_INTERVAL_COUNT) {
-            throw new InternalError("the heap is exhausted: full collections have occupied " + saturatedIntervalCount
-                    + " successive intervals of " + INTERVAL.toSeconds() + " s");
+        if (hasHeadroom) {
+            intervals.clear();
+        } else if (intervals.size() > FATAL_DURATION.dividedBy(INTERVAL) + 1) {
+            intervals.removeLast();
+        }
+        long windowMillis = 0;
+        long windowCollectionMillis = 0;
+        for (Interval interval : intervals) {
+            if (windowMillis < FATAL_DURATION.toMillis()) {
+                windowMillis += interval.durationMillis();
+                windowCollectionMillis += interval.collectionMillis();
+            }
+        }
+        if (windowMillis >= FATAL_DURATION.toMillis()
+                && (double) windowCollectionMillis > MAXIMUM_COLLECTION_SHARE * (double) windowMillis) {
+            throw new InternalError("the heap is exhausted: full collections of " + windowCollectionMillis
+                    + " ms in total have ended within " + windowMillis + " ms");
         }
     }
 }

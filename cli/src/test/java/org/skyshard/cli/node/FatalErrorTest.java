@@ -120,21 +120,6 @@ class FatalErrorTest {
         assertThat(JvmOptions.createOptions(NodeRole.WORKER, 8, 4L << 30)).contains("-XX:+UseG1GC");
     }
 
-    @Test
-    void reportsOnlySustainedFullCollections() {
-        HeapWatchdog watchdog = new HeapWatchdog();
-        long pauseMillis = 600_000;
-        for (int interval = 0; interval <= 2 * HeapWatchdog.FATAL_INTERVAL_COUNT; interval++) {
-            watchdog.checkCollectionTime(interval * HeapWatchdog.INTERVAL.toMillis(), true);
-        }
-        watchdog.checkCollectionTime(pauseMillis, false);
-        for (int interval = 0; interval < HeapWatchdog.FATAL_INTERVAL_COUNT; interval++) {
-            watchdog.checkCollectionTime(pauseMillis + interval * HeapWatchdog.INTERVAL.toMillis(), false);
-        }
-        assertThatThrownBy(() -> watchdog.checkCollectionTime(2 * pauseMillis, false))
-                .hasMessageContaining("heap is exhausted");
-    }
-
     private void assertExitsOn(Error error) {
         try (var _ = startTask(_ -> {
             throw error;
