@@ -289,7 +289,7 @@ final class IdLocator {
                     new FutureCallback<>() {
                         @Override
                         public void onSuccess(@Nullable ChunkRowsList rows) {
-                            hedgeDelay.recordLatency(System.nanoTime() - sendNanos);
+                            loads.recordAnswer(worker.id(), System.nanoTime() - sendNanos, hedgeDelay);
                             loads.endRequest(worker.id());
                             replies.addReply(new Reply(request, shards, worker, rows, null));
                         }

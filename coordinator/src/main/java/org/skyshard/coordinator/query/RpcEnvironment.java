@@ -278,7 +278,7 @@ final class RpcEnvironment implements SchedulerEnvironment {
                         startNanos - creationNanos,
                         System.nanoTime() - startNanos,
                         event.getTiming());
-                hedgeDelay.recordLatency(trace.roundTripNanos());
+                lookupLoads.recordAnswer(task.getNodeId(), trace.roundTripNanos(), hedgeDelay);
             }
             notifications.addReply(new Notification(task, event, trace));
         }
@@ -303,7 +303,7 @@ final class RpcEnvironment implements SchedulerEnvironment {
             if (!finished && stream != null) {
                 stream.cancel("the task is no longer needed", null);
                 if (interactive) {
-                    hedgeDelay.recordCancellation(System.nanoTime() - startNanos);
+                    lookupLoads.recordCancellation(task.getNodeId(), System.nanoTime() - startNanos, hedgeDelay);
                 }
             }
         }

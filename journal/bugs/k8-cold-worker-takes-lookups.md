@@ -1,0 +1,14 @@
+# K8: lookups are routed to a worker that is still warming up
+
+**Cause.** Lookups avoided a worker only once it had 8 unanswered requests. A hedge cancels its slow request, so a cold worker stayed below that
+and got its full share, until the hedging budget was spent. Further lookups then waited for it.
+
+| option | verdict |
+| --- | --- |
+| The worker publishes that it is warming up | Not built. One that restarts under load skips its warm-up, and only requests compile its code. |
+| A fixed ramp after each registration | Not built. The time to compile ranges from seconds to minutes with the cores and the load. |
+| Compare each worker's share of late answers with the cluster's | **Chosen.** A worker that exceeds it by 25 points gets one request at a time. That also covers a slow disk, and changes nothing while all workers are slow. |
+
+**Open.** A cold coordinator still serves what its clients send it.
+
+**Tests.** `LookupLoadsTest`.
