@@ -5,7 +5,6 @@
 **Cause.** `QueryGate` used one duration of 10 s both for how long a burst may fill its long queue, and for how long a query may wait in it.
 
 **Fix.** A query is refused, with status 503 and `Retry-After`, once it has waited 1.5 s. A burst that needs longer now loses its excess; before, all of it was answered late.
-Refusals are still paced, and so can take longer than 2 s, since [immediate ones use up the processors](../interactive-lane.md).
 
 A process's first 10,000 queries keep the 10 s, since a new JVM catches up by itself; with 1.5 s, it refused 957 lookups of its first seconds at 1,000 per second.
 
@@ -17,4 +16,12 @@ The gate now hands its updates to whichever thread is applying one, and the hedg
 | the timeout alone | 53,917 | 435 | 3,375; 6,215 |
 | also without blocking | 56,614 | 9,615 | 1,539; 2,243 |
 
-**Test.** `QueryGateTest.admitsOrRefusesAQueryWithinTwoSecondsOfAnOverload`.
+Three causes remained:
+
+| cause | fix |
+| --- | --- |
+| The gate saw only the coordinator's carriers, so a queue at the workers or in the transport grew without a limit. | `ConcurrencyLimit` adapts the number of executing lookups to their latency. A fixed limit was rejected, since lookups that wait for a dead replica would fill it. This one applies only while most successful lookups are slow, and expires a second after the last. |
+| For 10 s, the excess was refused only at its timeout. | The gate measures how fast a standing queue drains, and refuses on arrival what would wait over a second, or half a second if one user fills it. The first version ignored that users take turns, and refused a light user too. |
+| Refusals were paced, for up to 12 s on one core. | Those beyond the rate wait 100 ms, which still slows a client that [repeats its request at once](../interactive-lane.md). |
+
+**Tests.** `QueryGateTest`.

@@ -253,14 +253,25 @@ public final class AdmissionQueue {
                 return;
             }
             waitingCount--;
-            Ticket ticket = next.waiting.remove();
-            next.usedSlotCount += ticket.weight;
-            usedSlotCount += ticket.weight;
-            ticket.admissionNanos = nanoClock.getAsLong();
-            runningTickets.add(ticket);
-            ticket.admission.countDown();
-            ticket.admissionListener.accept(ticket);
+            admitTicket(next.waiting.remove());
         }
+    }
+
+    /** Takes a slot for work that is already running, even if none is free. */
+    public synchronized Ticket occupySlot(String user) {
+        Ticket ticket =
+                new Ticket(user, users.computeIfAbsent(user, _ -> new UserRequests()), nextSequence++, 1, _ -> {});
+        admitTicket(ticket);
+        return ticket;
+    }
+
+    private void admitTicket(Ticket ticket) {
+        ticket.requests.usedSlotCount += ticket.weight;
+        usedSlotCount += ticket.weight;
+        ticket.admissionNanos = nanoClock.getAsLong();
+        runningTickets.add(ticket);
+        ticket.admission.countDown();
+        ticket.admissionListener.accept(ticket);
     }
 
     private boolean tryReserveMemory(UserRequests requests) {
@@ -316,6 +327,10 @@ public final class AdmissionQueue {
 
     public synchronized int getRunningCount() {
         return runningTickets.size();
+    }
+
+    public synchronized int getUserCount() {
+        return users.size();
     }
 
     public synchronized int getWaitingCount() {

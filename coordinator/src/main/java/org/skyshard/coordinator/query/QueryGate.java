@@ -2,6 +2,7 @@ package org.skyshard.coordinator.query;
 
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
@@ -17,8 +19,8 @@ import org.skyshard.exchange.AdmissionQueue;
 
 /**
  * A coordinator's policy for new synchronous queries. Only a few at once may wait for a processor, fairly between
- * users, so that an overload queues here and not in front of the steps of running queries. A burst may fill a long queue.
- * In a lasting overload the queue is short, and the excess is refused on arrival.  Thread-safe.
+ * users, so that an overload queues here and not in front of the steps of running queries. While the {@link ConcurrencyLimit} is
+ * active, executing lookups occupy slots too. A query that would wait for more than a second is refused on arrival. Thread-safe.
  */
 final class QueryGate {
     /** Each waiting query holds a connection, 7 kB of heap and an input buffer of 8 kB. */
@@ -38,11 +40,14 @@ final class QueryGate {
     /** Leaves an admitted lookup a quarter of its 2 s. */
     static final Duration QUEUE_TIMEOUT = Duration.ofMillis(1500);
 
-    private static final Duration BURST_DURATION = Duration.ofSeconds(10);
-    private static final int BURST_TO_OVERLOAD_QUEUE_RATIO = 10;
+    private static final int MINIMUM_OVERLOAD_QUEUE_CAPACITY = 100;
+    private static final int MINIMUM_CONCURRENCY = 128;
+    private static final int MINIMUM_CONCURRENCY_PER_WORKER = 2;
 
-    /** A new JVM lags until it has compiled the lookup path, and then catches up. Its first queries may wait for a whole burst. */
+    /** A new JVM lags until it has compiled the lookup path, and then catches up. Its first queries may wait longer. */
     private static final int COLD_QUERY_COUNT = 10_000;
+
+    private static final Duration COLD_QUEUE_TIMEOUT = Duration.ofSeconds(10);
 
     private final AdmissionQueue slots;
     private final AtomicInteger remainingColdCount;
@@ -55,17 +60,25 @@ final class QueryGate {
     private final LongAdder refusalCount;
     private final Queue<Runnable> updates = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean updating = new AtomicBoolean();
+    private final ConcurrencyLimit concurrencyLimit;
+    private final AtomicInteger executionCount = new AtomicInteger();
     private volatile int waitingCount;
-    private volatile long burstEndNanos = System.nanoTime();
 
-    QueryGate(int coreCount, LongAdder refusalCount) {
+    /** Only updates use this and the next field. */
+    private final DrainRate drainRate = new DrainRate();
+
+    private int occupyingExecutionCount;
+
+    QueryGate(int coreCount, IntSupplier workerCount, LongAdder refusalCount) {
         this(
                 ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class),
                 Math.max(8, 2 * coreCount),
+                workerCount,
                 refusalCount);
     }
 
-    private QueryGate(VirtualThreadSchedulerMXBean scheduler, int slotCount, LongAdder refusalCount) {
+    private QueryGate(
+            VirtualThreadSchedulerMXBean scheduler, int slotCount, IntSupplier workerCount, LongAdder refusalCount) {
         this(
                 slotCount,
                 Math.clamp(
@@ -76,6 +89,7 @@ final class QueryGate {
                 COLD_QUERY_COUNT,
                 () -> scheduler.getQueuedVirtualThreadCount() > 0,
                 Thread::yield,
+                () -> Math.max(MINIMUM_CONCURRENCY, MINIMUM_CONCURRENCY_PER_WORKER * workerCount.getAsInt()),
                 refusalCount);
     }
 
@@ -86,12 +100,14 @@ final class QueryGate {
             int coldQueryCount,
             BooleanSupplier hasProcessorBacklog,
             Runnable processorWait,
+            IntSupplier minimumConcurrency,
             LongAdder refusalCount) {
         this.hasProcessorBacklog = hasProcessorBacklog;
         this.processorWait = processorWait;
         this.minimumSlotCount = minimumSlotCount;
         this.slotCount = new AtomicInteger(minimumSlotCount);
-        this.slots = new AdmissionQueue(slotCount::get, Integer.MAX_VALUE);
+        this.slots = new AdmissionQueue(this::computeSlotCount, Integer.MAX_VALUE);
+        this.concurrencyLimit = new ConcurrencyLimit(minimumConcurrency, executionCount::get);
         this.maximumWaitingCount = maximumWaitingCount;
         this.queueTimeout = queueTimeout;
         this.remainingColdCount = new AtomicInteger(coldQueryCount);
@@ -100,16 +116,12 @@ final class QueryGate {
 
     /** Returns true in the user's turn, or false if the query is refused. */
     boolean awaitTurn(String user) {
-        Duration timeout = remainingColdCount.get() > 0 && remainingColdCount.getAndDecrement() > 0
-                ? BURST_DURATION
-                : queueTimeout;
-        if (waitingCount == 0) {
-            burstEndNanos = System.nanoTime() + BURST_DURATION.toNanos();
-            if (!hasProcessorBacklog.getAsBoolean()) {
-                return true;
-            }
+        boolean isCold = remainingColdCount.get() > 0 && remainingColdCount.getAndDecrement() > 0;
+        if (waitingCount == 0 && !concurrencyLimit.isActive(System.nanoTime()) && !hasProcessorBacklog.getAsBoolean()) {
+            return true;
         }
-        SlotRequest request = new SlotRequest(user);
+        Duration timeout = isCold ? COLD_QUEUE_TIMEOUT : queueTimeout;
+        SlotRequest request = new SlotRequest(user, isCold);
         try {
             submitUpdate(request::enqueueTicket);
             if (request.decision.await(timeout.toNanos(), TimeUnit.NANOSECONDS) && !request.refused) {
@@ -123,6 +135,24 @@ final class QueryGate {
         }
         refusalCount.increment();
         return false;
+    }
+
+    /** Counts an admitted query as an executing lookup until the result is closed. */
+    Execution beginExecution(String user) {
+        Execution execution = new Execution();
+        executionCount.incrementAndGet();
+        if (execution.occupiesSlot) {
+            submitUpdate(() -> execution.occupySlot(user));
+        }
+        return execution;
+    }
+
+    private int computeSlotCount() {
+        // AdmissionQueue gives one user only three quarters of all slots.
+        int count = slotCount.get() + Math.ceilDiv(4 * occupyingExecutionCount, 3);
+        return concurrencyLimit.isActive(System.nanoTime())
+                ? Math.min(count, concurrencyLimit.getLimit() - (executionCount.get() - occupyingExecutionCount))
+                : count;
     }
 
     private void awaitProcessor() {
@@ -151,29 +181,78 @@ final class QueryGate {
         }
     }
 
+    /** For the query's thread. */
+    final class Execution implements AutoCloseable {
+        private final long startNanos = System.nanoTime();
+        private final boolean occupiesSlot = concurrencyLimit.isActive(startNanos);
+        private boolean closed;
+
+        /** Only updates use this field. */
+        private AdmissionQueue.@Nullable Ticket ticket;
+
+        /** Does nothing after {@link #close}. */
+        void recordSuccess() {
+            if (!closed) {
+                long nanos = System.nanoTime();
+                concurrencyLimit.recordLatency(nanos, nanos - startNanos, waitingCount > 0);
+            }
+        }
+
+        @Override
+        public void close() {
+            if (!closed) {
+                closed = true;
+                executionCount.decrementAndGet();
+                if (occupiesSlot) {
+                    submitUpdate(this::releaseSlot);
+                } else if (waitingCount > 0) {
+                    submitUpdate(slots::admitRequests);
+                }
+            }
+        }
+
+        private void occupySlot(String user) {
+            occupyingExecutionCount++;
+            ticket = slots.occupySlot(user);
+        }
+
+        private void releaseSlot() {
+            occupyingExecutionCount--;
+            Objects.requireNonNull(ticket).close();
+        }
+    }
+
     /** Only updates write its fields. */
     private final class SlotRequest {
         final CountDownLatch decision = new CountDownLatch(1);
         boolean refused;
         private final String user;
+        private final boolean isCold;
         private AdmissionQueue.@Nullable Ticket ticket;
 
-        SlotRequest(String user) {
+        SlotRequest(String user, boolean isCold) {
             this.user = user;
+            this.isCold = isCold;
         }
 
         void enqueueTicket() {
+            drainRate.recordArrival(System.nanoTime(), slots.getWaitingCount() == 0);
+            long drainedCount = Math.max(MINIMUM_OVERLOAD_QUEUE_CAPACITY, drainRate.getCountPerSecond());
             int userWaitingCount = slots.getWaitingCount(user);
-            // A user with nothing queued keeps the long limit, since the burst of another may still be draining.
-            int limit = System.nanoTime() - burstEndNanos < 0 || userWaitingCount == 0
-                    ? maximumWaitingCount
-                    : maximumWaitingCount / BURST_TO_OVERLOAD_QUEUE_RATIO;
             // One user can fill at most half of the remaining queue.
-            refused = slots.getWaitingCount() + userWaitingCount >= limit;
+            int weightedCount = slots.getWaitingCount() + userWaitingCount;
+            // Users take turns, so a query does not wait for the whole backlog of another.
+            long turnCount = Math.min(weightedCount, (2L * userWaitingCount + 1) * slots.getUserCount());
+            refused = weightedCount >= maximumWaitingCount || !isCold && turnCount >= drainedCount;
             if (refused) {
                 decision.countDown();
+                // The concurrency limit may have expired.
+                slots.admitRequests();
             } else {
-                ticket = slots.enqueue(user, _ -> decision.countDown());
+                ticket = slots.enqueue(user, _ -> {
+                    drainRate.recordDeparture();
+                    decision.countDown();
+                });
             }
         }
 

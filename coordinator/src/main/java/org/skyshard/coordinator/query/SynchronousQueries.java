@@ -76,7 +76,10 @@ public final class SynchronousQueries implements QueryService {
         this.fetcher = fetcher;
         this.memoryBudget = new QueryMemoryBudget(memory.synchronousScans);
         this.planningBudget = new QueryMemoryBudget(memory.synchronousPlanning);
-        this.gate = new QueryGate(configuration.coreCount(), counters.getCounter("refused_queries"));
+        this.gate = new QueryGate(
+                configuration.coreCount(),
+                () -> membership.getWorkers().size(),
+                counters.getCounter("refused_queries"));
     }
 
     @Override
@@ -176,14 +179,15 @@ public final class SynchronousQueries implements QueryService {
     private QueryOutput runQuery(
             QueryKey key, PreparedQuery query, QueryRegistry.Registration registration, QueryMemory memory)
             throws InterruptedException {
-        try {
-            return runner.runQuery(
+        try (QueryGate.Execution lookup = gate.beginExecution(query.user())) {
+            QueryOutput output = runner.runQuery(
                     key,
                     query,
                     ExecutionSnapshot.getDefaultInstance(),
                     new ExecutionObserver() {
                         @Override
                         public void handleQueued(AdmissionQueue.Ticket ticket) {
+                            lookup.close();
                             if (!memory.tryBeginScan(query.plan())) {
                                 throw new QueryMemory.DeferralException();
                             }
@@ -195,6 +199,8 @@ public final class SynchronousQueries implements QueryService {
                         }
                     },
                     registration);
+            lookup.recordSuccess();
+            return output;
         } catch (SkyshardException e) {
             if (e.getCode().isRetryable() || e.getCode() == ErrorCode.CHUNKS_UNAVAILABLE) {
                 checkRelease(query);

@@ -4,13 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.skyshard.cluster.concurrent.Concurrency;
 
 class QueryGateTest {
     private final LongAdder refusalCount = new LongAdder();
@@ -26,7 +33,8 @@ class QueryGateTest {
 
     @Test
     void refusesOnlyTheExcessOfTheFloodingUser() {
-        QueryGate gate = new QueryGate(4, 10, Duration.ofHours(1), 0, () -> true, this::waitForProcessor, refusalCount);
+        QueryGate gate = new QueryGate(
+                4, 10, Duration.ofHours(1), 0, () -> true, this::waitForProcessor, () -> 32, refusalCount);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         // One at a time, since simultaneous arrivals may exceed the limit.
@@ -44,8 +52,8 @@ class QueryGateTest {
 
     @Test
     void refusesAQueryAtItsTimeoutAndRecovers() {
-        QueryGate gate =
-                new QueryGate(4, 10, Duration.ofMillis(20), 0, () -> true, this::waitForProcessor, refusalCount);
+        QueryGate gate = new QueryGate(
+                4, 10, Duration.ofMillis(20), 0, () -> true, this::waitForProcessor, () -> 32, refusalCount);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         assertRefused(gate);
@@ -56,8 +64,8 @@ class QueryGateTest {
 
     @Test
     void admitsWithoutWaitingWhileProcessorsAreFree() {
-        QueryGate gate =
-                new QueryGate(4, 10, Duration.ofHours(1), 0, () -> false, this::waitForProcessor, refusalCount);
+        QueryGate gate = new QueryGate(
+                4, 10, Duration.ofHours(1), 0, () -> false, this::waitForProcessor, () -> 32, refusalCount);
         assertThat(gate.awaitTurn("user")).isTrue();
         assertThat(admittedCount.sum()).isZero();
     }
@@ -76,6 +84,7 @@ class QueryGateTest {
                         waitForProcessor();
                     }
                 },
+                () -> 32,
                 refusalCount);
         for (int index = 0; index < 200; index++) {
             assertThat(gate.awaitTurn("flooder")).isTrue();
@@ -88,8 +97,8 @@ class QueryGateTest {
 
     @Test
     void exemptsOnlyTheFirstQueriesOfAProcessFromTheTimeout() {
-        QueryGate gate =
-                new QueryGate(4, 10, Duration.ofMillis(20), 4, () -> true, this::waitForProcessor, refusalCount);
+        QueryGate gate = new QueryGate(
+                4, 10, Duration.ofMillis(20), 4, () -> true, this::waitForProcessor, () -> 32, refusalCount);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         Thread thread = Thread.startVirtualThread(() -> gate.awaitTurn("flooder"));
@@ -102,7 +111,8 @@ class QueryGateTest {
 
     @Test
     void losesNoSlotAmongConcurrentQueries() {
-        QueryGate gate = new QueryGate(1, 100_000, Duration.ofMinutes(1), 0, () -> true, Thread::yield, refusalCount);
+        QueryGate gate =
+                new QueryGate(1, 100_000, Duration.ofMinutes(1), 0, () -> true, Thread::yield, () -> 32, refusalCount);
         submitQueries(gate, 20_000);
         finishQueries();
         assertThat(refusalCount.sum()).isZero();
@@ -111,13 +121,73 @@ class QueryGateTest {
     /** The processors stay busy, so the query waits for all of {@code QUEUE_TIMEOUT} on any machine. */
     @Test
     void admitsOrRefusesAQueryWithinTwoSecondsOfAnOverload() {
-        QueryGate gate =
-                new QueryGate(4, 10, QueryGate.QUEUE_TIMEOUT, 0, () -> true, this::waitForProcessor, refusalCount);
+        QueryGate gate = new QueryGate(
+                4, 10, QueryGate.QUEUE_TIMEOUT, 0, () -> true, this::waitForProcessor, () -> 32, refusalCount);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         long startNanos = System.nanoTime();
         var _ = gate.awaitTurn("flooder");
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(2));
+    }
+
+    /** The workers serve 500 lookups per second in arrival order, and are offered 1,500 for 3 s. Without a limit, the last would take 6 s. */
+    @Test
+    void keepsTwoSecondsAndRefusesOnArrivalWhenWorkersAreOverloaded() {
+        QueryGate gate = createGateWithFreeProcessors();
+        long startNanos = System.nanoTime();
+        AtomicLong backlogEndNanos = new AtomicLong(startNanos);
+        LongAccumulator maximumLatencyNanos = new LongAccumulator(Math::max, 0);
+        Set<String> refusedUsers = ConcurrentHashMap.newKeySet();
+        for (int index = 0; index < 4500; index++) {
+            String user = index % 50 == 0 ? "other" : "flooder";
+            sleepUntil(startNanos + index * 1_000_000_000L / 1500);
+            threads.execute(() -> {
+                long arrivalNanos = System.nanoTime();
+                if (!gate.awaitTurn(user)) {
+                    refusedUsers.add(user);
+                    return;
+                }
+                try (QueryGate.Execution execution = gate.beginExecution(user)) {
+                    sleepUntil(backlogEndNanos.updateAndGet(nanos -> Math.max(nanos, System.nanoTime()) + 2_000_000));
+                    execution.recordSuccess();
+                }
+                maximumLatencyNanos.accumulate(System.nanoTime() - arrivalNanos);
+            });
+        }
+        finishQueries();
+        assertThat(Duration.ofNanos(maximumLatencyNanos.get())).isLessThan(Duration.ofSeconds(2));
+        assertThat(refusedUsers).containsExactly("flooder");
+        assertThat(refusalCount.sum()).isLessThan(3000);
+    }
+
+    @Test
+    void admitsQueriesAgainWhenAllExecutionsWaitForDeadReplicas() {
+        QueryGate gate = createGateWithFreeProcessors();
+        List<QueryGate.Execution> slowExecutions =
+                Stream.generate(() -> gate.beginExecution("user")).limit(40).toList();
+        Concurrency.sleepFor(Duration.ofMillis(150));
+        for (QueryGate.Execution execution : slowExecutions) {
+            execution.recordSuccess();
+            execution.close();
+        }
+        for (int index = 0; index < 1000; index++) {
+            var _ = gate.beginExecution("user");
+        }
+        await().until(() -> {
+            threads.execute(() -> admittedCount.add(gate.awaitTurn("user") ? 1 : 0));
+            return admittedCount.sum() > 0;
+        });
+        finishQueries();
+        assertThat(refusalCount.sum()).isZero();
+    }
+
+    /** No query reaches its timeout, so every refusal is on arrival. */
+    private QueryGate createGateWithFreeProcessors() {
+        return new QueryGate(4, 100_000, Duration.ofMinutes(1), 0, () -> false, () -> {}, () -> 32, refusalCount);
+    }
+
+    private static void sleepUntil(long nanos) {
+        Concurrency.sleepFor(Duration.ofNanos(Math.max(0, nanos - System.nanoTime())));
     }
 
     private void submitQueries(QueryGate gate, int count) {

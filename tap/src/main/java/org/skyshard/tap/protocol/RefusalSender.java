@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import org.eclipse.jetty.http.HttpStatus;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.client.TapHeaders;
 import org.skyshard.coordinator.api.OverloadException;
 import org.skyshard.tap.format.ResultFormat;
@@ -14,31 +15,29 @@ import org.skyshard.tap.http.HttpCall;
 import org.skyshard.tap.monitoring.QueryEvent;
 
 /**
- * Answers the requests that an overloaded coordinator refuses. A refusal costs a seventh of a lookup, so their rate is limited:
+ * Answers the requests that an overloaded coordinator refuses. A refusal costs a seventh of a lookup, so those beyond a rate are briefly delayed:
  * clients that repeat a refused request at once would otherwise use up the processors. Thread-safe.
  */
 final class RefusalSender {
     private static final int REFUSALS_PER_CORE_SECOND = 1000;
 
-    /** Each delayed refusal holds a connection. Further ones are sent at once. */
-    private static final int MAXIMUM_DELAYED_COUNT = 12_000;
+    private static final Duration EXCESS_DELAY = Duration.ofMillis(100);
 
     private final OverloadException overload = new OverloadException();
     private final byte[] document =
             VoTableDocument.formatError(overload.getMessage()).getBytes(StandardCharsets.UTF_8);
     private final RateLimiter rateLimiter;
-    private final Duration maximumDelay;
 
     RefusalSender(int coreCount) {
-        int rate = REFUSALS_PER_CORE_SECOND * coreCount;
-        rateLimiter = RateLimiter.create(rate);
-        maximumDelay = Duration.ofSeconds(MAXIMUM_DELAYED_COUNT).dividedBy(rate);
+        rateLimiter = RateLimiter.create((double) REFUSALS_PER_CORE_SECOND * coreCount);
     }
 
     void sendRefusal(HttpCall call, QueryEvent event) throws IOException {
         event.setFailure(overload);
         call.discardBody();
-        var _ = rateLimiter.tryAcquire(maximumDelay);
+        if (!rateLimiter.tryAcquire()) {
+            Concurrency.sleepFor(EXCESS_DELAY);
+        }
         call.setStatus(HttpStatus.SERVICE_UNAVAILABLE_503);
         call.setHeader(TapHeaders.ERROR_CODE, overload.getCode().name());
         call.setHeader("Retry-After", "1");
