@@ -4,33 +4,39 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
-/** Open-loop traffic: queries are sent on schedule whatever their predecessors do, and timed from the scheduled moment. */
+/**
+ * Open-loop traffic: queries are sent on schedule whatever their predecessors do, and timed from the scheduled moment. Each idle sender
+ * takes the next query of the schedule and sleeps until it is due. One thread that dispatched them all would fall behind on a busy
+ * machine (journal/peak-day-tail.md).
+ */
 final class InteractiveLoad {
     private static final int MAX_PENDING_COUNT = 10_000;
 
-    /** Starting a request can take 30 microseconds, so higher rates need several threads. */
-    private static final int RATE_PER_SCHEDULER = 10_000;
+    /** Starting a request can take 30 microseconds, so a backlog at higher rates needs several threads. */
+    private static final int RATE_PER_DISPATCHER = 10_000;
 
-    private static final int PLATFORM_THREAD_COUNT = 256;
+    private static final int SENDER_COUNT = 256;
     private static final int RETAINED_ANSWER_COUNT = 1000;
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
 
     /** The latency of a failed query is infinite. */
     record Timing(QueryGroup group, double scheduledSeconds, double latencyMillis) {}
+
+    private record ScheduledQuery(InteractiveQuery query, long nanos) {}
 
     private record PendingQuery(InteractiveQuery query, double scheduledSeconds) {}
 
@@ -41,28 +47,21 @@ final class InteractiveLoad {
 
     private final Coordinators coordinators;
     private final Problems problems;
+    private final InteractiveGenerator generator;
+    private final double rate;
     private final ExecutorService virtualThreads = Executors.newVirtualThreadPerTaskExecutor();
-
-    /** A response wakes one platform thread, but a virtual one only through two pollers. So only a backlog uses virtual threads. */
-    private final ThreadPoolExecutor requests = new ThreadPoolExecutor(
-            PLATFORM_THREAD_COUNT,
-            PLATFORM_THREAD_COUNT,
-            1,
-            TimeUnit.MINUTES,
-            new SynchronousQueue<>(),
-            Thread.ofPlatform().daemon().name("interactive-request").factory(),
-            (request, _) -> virtualThreads.execute(request));
-
+    private final ExecutorService platformThreads = Executors.newThreadPerTaskExecutor(
+            Thread.ofPlatform().daemon().name("interactive-request").factory());
+    private final Queue<Thread> scheduleThreads = new ConcurrentLinkedQueue<>();
     private final Map<Thread, PendingQuery> pendingQueries = new ConcurrentHashMap<>();
     private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_COUNT);
     private final long startNanos;
     private final List<Timing> timings = new ArrayList<>();
     private final List<Answer> answers = new ArrayList<>();
     private final Random reservoirRandom = new Random(0);
-    private final List<Thread> schedulers;
 
-    /** Guarded by the generator. */
-    private long lastScheduledNanos;
+    /** Written under the generator's lock. */
+    private volatile long lastScheduledNanos;
 
     private volatile boolean stopping;
 
@@ -70,30 +69,32 @@ final class InteractiveLoad {
     InteractiveLoad(Coordinators coordinators, InteractiveGenerator generator, double rate, Problems problems) {
         this.coordinators = coordinators;
         this.problems = problems;
+        this.generator = generator;
+        this.rate = rate;
         // Starting a thread waits until it has run, which on a busy machine would delay the schedule.
-        requests.prestartAllCoreThreads();
+        CompletableFuture<Boolean> start = new CompletableFuture<>();
+        for (int index = 0; index <= SENDER_COUNT + (int) rate / RATE_PER_DISPATCHER; index++) {
+            Runnable loop = index < SENDER_COUNT ? this::sendQueries : this::dispatchBacklog;
+            platformThreads.execute(() -> {
+                scheduleThreads.add(Thread.currentThread());
+                start.join();
+                loop.run();
+            });
+        }
         startNanos = System.nanoTime();
         lastScheduledNanos = startNanos;
-        schedulers = Stream.generate(() -> Thread.ofPlatform()
-                        .daemon()
-                        .name("interactive-schedule")
-                        .start(() -> sendQueries(generator, rate)))
-                .limit(1 + (long) rate / RATE_PER_SCHEDULER)
-                .toList();
+        start.complete(true);
     }
 
     /** Ends the schedule and waits for the pending queries. Those that exceed the timeout have failed. */
     Outcome stop() throws InterruptedException {
         stopping = true;
-        for (Thread scheduler : schedulers) {
-            LockSupport.unpark(scheduler);
-            scheduler.join();
-        }
-        requests.shutdown();
-        virtualThreads.shutdown();
+        scheduleThreads.forEach(LockSupport::unpark);
         long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
-        requests.awaitTermination(DRAIN_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-        virtualThreads.awaitTermination(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        for (ExecutorService threads : List.of(platformThreads, virtualThreads)) {
+            threads.shutdown();
+            threads.awaitTermination(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        }
         synchronized (this) {
             // Their threads end when the clients are closed.
             pendingQueries
@@ -107,23 +108,44 @@ final class InteractiveLoad {
         }
     }
 
-    private void sendQueries(InteractiveGenerator generator, double rate) {
-        while (true) {
-            long scheduled;
-            InteractiveQuery query;
-            synchronized (generator) {
-                lastScheduledNanos += generator.drawIntervalNanos(rate);
-                scheduled = lastScheduledNanos;
-                query = generator.generateQuery();
+    private void sendQueries() {
+        while (!stopping) {
+            ScheduledQuery next = takeNextQuery();
+            if (sleepUntil(next.nanos())) {
+                sendQuery(next.query(), next.nanos());
             }
-            while (!stopping && scheduled - System.nanoTime() > 0) {
-                LockSupport.parkNanos(scheduled - System.nanoTime());
-            }
-            if (stopping) {
-                return;
-            }
-            requests.execute(() -> sendQuery(query, scheduled));
         }
+    }
+
+    /** A response wakes one platform thread, but a virtual one only through two pollers. So those send only while all senders are busy. */
+    private void dispatchBacklog() {
+        while (!stopping) {
+            if (sleepUntil(lastScheduledNanos) && lastScheduledNanos - System.nanoTime() <= 0) {
+                ScheduledQuery next = takeNextQuery();
+                if (sleepUntil(next.nanos())) {
+                    virtualThreads.execute(() -> sendQuery(next.query(), next.nanos()));
+                }
+            }
+        }
+    }
+
+    private ScheduledQuery takeNextQuery() {
+        synchronized (generator) {
+            long nanos = lastScheduledNanos + generator.drawIntervalNanos(rate);
+            lastScheduledNanos = nanos;
+            return new ScheduledQuery(generator.generateQuery(), nanos);
+        }
+    }
+
+    /** Returns false if the traffic stops before {@code nanos}. */
+    private boolean sleepUntil(long nanos) {
+        while (nanos - System.nanoTime() > 0) {
+            if (stopping) {
+                return false;
+            }
+            LockSupport.parkNanos(nanos - System.nanoTime());
+        }
+        return true;
     }
 
     private void sendQuery(InteractiveQuery query, long scheduledNanos) {
