@@ -4,9 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -74,17 +72,13 @@ public final class LocalCluster {
             if (wasDown) {
                 ClassPathSnapshot.deleteSnapshots(directory.resolve("lib"));
             }
-            String classPath = ClassPathSnapshot.createSnapshot(directory.resolve("lib"));
-            Map<LocalNode, Process> processes = new LinkedHashMap<>();
             Optional<String> blockedReason;
             try {
-                for (LocalNode node : downNodes) {
-                    processes.put(node, node.startProcess(classPath));
-                }
-                blockedReason = awaitReadiness(nodes, processes, progress);
+                startProcesses(downNodes);
+                blockedReason = awaitReadiness(nodes, progress);
             } catch (IOException | RuntimeException failure) {
                 if (wasDown) {
-                    processes.values().forEach(Process::destroyForcibly);
+                    downNodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
                 }
                 throw failure;
             }
@@ -98,10 +92,16 @@ public final class LocalCluster {
     /** Starts those of {@code nodes} that are down, without waiting until they serve. */
     public void launchNodes(List<LocalNode> nodes) throws IOException {
         try (Subscription _ = DirectoryLock.lockDirectory(directory)) {
-            String classPath = ClassPathSnapshot.createSnapshot(directory.resolve("lib"));
+            startProcesses(nodes);
+        }
+    }
+
+    private void startProcesses(List<LocalNode> nodes) throws IOException {
+        String classPath = ClassPathSnapshot.createSnapshot(directory.resolve("lib"));
+        try (ProcessSession session = new ProcessSession(directory)) {
             for (LocalNode node : nodes) {
                 if (node.findProcess().isEmpty()) {
-                    node.startProcess(classPath);
+                    node.startProcess(session, classPath);
                 }
             }
         }
@@ -149,8 +149,7 @@ public final class LocalCluster {
     }
 
     /** Also waits for nodes that an earlier, interrupted command started. Returns early with the reason of a blocked member. */
-    private Optional<String> awaitReadiness(
-            List<LocalNode> nodes, Map<LocalNode, Process> processes, Consumer<String> progress) throws IOException {
+    private Optional<String> awaitReadiness(List<LocalNode> nodes, Consumer<String> progress) throws IOException {
         Duration timeout = Duration.ofSeconds(
                 120 + 10L * nodes.size() / Runtime.getRuntime().availableProcessors());
         long startNanos = System.nanoTime();
@@ -160,8 +159,7 @@ public final class LocalCluster {
             List<LocalNode> pending =
                     nodes.stream().filter(node -> !node.isReady()).toList();
             for (LocalNode node : pending) {
-                Process started = processes.get(node);
-                if (started != null ? !started.isAlive() : node.findProcess().isEmpty()) {
+                if (node.findProcess().isEmpty()) {
                     throw new SkyshardException(
                             ErrorCode.UNAVAILABLE,
                             node.getId() + " failed to start: " + node.readFailure() + " (log: " + node.getLogFile()

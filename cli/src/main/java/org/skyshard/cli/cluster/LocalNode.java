@@ -5,12 +5,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.node.JvmOptions;
 import org.skyshard.cli.node.NodeUrls;
@@ -68,40 +68,25 @@ public record LocalNode(Path clusterDirectory, ClusterLayout layout, NodeRole ro
         return Files.exists(resolveRunFile(".warm-up")) && findProcess().isPresent();
     }
 
-    Process startProcess(String classPath) throws IOException {
+    void startProcess(ProcessSession session, String classPath) throws IOException {
         Files.createDirectories(getLogFile().getParent());
         Files.createDirectories(clusterDirectory.resolve("run"));
         Files.deleteIfExists(resolveRunFile(".ready"));
         Files.deleteIfExists(resolveRunFile(".warm-up"));
         String marker = "-Dskyshard.process=" + getId() + "-" + UUID.randomUUID();
         List<String> command = new ArrayList<>();
-        // In its own session the node outlives the terminal. macOS has no setsid.
-        Stream.of("/usr/bin/setsid", "/bin/setsid")
-                .filter(path -> Files.isExecutable(Path.of(path)))
-                .limit(1)
-                .forEach(command::add);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add(marker);
         command.addAll(JvmOptions.createOptions(role, layout.computeCores(role), layout.computeHeapBytes(role)));
         command.addAll(layout.jvmOptions());
         command.addAll(List.of("-cp", classPath, "org.skyshard.cli.Main"));
         command.addAll(createArguments());
-        ProcessBuilder builder = new ProcessBuilder(command)
-                .directory(clusterDirectory.toFile())
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
-        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
-        Process process = builder.start();
-        process.getOutputStream().close();
-        Files.write(resolveRunFile(".pid"), List.of(Long.toString(process.pid()), marker));
-        // While setsid replaces itself with java, the command line is empty, and the node would be started a second
-        // time.
+        Files.write(getLogFile(), new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        long pid = session.startProcess(command, getLogFile());
+        Files.write(resolveRunFile(".pid"), List.of(Long.toString(pid), marker));
+        // Until the forked shell has replaced itself with java, the node would be started a second time.
         var _ = Concurrency.waitUntil(
-                () -> !process.isAlive()
-                        || process.info().command().orElse("").endsWith("java")
-                                && findProcess().isPresent(),
-                Duration.ofSeconds(5));
-        return process;
+                () -> findProcess().isPresent() || ProcessHandle.of(pid).isEmpty(), Duration.ofSeconds(5));
     }
 
     /** Returns the node's own failure message if it printed one, and otherwise the last line of its log. */
