@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 
 /**
- * An adaptive limit on the lookups that execute at once. It applies only while most lookups are slow, wherever they queue, so those
+ * An adaptive limit on the lookups that execute at once. It applies only while successful lookups are slow on average, wherever they queue, so those
  * that wait for a dead replica do not hold up the others. Thread-safe.
  */
 final class ConcurrencyLimit {
@@ -14,11 +14,14 @@ final class ConcurrencyLimit {
     private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final int ACTIVATING_SLOW_COUNT = 32;
-    private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The largest change for one sample, and therefore the largest relative change within one latency. */
+    /** The largest increase for one sample, and therefore the largest relative increase within one latency. */
     private static final double MAXIMUM_STEP = 0.5;
+
+    /** How many fast samples a very slow one can outweigh. Often only some lookups pass through the long queue. */
+    private static final int MAXIMUM_SAMPLE_WEIGHT = 8;
 
     private final IntSupplier minimumLimit;
     private final IntSupplier runningCount;
@@ -43,19 +46,20 @@ final class ConcurrencyLimit {
     /** Records a lookup that has succeeded at {@code nanos}. Without these calls, as in an outage, the limit expires. */
     void recordLatency(long nanos, long latencyNanos, boolean hasWaitingQueries) {
         boolean isSlow = latencyNanos > SLOW_NANOS;
-        boolean areMostSlow = (isSlow || excessSlowCount.get() > 0)
-                && excessSlowCount.updateAndGet(
-                                count -> Math.clamp(count + (isSlow ? 1L : -1L), 0, ACTIVATING_SLOW_COUNT))
+        long weight = isSlow ? Math.min(MAXIMUM_SAMPLE_WEIGHT, latencyNanos / SLOW_NANOS) : -1;
+        boolean isCongested = (isSlow || excessSlowCount.get() > 0)
+                && excessSlowCount.updateAndGet(count -> Math.clamp(count + weight, 0, ACTIVATING_SLOW_COUNT))
                         == ACTIVATING_SLOW_COUNT;
         if (isActive(nanos)) {
-            double step = MAXIMUM_STEP * Math.max(-1, 1 - (double) latencyNanos / TARGET_LATENCY_NANOS);
+            double step =
+                    MAXIMUM_STEP * Math.max(-MAXIMUM_SAMPLE_WEIGHT, 1 - (double) latencyNanos / TARGET_LATENCY_NANOS);
             double minimum = minimumLimit.getAsInt();
             double maximum = minimum + 2.0 * runningCount.getAsInt();
             limit.updateAndGet(value -> Math.clamp(value + step, minimum, maximum));
-            if (areMostSlow || hasWaitingQueries) {
+            if (isCongested || hasWaitingQueries) {
                 expiryNanos = nanos + EXPIRY_NANOS;
             }
-        } else if (areMostSlow) {
+        } else if (isCongested) {
             limit.set((double) minimumLimit.getAsInt() + runningCount.getAsInt());
             expiryNanos = nanos + EXPIRY_NANOS;
         }

@@ -14,6 +14,7 @@ import java.util.function.IntSupplier;
 final class LookupLoads {
     private static final int MINIMUM_LOADED_COUNT = 8;
     private static final int LOADED_TO_MEAN_RATIO = 3;
+    private static final int SATURATED_COUNT = 64;
     private static final double MAXIMUM_EXCESS_LATE_SHARE = 0.25;
     private static final int WORKER_SAMPLE_COUNT = 16;
     private static final int CLUSTER_SAMPLE_COUNT = 256;
@@ -38,6 +39,7 @@ final class LookupLoads {
     private final IntSupplier workerCount;
     private final Map<String, WorkerLoad> loadsByWorker = new ConcurrentHashMap<>();
     private final LongAdder totalCount = new LongAdder();
+    private final AtomicInteger saturatedWorkerCount = new AtomicInteger();
     private final LateShare clusterLateShare = new LateShare(CLUSTER_SAMPLE_COUNT);
 
     LookupLoads(IntSupplier workerCount) {
@@ -45,12 +47,16 @@ final class LookupLoads {
     }
 
     void beginRequest(String workerId) {
-        getLoad(workerId).requestCount().incrementAndGet();
+        if (getLoad(workerId).requestCount().incrementAndGet() == SATURATED_COUNT) {
+            saturatedWorkerCount.incrementAndGet();
+        }
         totalCount.increment();
     }
 
     void endRequest(String workerId) {
-        getLoad(workerId).requestCount().decrementAndGet();
+        if (getLoad(workerId).requestCount().getAndDecrement() == SATURATED_COUNT) {
+            saturatedWorkerCount.decrementAndGet();
+        }
         totalCount.decrement();
     }
 
@@ -80,6 +86,10 @@ final class LookupLoads {
         }
         return count >= MINIMUM_LOADED_COUNT
                 && count * (workerCount.getAsInt() - 1) > LOADED_TO_MEAN_RATIO * (totalCount.sum() - count);
+    }
+
+    boolean areMostWorkersSaturated() {
+        return 2 * saturatedWorkerCount.get() > workerCount.getAsInt();
     }
 
     private void recordLateness(String workerId, boolean isLate) {

@@ -44,7 +44,7 @@ final class QueryGate {
     private static final int MINIMUM_CONCURRENCY = 128;
     private static final int MINIMUM_CONCURRENCY_PER_WORKER = 2;
 
-    /** A new JVM lags until it has compiled the lookup path, and then catches up. Its first queries may wait longer. */
+    /** A new JVM lags until it has compiled the lookup path, and then catches up. Its first queries may wait longer, and slow workers do not hold them back. */
     private static final int COLD_QUERY_COUNT = 10_000;
 
     private static final Duration COLD_QUEUE_TIMEOUT = Duration.ofSeconds(10);
@@ -54,6 +54,10 @@ final class QueryGate {
     private final int minimumSlotCount;
     private final AtomicInteger slotCount;
     private final BooleanSupplier hasProcessorBacklog;
+
+    /** Closes the gate in a sudden overload, in which too few lookups end for the concurrency limit to notice it. */
+    private final BooleanSupplier areWorkersSaturated;
+
     private final Runnable processorWait;
     private final int maximumWaitingCount;
     private final Duration queueTimeout;
@@ -69,16 +73,21 @@ final class QueryGate {
 
     private int occupyingExecutionCount;
 
-    QueryGate(int coreCount, IntSupplier workerCount, LongAdder refusalCount) {
+    QueryGate(int coreCount, IntSupplier workerCount, LookupLoads loads, LongAdder refusalCount) {
         this(
                 ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class),
                 Math.max(8, 2 * coreCount),
                 workerCount,
+                loads,
                 refusalCount);
     }
 
     private QueryGate(
-            VirtualThreadSchedulerMXBean scheduler, int slotCount, IntSupplier workerCount, LongAdder refusalCount) {
+            VirtualThreadSchedulerMXBean scheduler,
+            int slotCount,
+            IntSupplier workerCount,
+            LookupLoads loads,
+            LongAdder refusalCount) {
         this(
                 slotCount,
                 Math.clamp(
@@ -90,6 +99,7 @@ final class QueryGate {
                 () -> scheduler.getQueuedVirtualThreadCount() > 0,
                 Thread::yield,
                 () -> Math.max(MINIMUM_CONCURRENCY, MINIMUM_CONCURRENCY_PER_WORKER * workerCount.getAsInt()),
+                loads::areMostWorkersSaturated,
                 refusalCount);
     }
 
@@ -101,8 +111,10 @@ final class QueryGate {
             BooleanSupplier hasProcessorBacklog,
             Runnable processorWait,
             IntSupplier minimumConcurrency,
+            BooleanSupplier areWorkersSaturated,
             LongAdder refusalCount) {
         this.hasProcessorBacklog = hasProcessorBacklog;
+        this.areWorkersSaturated = areWorkersSaturated;
         this.processorWait = processorWait;
         this.minimumSlotCount = minimumSlotCount;
         this.slotCount = new AtomicInteger(minimumSlotCount);
@@ -117,7 +129,10 @@ final class QueryGate {
     /** Returns true in the user's turn, or false if the query is refused. */
     boolean awaitTurn(String user) {
         boolean isCold = remainingColdCount.get() > 0 && remainingColdCount.getAndDecrement() > 0;
-        if (waitingCount == 0 && !concurrencyLimit.isActive(System.nanoTime()) && !hasProcessorBacklog.getAsBoolean()) {
+        if (waitingCount == 0
+                && !areWorkersSaturated.getAsBoolean()
+                && !concurrencyLimit.isActive(System.nanoTime())
+                && !hasProcessorBacklog.getAsBoolean()) {
             return true;
         }
         Duration timeout = isCold ? COLD_QUEUE_TIMEOUT : queueTimeout;
@@ -148,6 +163,9 @@ final class QueryGate {
     }
 
     private int computeSlotCount() {
+        if (remainingColdCount.get() <= 0 && areWorkersSaturated.getAsBoolean() && executionCount.get() > 0) {
+            return 0;
+        }
         // AdmissionQueue gives one user only three quarters of all slots.
         int count = slotCount.get() + Math.ceilDiv(4 * occupyingExecutionCount, 3);
         return concurrencyLimit.isActive(System.nanoTime())
@@ -192,7 +210,7 @@ final class QueryGate {
 
         /** Does nothing after {@link #close}. */
         void recordSuccess() {
-            if (!closed) {
+            if (!closed && remainingColdCount.get() <= 0) {
                 long nanos = System.nanoTime();
                 concurrencyLimit.recordLatency(nanos, nanos - startNanos, waitingCount > 0);
             }

@@ -123,6 +123,10 @@ public final class QueryRunner {
         return registry;
     }
 
+    LookupLoads getLookupLoads() {
+        return lookupLoads;
+    }
+
     /** Requests a scan slot for a job that has already executed; see {@link ExecutionObserver#takeReservedSlot}. */
     public AdmissionQueue.Ticket reserveSlot(String user) {
         return admission.enqueueResumed(user);

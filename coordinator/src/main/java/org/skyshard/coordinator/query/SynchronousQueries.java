@@ -79,6 +79,7 @@ public final class SynchronousQueries implements QueryService {
         this.gate = new QueryGate(
                 configuration.coreCount(),
                 () -> membership.getWorkers().size(),
+                runner.getLookupLoads(),
                 counters.getCounter("refused_queries"));
     }
 

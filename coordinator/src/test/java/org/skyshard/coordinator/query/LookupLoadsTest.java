@@ -55,6 +55,16 @@ class LookupLoadsTest {
     }
 
     @Test
+    void reportsSaturationOnlyForAMajorityOfTheWorkers() {
+        beginRequests("first", 5000);
+        assertThat(loads.areMostWorkersSaturated()).isFalse();
+        beginRequests("second", 64);
+        assertThat(loads.areMostWorkersSaturated()).isTrue();
+        loads.endRequest("second");
+        assertThat(loads.areMostWorkersSaturated()).isFalse();
+    }
+
+    @Test
     void keepsTheFirstReplicaWhileAllWorkersAreLate() {
         recordAnswers(500, Duration.ofMillis(300), Duration.ofMillis(100));
         beginRequests("first", 4);

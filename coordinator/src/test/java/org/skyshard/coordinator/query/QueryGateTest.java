@@ -23,6 +23,7 @@ class QueryGateTest {
     private final LongAdder refusalCount = new LongAdder();
     private final LongAdder admittedCount = new LongAdder();
     private final CompletableFuture<String> freeProcessor = new CompletableFuture<>();
+    private final AtomicBoolean areWorkersSaturated = new AtomicBoolean();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
     @AfterEach
@@ -34,7 +35,15 @@ class QueryGateTest {
     @Test
     void refusesOnlyTheExcessOfTheFloodingUser() {
         QueryGate gate = new QueryGate(
-                4, 10, Duration.ofHours(1), 0, () -> true, this::waitForProcessor, () -> 32, refusalCount);
+                4,
+                10,
+                Duration.ofHours(1),
+                0,
+                () -> true,
+                this::waitForProcessor,
+                () -> 32,
+                areWorkersSaturated::get,
+                refusalCount);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         // One at a time, since simultaneous arrivals may exceed the limit.
@@ -53,7 +62,15 @@ class QueryGateTest {
     @Test
     void refusesAQueryAtItsTimeoutAndRecovers() {
         QueryGate gate = new QueryGate(
-                4, 10, Duration.ofMillis(20), 0, () -> true, this::waitForProcessor, () -> 32, refusalCount);
+                4,
+                10,
+                Duration.ofMillis(20),
+                0,
+                () -> true,
+                this::waitForProcessor,
+                () -> 32,
+                areWorkersSaturated::get,
+                refusalCount);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         assertRefused(gate);
@@ -65,7 +82,15 @@ class QueryGateTest {
     @Test
     void admitsWithoutWaitingWhileProcessorsAreFree() {
         QueryGate gate = new QueryGate(
-                4, 10, Duration.ofHours(1), 0, () -> false, this::waitForProcessor, () -> 32, refusalCount);
+                4,
+                10,
+                Duration.ofHours(1),
+                0,
+                () -> false,
+                this::waitForProcessor,
+                () -> 32,
+                areWorkersSaturated::get,
+                refusalCount);
         assertThat(gate.awaitTurn("user")).isTrue();
         assertThat(admittedCount.sum()).isZero();
     }
@@ -85,6 +110,7 @@ class QueryGateTest {
                     }
                 },
                 () -> 32,
+                areWorkersSaturated::get,
                 refusalCount);
         for (int index = 0; index < 200; index++) {
             assertThat(gate.awaitTurn("flooder")).isTrue();
@@ -98,7 +124,15 @@ class QueryGateTest {
     @Test
     void exemptsOnlyTheFirstQueriesOfAProcessFromTheTimeout() {
         QueryGate gate = new QueryGate(
-                4, 10, Duration.ofMillis(20), 4, () -> true, this::waitForProcessor, () -> 32, refusalCount);
+                4,
+                10,
+                Duration.ofMillis(20),
+                4,
+                () -> true,
+                this::waitForProcessor,
+                () -> 32,
+                areWorkersSaturated::get,
+                refusalCount);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         Thread thread = Thread.startVirtualThread(() -> gate.awaitTurn("flooder"));
@@ -111,8 +145,16 @@ class QueryGateTest {
 
     @Test
     void losesNoSlotAmongConcurrentQueries() {
-        QueryGate gate =
-                new QueryGate(1, 100_000, Duration.ofMinutes(1), 0, () -> true, Thread::yield, () -> 32, refusalCount);
+        QueryGate gate = new QueryGate(
+                1,
+                100_000,
+                Duration.ofMinutes(1),
+                0,
+                () -> true,
+                Thread::yield,
+                () -> 32,
+                areWorkersSaturated::get,
+                refusalCount);
         submitQueries(gate, 20_000);
         finishQueries();
         assertThat(refusalCount.sum()).isZero();
@@ -122,7 +164,15 @@ class QueryGateTest {
     @Test
     void admitsOrRefusesAQueryWithinTwoSecondsOfAnOverload() {
         QueryGate gate = new QueryGate(
-                4, 10, QueryGate.QUEUE_TIMEOUT, 0, () -> true, this::waitForProcessor, () -> 32, refusalCount);
+                4,
+                10,
+                QueryGate.QUEUE_TIMEOUT,
+                0,
+                () -> true,
+                this::waitForProcessor,
+                () -> 32,
+                areWorkersSaturated::get,
+                refusalCount);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         long startNanos = System.nanoTime();
@@ -181,9 +231,40 @@ class QueryGateTest {
         assertThat(refusalCount.sum()).isZero();
     }
 
+    @Test
+    void admitsNoQueryWhileWorkersAreSaturated() throws InterruptedException {
+        QueryGate gate = createGateWithFreeProcessors();
+        areWorkersSaturated.set(true);
+        QueryGate.Execution execution = gate.beginExecution("user");
+        Thread thread = Thread.startVirtualThread(() -> gate.awaitTurn("user"));
+        await().until(() -> thread.getState() == Thread.State.TIMED_WAITING);
+        areWorkersSaturated.set(false);
+        execution.close();
+        thread.join();
+        assertThat(refusalCount.sum()).isZero();
+    }
+
+    @Test
+    void admitsTheFirstQueriesOfAProcessAlthoughWorkersAreSaturated() {
+        QueryGate gate = new QueryGate(
+                4, 10, Duration.ofMillis(20), 2, () -> false, () -> {}, () -> 32, () -> true, refusalCount);
+        try (var _ = gate.beginExecution("user")) {
+            assertThat(gate.awaitTurn("user")).isTrue();
+        }
+    }
+
     /** No query reaches its timeout, so every refusal is on arrival. */
     private QueryGate createGateWithFreeProcessors() {
-        return new QueryGate(4, 100_000, Duration.ofMinutes(1), 0, () -> false, () -> {}, () -> 32, refusalCount);
+        return new QueryGate(
+                4,
+                100_000,
+                Duration.ofMinutes(1),
+                0,
+                () -> false,
+                () -> {},
+                () -> 32,
+                areWorkersSaturated::get,
+                refusalCount);
     }
 
     private static void sleepUntil(long nanos) {
