@@ -21,9 +21,11 @@ import org.skyshard.storage.file.LookupSource;
 import org.skyshard.storage.file.OpenFile;
 import org.skyshard.storage.file.ReadAdvisor;
 import org.skyshard.storage.file.StorageOptions;
+import org.skyshard.storage.merge.FileParts;
 import org.skyshard.storage.proto.FileEntry;
 import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.IdIndex;
+import org.skyshard.storage.release.IndexShard;
 import org.skyshard.storage.release.ReleaseFiles;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.ReplicatedTable;
@@ -96,16 +98,20 @@ public final class ChunkStore implements AutoCloseable {
         long[] sorted = keys.clone();
         Arrays.sort(sorted);
         int shardCount = manifest.getShardsPerIndex(tableIndex.table());
-        Map<Integer, IdIndex> shards = new HashMap<>();
-        LongFunction<IdIndex> shardOpener = key -> shards.computeIfAbsent(
+        Map<Integer, IndexShard> shards = new HashMap<>();
+        LongFunction<IndexShard> shardOpener = key -> shards.computeIfAbsent(
                 manifest.getIndexUnit(tableIndex, key),
-                unit -> new IdIndex(openPages(manifest, manifest.getIndexShard(unit), budget), shardCount));
+                unit -> new IndexShard(
+                        FileParts.listFiles(manifest.getIndexShard(unit)).stream()
+                                .map(file -> new IdIndex(openPages(manifest, file, budget), shardCount))
+                                .toList(),
+                        manifest.getIndexChunks(tableIndex.table())));
         List<RowLocation> locations = new ArrayList<>();
         for (int first = 0; first < sorted.length; first += MAXIMUM_ADVISED_KEY_COUNT) {
             int end = Math.min(sorted.length, first + MAXIMUM_ADVISED_KEY_COUNT);
             shards.keySet().retainAll(Set.of(manifest.getIndexUnit(tableIndex, sorted[first])));
             for (int index = first; index < end; index++) {
-                IdIndex shard = shardOpener.apply(sorted[index]);
+                IndexShard shard = shardOpener.apply(sorted[index]);
                 if (isDiskBound()) {
                     shard.adviseKey(sorted[index]);
                 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public interface ChunkData {
     int getChunkId();
 
-    /** Returns a partitioned table's rows in order-29 HEALPix order (ID order without a position), or a child table's rows in parent order. */
+    /** Returns a child table's rows in parent order. A partitioned table's rows are one or more runs in order-29 HEALPix order (ID order without a position). */
     TableData getTable(String table);
 
     /** Returns a partitioned table's rows that lie outside the chunk and within the overlap margin. */

@@ -139,6 +139,12 @@ public final class ParquetWriter {
         chunkWriter.enableCompression(new SplitPageEncoder(layout.compressed, true));
     }
 
+    /** Replaces what the page directory stores in place of the child offsets. Call it after the last row. */
+    public void replaceChildOffsets(int[] storedOffsets) throws IOException {
+        writeRowGroup(buffer.build());
+        childOffsets = storedOffsets;
+    }
+
     /** Copies the batch's rows. */
     public void write(Batch batch) throws IOException {
         int written = 0;

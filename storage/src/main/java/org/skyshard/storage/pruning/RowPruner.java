@@ -12,6 +12,7 @@ import org.skyshard.common.sky.SkyPosition;
 import org.skyshard.common.sky.SkyRegion;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.storage.merge.ChunkTable;
 import org.skyshard.storage.parquet.ParquetTable;
 import org.skyshard.storage.parquet.directory.PageDirectory;
 import org.skyshard.storage.parquet.directory.PageRegions;
@@ -93,13 +94,24 @@ public final class RowPruner {
         if (!chunkRead.getPart(range.table()).hasRows()) {
             return;
         }
-        PageDirectory pages = chunkRead.getParquetTable(range.table()).getDirectory();
+        ChunkTable files = chunkRead.getFiles(range.table());
+        for (int file = 0; file < files.getFileCount(); file++) {
+            collectRangeRows(range, files, file, rows);
+        }
+    }
+
+    private void collectRangeRows(RowConstraint.Range range, ChunkTable files, int file, BitSet rows) {
+        PageDirectory pages = files.getDirectory(file);
         for (int page = 0, firstPage = 0; page <= pages.getPageCount(); page++) {
             if (page == pages.getPageCount()
                     || !(pages.getMinimum(range.column(), page) <= range.maximum()
                             && pages.getMaximum(range.column(), page) >= range.minimum())) {
                 if (firstPage < page) {
-                    selectParents(range.table(), pages.getFirstRow(firstPage), pages.getFirstRow(page), rows);
+                    selectParents(
+                            range.table(),
+                            files.locateRow(file, pages.getFirstRow(firstPage)),
+                            files.locateRow(file, pages.getFirstRow(page) - 1) + 1,
+                            rows);
                 }
                 firstPage = page + 1;
             }
@@ -118,8 +130,8 @@ public final class RowPruner {
     /** Selects the rows {@code [firstRow, endRow)} of {@code table} or, if it is a child, their parents. */
     private void selectParents(String table, int firstRow, int endRow, BitSet rows) {
         if (chunkRead.getSchema(table).kind() == TableKind.CHILD) {
-            PageDirectory pages = chunkRead.getParquetTable(table).getDirectory();
-            rows.set(pages.findParent(firstRow), pages.findParent(endRow - 1) + 1);
+            ChunkTable files = chunkRead.getFiles(table);
+            rows.set(files.findParent(firstRow, parentRowCount), files.findParent(endRow - 1, parentRowCount) + 1);
         } else {
             rows.set(firstRow, endRow);
         }
@@ -152,12 +164,14 @@ public final class RowPruner {
                                 == SkyRegion.Relation.CONTAINED)) {
             rows.set(0, parentRowCount);
         } else if (parentRowCount > 0) {
-            collectPageRows(nearby, rows);
+            ChunkTable files = chunkRead.getFiles(parent.name());
+            for (int file = 0; file < files.getFileCount(); file++) {
+                collectPageRows(nearby, files.getFile(file), files.locateRow(file, 0), rows);
+            }
         }
     }
 
-    private void collectPageRows(List<SkyRegion> regions, BitSet rows) {
-        ParquetTable table = chunkRead.getParquetTable(parent.name());
+    private void collectPageRows(List<SkyRegion> regions, ParquetTable table, int olderRowCount, BitSet rows) {
         PageDirectory pages = table.getDirectory();
         PageRegions pageRegions =
                 new PageRegions(PageRegions.readRanges(pages, parent.raColumn(), parent.decColumn()), regions);
@@ -168,14 +182,14 @@ public final class RowPruner {
             int firstRow = pages.getFirstRow(page);
             int rowCount = pages.getFirstRow(page + 1) - firstRow;
             if (candidates.size() > (readsPositions ? MAX_TESTED_REGION_COUNT : 0)) {
-                rows.set(firstRow, firstRow + rowCount);
+                rows.set(olderRowCount + firstRow, olderRowCount + firstRow + rowCount);
             } else if (!candidates.isEmpty()) {
                 double[] ra = Coordinates.toDoubles(raReader.read(firstRow, rowCount), rowCount);
                 double[] dec = Coordinates.toDoubles(decReader.read(firstRow, rowCount), rowCount);
                 for (PageRegions.Candidate candidate : candidates) {
                     for (int row = 0; row < rowCount; row++) {
                         if (candidate.mayContain(ra[row], dec[row])) {
-                            rows.set(firstRow + row);
+                            rows.set(olderRowCount + firstRow + row);
                         }
                     }
                 }

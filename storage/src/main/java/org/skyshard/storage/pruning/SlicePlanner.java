@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import org.skyshard.common.chunk.Slice;
-import org.skyshard.storage.parquet.directory.PageDirectory;
+import org.skyshard.storage.merge.ChunkTable;
 import org.skyshard.storage.release.ChunkRead;
 
 /** Cuts the rows of a chunk that may satisfy some constraints into slices. */
@@ -14,11 +14,11 @@ public final class SlicePlanner {
     private static final int MAX_GAP_ROW_COUNT = 512;
 
     private final String table;
-    private final List<PageDirectory> children;
+    private final List<ChunkTable> children;
     private final int targetRowCount;
     private final List<Slice> slices = new ArrayList<>();
 
-    private SlicePlanner(String table, List<PageDirectory> children, int targetRowCount) {
+    private SlicePlanner(String table, List<ChunkTable> children, int targetRowCount) {
         this.table = table;
         this.children = children;
         this.targetRowCount = targetRowCount;
@@ -56,10 +56,10 @@ public final class SlicePlanner {
                 && childTables.stream()
                         .anyMatch(child -> chunkRead.getPart(child).getOrphanCount() > 0);
         rows.clear(parentRowCount);
-        List<PageDirectory> children = new ArrayList<>();
+        List<ChunkTable> children = new ArrayList<>();
         for (String child : childTables) {
             if (chunkRead.getPart(child).hasRows()) {
-                children.add(chunkRead.getParquetTable(child).getDirectory());
+                children.add(chunkRead.getFiles(child));
             }
         }
         SlicePlanner planner = new SlicePlanner(sliceTable, children, targetRowCount);
@@ -113,7 +113,7 @@ public final class SlicePlanner {
 
     private long countRows(int firstRow, int endRow) {
         long count = (long) endRow - firstRow;
-        for (PageDirectory child : children) {
+        for (ChunkTable child : children) {
             count += child.getChildOffset(endRow) - child.getChildOffset(firstRow);
         }
         return count;

@@ -4,22 +4,25 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.file.FileCache;
 import org.skyshard.storage.file.FileSource;
 import org.skyshard.storage.file.OpenFile;
-import org.skyshard.storage.parquet.ParquetTable;
+import org.skyshard.storage.merge.ChunkTable;
 import org.skyshard.storage.parquet.directory.PageDirectory;
 import org.skyshard.storage.proto.FileEntry;
 
 /** Reads columns of a worker's chunk files for a load, with checksums and in the I/O class LOAD. For one thread. */
 public final class ChunkColumnReader implements AutoCloseable {
     private static final long DIRECTORY_CACHE_BYTES = 8 << 20;
+    private static final int MAXIMUM_BATCH_VALUE_COUNT = 1 << 19;
 
     private final ReleaseManifest manifest;
     private final FileCache files;
@@ -30,23 +33,47 @@ public final class ChunkColumnReader implements AutoCloseable {
         files = new FileCache(pathResolver, DIRECTORY_CACHE_BYTES);
     }
 
-    /** Passes the file's rows from {@code firstRow} on. Each batch is valid only during its call. */
+    /** Passes the entry's rows from {@code firstRow} on. Each batch is valid only during its call. */
     public void readColumns(FileEntry entry, List<Integer> columns, int firstRow, Consumer<Batch> consumer) {
-        if (firstRow == entry.getRowCount()) {
-            return;
+        BatchSource rows = openColumns(entry, columns, firstRow);
+        for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+            consumer.accept(batch);
         }
-        String name = manifest.toStoredFile(entry).name();
-        ParquetTable table = new ScheduledSource(files.openFile(name, entry, IoClass.LOAD)).createTable();
-        List<ColumnReader> readers = columns.stream().map(table::openColumn).toList();
-        for (int row = firstRow; row < entry.getRowCount(); row += Batch.TARGET_ROW_COUNT) {
-            int rowCount = Math.min(Batch.TARGET_ROW_COUNT, entry.getRowCount() - row);
+    }
+
+    /** As {@link #readColumns}. Each batch is valid only until the next one is read. */
+    public BatchSource openColumns(FileEntry entry, List<Integer> columns, int firstRow) {
+        if (firstRow == entry.getRowCount()) {
+            return () -> null;
+        }
+        List<ColumnReader> readers =
+                columns.stream().map(openFiles(entry).getRows()::openColumn).toList();
+        int batchRowCount = Math.clamp(MAXIMUM_BATCH_VALUE_COUNT / columns.size(), 1, Batch.TARGET_ROW_COUNT);
+        AtomicInteger nextRow = new AtomicInteger(firstRow);
+        return () -> {
+            int row = nextRow.get();
+            int rowCount = Math.min(batchRowCount, entry.getRowCount() - row);
+            if (rowCount == 0) {
+                return null;
+            }
+            for (ColumnReader reader : readers) {
+                rowCount = reader.limitRowCount(row, rowCount);
+            }
             List<ColumnVector> vectors = new ArrayList<>();
             for (ColumnReader reader : readers) {
                 vectors.add(reader.read(row, rowCount));
             }
-            consumer.accept(new Batch(rowCount, vectors));
-        }
-        files.evictFiles(name);
+            nextRow.set(row + rowCount);
+            return new Batch(rowCount, vectors);
+        };
+    }
+
+    /** The entry must have rows. Unless it starts with its table's oldest file, it must be one file, of which only the rows are valid. */
+    public ChunkTable openFiles(FileEntry entry) {
+        return new ChunkTable(
+                entry,
+                file -> new ScheduledSource(
+                        files.openFile(manifest.toStoredFile(file).name(), file, IoClass.LOAD)));
     }
 
     @Override

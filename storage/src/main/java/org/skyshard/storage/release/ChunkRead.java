@@ -3,7 +3,9 @@ package org.skyshard.storage.release;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
@@ -16,7 +18,7 @@ import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.storage.file.FileSource;
-import org.skyshard.storage.parquet.ParquetTable;
+import org.skyshard.storage.merge.ChunkTable;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.ChunkTableEntry;
 import org.skyshard.storage.proto.FileEntry;
@@ -28,14 +30,13 @@ public final class ChunkRead implements ChunkData, AutoCloseable {
         FileSource openSource(String name, FileEntry entry, LongConsumer byteCounter);
     }
 
-    private record OpenTable(FileSource source, ParquetTable table) {}
-
     private final ReleaseManifest manifest;
     private final ChunkEntry chunk;
     private final LongAdder storeBytesRead;
     private final SourceFactory factory;
     private final AtomicLong bytesRead = new AtomicLong();
-    private final Map<FileEntry, OpenTable> openTables = new ConcurrentHashMap<>();
+    private final Map<FileEntry, ChunkTable> openTables = new ConcurrentHashMap<>();
+    private final Queue<FileSource> openSources = new ConcurrentLinkedQueue<>();
     private final Map<String, TableData> rowCopies = new ConcurrentHashMap<>();
     private final Map<String, RowRanges> selectedOrphans = new ConcurrentHashMap<>();
     private final Map<Object, Supplier<?>> sharedValues = new ConcurrentHashMap<>();
@@ -69,18 +70,18 @@ public final class ChunkRead implements ChunkData, AutoCloseable {
 
     @Override
     public int[] getChildOffsets(String childTable) {
-        ChunkTableEntry part = getPart(childTable);
-        if (part.hasRows()) {
-            return openTable(part.getRows()).table.getDirectory().getChildOffsets();
-        }
+
         int parentRowCount = getPart(getSchema(childTable).parent()).getRows().getRowCount();
-        return getShared(List.of(ChunkRead.class, childTable), int[].class, () -> new int[parentRowCount + 1]);
+        return getShared(
+                List.of(ChunkRead.class, childTable),
+                int[].class,
+                () -> getChildOffsets(childTable, 0, parentRowCount));
     }
 
     @Override
     public int[] getChildOffsets(String childTable, int firstParent, int endParent) {
         return getPart(childTable).hasRows()
-                ? getSource(childTable).getDirectory().getChildOffsets(firstParent, endParent)
+                ? getFiles(childTable).getChildOffsets(firstParent, endParent)
                 : new int[endParent - firstParent + 1];
     }
 
@@ -96,10 +97,10 @@ public final class ChunkRead implements ChunkData, AutoCloseable {
 
     /** Restricts a child table's orphans to those that {@code rows}, which are values of {@link RowLocation#row}, select. */
     public void selectOrphans(String childTable, List<Integer> rows) {
-        if (rows.contains(RowLocation.ORPHANS) || rows.contains(RowLocation.ALL_ROWS)) {
+        ChunkTableEntry part = getPart(childTable);
+        if (part.getHasMovedOrphans() || rows.contains(RowLocation.ORPHANS) || rows.contains(RowLocation.ALL_ROWS)) {
             return;
         }
-        ChunkTableEntry part = getPart(childTable);
         int endRow = part.getRows().getRowCount();
         RowRanges ranges = new RowRanges();
         rows.stream()
@@ -122,7 +123,8 @@ public final class ChunkRead implements ChunkData, AutoCloseable {
 
     @Override
     public void close() {
-        openTables.values().forEach(open -> open.source.close());
+        openSources.forEach(FileSource::close);
+        openSources.clear();
         openTables.clear();
         sharedValues.clear();
     }
@@ -140,14 +142,12 @@ public final class ChunkRead implements ChunkData, AutoCloseable {
     }
 
     public int getChildOffset(String childTable, int parentRow) {
-        return getPart(childTable).hasRows()
-                ? getSource(childTable).getDirectory().getChildOffset(parentRow)
-                : 0;
+        return getPart(childTable).hasRows() ? getFiles(childTable).getChildOffset(parentRow) : 0;
     }
 
     /** Makes {@link #getTable} return the table's row copy. */
     void selectRowCopy(String table) {
-        rowCopies.put(table, getParquetTable(table).openRowCopy());
+        rowCopies.put(table, getFiles(table).openRowCopy());
     }
 
     boolean readsRowCopy(String table) {
@@ -155,17 +155,13 @@ public final class ChunkRead implements ChunkData, AutoCloseable {
     }
 
     /** The table must have rows in this chunk. */
-    public FileSource getSource(String table) {
-        return openTable(getPart(table).getRows()).source;
+    public ChunkTable getFiles(String table) {
+        return getFiles(getPart(table).getRows());
     }
 
-    /** The table must have rows in this chunk. */
-    public ParquetTable getParquetTable(String table) {
-        return openTable(getPart(table).getRows()).table;
-    }
-
-    public FileSource getFileSource(FileEntry file) {
-        return openTable(file).source;
+    /** {@code entry} is one of this chunk's, and has rows. */
+    public ChunkTable getFiles(FileEntry entry) {
+        return openTables.computeIfAbsent(entry, _ -> new ChunkTable(entry, this::openSource));
     }
 
     public ReleaseManifest getManifest() {
@@ -174,17 +170,16 @@ public final class ChunkRead implements ChunkData, AutoCloseable {
 
     private TableData getRows(String table, FileEntry file) {
         if (file.getRowCount() > 0) {
-            return openTable(file).table;
+            return getFiles(file).getRows();
         }
         return new MemoryTableData(
                 getSchema(table).columns().stream().map(ColumnSchema::type).toList(), List.of());
     }
 
-    private OpenTable openTable(FileEntry file) {
-        return openTables.computeIfAbsent(file, _ -> {
-            FileSource source = factory.openSource(manifest.toStoredFile(file).name(), file, this::countBytes);
-            return new OpenTable(source, source.createTable());
-        });
+    private FileSource openSource(FileEntry file) {
+        FileSource source = factory.openSource(manifest.toStoredFile(file).name(), file, this::countBytes);
+        openSources.add(source);
+        return source;
     }
 
     private void countBytes(long count) {

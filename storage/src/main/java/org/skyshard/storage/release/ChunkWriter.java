@@ -8,11 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.storage.merge.ChunkTable;
+import org.skyshard.storage.merge.FileParts;
 import org.skyshard.storage.parquet.ParquetWriter.Layout;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.ChunkTableEntry;
@@ -45,14 +48,8 @@ public final class ChunkWriter {
     /** Returns the entry's files, with names relative to the root. */
     public static List<StoredFile> listFiles(String directory, ChunkEntry chunk) {
         return chunk.getTablesList().stream()
-                .<FileEntry>mapMulti((part, files) -> {
-                    if (part.hasRows()) {
-                        files.accept(part.getRows());
-                    }
-                    if (part.hasOverlap()) {
-                        files.accept(part.getOverlap());
-                    }
-                })
+                .flatMap(part -> Stream.of(part.getRows(), part.getOverlap()))
+                .flatMap(files -> FileParts.listFiles(files).stream())
                 .map(file -> ReleaseFiles.toStoredFile(directory, file))
                 .toList();
     }
@@ -65,6 +62,7 @@ public final class ChunkWriter {
                 ReleaseFiles.choosePartitionedLayout(getSchema(table).columns().size()),
                 rows,
                 ReleaseFiles.NO_OFFSETS,
+                null,
                 getParents(table)::addRows);
         if (file != null) {
             getPart(table).setRows(file);
@@ -77,7 +75,8 @@ public final class ChunkWriter {
     }
 
     public void writeOverlap(String table, BatchSource rows) {
-        FileEntry file = writeFile(table, "overlap", ReleaseFiles.CHILD_LAYOUT, rows, ReleaseFiles.NO_OFFSETS, _ -> {});
+        FileEntry file =
+                writeFile(table, "overlap", ReleaseFiles.CHILD_LAYOUT, rows, ReleaseFiles.NO_OFFSETS, null, _ -> {});
         if (file != null) {
             getPart(table).setOverlap(file);
         }
@@ -90,6 +89,11 @@ public final class ChunkWriter {
      * @param offsets parent row count + 1 offsets; the children of parent i are rows {@code [offsets[i], offsets[i + 1])}
      */
     public void writeChildren(String table, int[] offsets, BatchSource rows) {
+        writeChildren(table, offsets, rows, null);
+    }
+
+    /** Writes a file that follows {@code olderFiles}. The offsets, and the counts and bounds of the result, are those of {@code rows} alone. */
+    public void writeChildren(String table, int[] offsets, BatchSource rows, @Nullable ChunkTable olderFiles) {
         TableSchema schema = getSchema(table);
         ParentRows parentRows = getParents(schema.parent());
         checkArgument(
@@ -100,9 +104,13 @@ public final class ChunkWriter {
                 parentRows.getRowCount());
         ChildChecker checker = new ChildChecker(schema, parentRows, offsets);
         ChildOrderChecker orderChecker = new ChildOrderChecker(schema);
-        FileEntry file = writeFile(table, "rows", ReleaseFiles.CHILD_LAYOUT, rows, offsets, batch -> {
+        ChildInterleaver interleaver = olderFiles == null ? null : new ChildInterleaver(schema, olderFiles, offsets);
+        FileEntry file = writeFile(table, "rows", ReleaseFiles.CHILD_LAYOUT, rows, offsets, interleaver, batch -> {
             checker.addRows(batch);
             orderChecker.checkRows(batch);
+            if (interleaver != null) {
+                interleaver.addRows(batch);
+            }
         });
         int orphanCount = checker.rowCount - offsets[offsets.length - 1];
         checkArgument(orphanCount >= 0, "table %s has %s rows, fewer than its offsets", table, checker.rowCount);
@@ -123,7 +131,13 @@ public final class ChunkWriter {
     }
 
     private @Nullable FileEntry writeFile(
-            String table, String kind, Layout layout, BatchSource rows, int[] offsets, Consumer<Batch> observer) {
+            String table,
+            String kind,
+            Layout layout,
+            BatchSource rows,
+            int[] offsets,
+            @Nullable ChildInterleaver interleaver,
+            Consumer<Batch> observer) {
         Batch first = rows.readBatch();
         while (first != null && first.rowCount() == 0) {
             first = rows.readBatch();
@@ -141,7 +155,8 @@ public final class ChunkWriter {
             return batch;
         };
         String name = table + "/" + kind + "/" + chunk.getId() + ".parquet";
-        return ReleaseFiles.writeFile(root, directory, name, getSchema(table).columns(), layout, observed, offsets);
+        return ReleaseFiles.writeFile(
+                root, directory, name, getSchema(table).columns(), layout, observed, offsets, interleaver);
     }
 
     private TableSchema getSchema(String table) {

@@ -10,7 +10,7 @@ import org.skyshard.storage.file.FileSource;
 import org.skyshard.storage.parquet.ParquetTable;
 import org.skyshard.storage.parquet.directory.PageDirectory;
 
-/** Searches one shard of an index, reading one page of each of its three columns for a key. For one thread. */
+/** Searches one file of an index shard, reading one page of each of its three columns for a key. For one thread. */
 public final class IdIndex {
     static final List<ColumnSchema> COLUMNS = List.of(
             new ColumnSchema("key", DataType.BIGINT),

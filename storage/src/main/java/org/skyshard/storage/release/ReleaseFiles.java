@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.common.schema.ColumnSchema;
@@ -110,6 +111,19 @@ public final class ReleaseFiles {
             Layout layout,
             BatchSource rows,
             int[] offsets) {
+        return writeFile(root, directory, name, columns, layout, rows, offsets, null);
+    }
+
+    /** {@code interleaver} must have observed all rows when {@code rows} ends. */
+    static FileEntry writeFile(
+            Path root,
+            String directory,
+            String name,
+            List<ColumnSchema> columns,
+            Layout layout,
+            BatchSource rows,
+            int[] offsets,
+            @Nullable ChildInterleaver interleaver) {
         Path path = root.resolve(directory).resolve(name);
         CRC32C checksum = new CRC32C();
         try {
@@ -139,7 +153,11 @@ public final class ReleaseFiles {
                 for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
                     writer.write(batch);
                 }
-                FileEntry.Builder entry = writer.finishIndexed();
+                if (interleaver != null) {
+                    writer.replaceChildOffsets(interleaver.encodeOffsetsAndRuns());
+                }
+                FileEntry.Builder entry =
+                        writer.finishIndexed().setRunCount(interleaver == null ? 0 : interleaver.getRunCount());
                 return entry.setName(name)
                         .setDirectory(directory)
                         .setChecksum((int) checksum.getValue())

@@ -8,9 +8,11 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
@@ -18,6 +20,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
+import org.skyshard.storage.merge.FileParts;
 import org.skyshard.storage.proto.BaseEntry;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.ChunkTableEntry;
@@ -55,6 +58,8 @@ public final class ReleaseManifest {
             .maximumSize(MAXIMUM_CACHED_COMBINATION_COUNT)
             .softValues()
             .build();
+
+    private final Map<String, IndexChunks> indexChunksByTable = new ConcurrentHashMap<>();
 
     private ReleaseManifest(
             ManifestEntry entry, String hash, @Nullable ReleaseManifest base, List<ReleaseManifest> catalogs) {
@@ -247,6 +252,10 @@ public final class ReleaseManifest {
         return firstIndexUnits[getTableIndex(index.table())] + index.number() * getShardsPerIndex(index.table());
     }
 
+    public IndexChunks getIndexChunks(String table) {
+        return indexChunksByTable.computeIfAbsent(table, _ -> new IndexChunks(getTableEntry(table)));
+    }
+
     public int getShardsPerIndex(String table) {
         int tableIndex = getTableIndex(table);
         int shardCount = entry.getTables(tableIndex).getIndexShardsCount();
@@ -262,7 +271,9 @@ public final class ReleaseManifest {
             return List.of();
         }
         if (unit >= getChunkCount()) {
-            return List.of(toStoredFile(getIndexShard(unit)));
+            return FileParts.listFiles(getIndexShard(unit)).stream()
+                    .map(this::toStoredFile)
+                    .toList();
         }
         return ChunkWriter.listFiles(getLineage(), getChunk(unit));
     }

@@ -10,10 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.chunk.Slice;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.storage.merge.ChunkTable;
 import org.skyshard.storage.parquet.ParquetTable;
 import org.skyshard.storage.parquet.directory.PageDirectory;
 import org.skyshard.storage.parquet.directory.PageDirectory.Extent;
@@ -22,10 +24,15 @@ import org.skyshard.storage.proto.FileEntry;
 import org.skyshard.storage.pruning.RowPruner;
 import org.skyshard.storage.pruning.SlicePlanner;
 import org.skyshard.storage.release.ChunkRead;
+import org.skyshard.storage.scan.ChunkScan.ScanSegment;
+import org.skyshard.storage.scan.ChunkScan.ScanSlice;
 
 /** Reads the pages that hold the rows which the demands' constraints allow. */
 final class ColumnScan implements ChunkScan {
     private record SliceGroup(List<Slice> slices, long byteCount) {}
+
+    /** The rows of one file in a segment's slices, and in the next segment's first slice. */
+    private record FileRows(FileSegment segment, RangeSet<Integer> sliceRows, RangeSet<Integer> nextRows) {}
 
     private final ScanStore store;
     private final ChunkRead chunkRead;
@@ -98,11 +105,11 @@ final class ColumnScan implements ChunkScan {
                 ChunkTableEntry part = chunkRead.getPart(table);
                 BitSet wholeColumns = union.wholeColumns().getOrDefault(table, new BitSet());
                 if (part.getRows().getRowCount() > 0) {
-                    data.tables().put(table, planFile(index, reads, table, part.getRows(), columns, wholeColumns));
+                    data.tables().put(table, planFiles(index, reads, table, part.getRows(), columns, wholeColumns));
                 }
                 if (part.getOverlap().getRowCount() > 0 && !wholeColumns.isEmpty()) {
                     data.overlaps()
-                            .put(table, planFile(index, reads, table, part.getOverlap(), wholeColumns, wholeColumns));
+                            .put(table, planFiles(index, reads, table, part.getOverlap(), wholeColumns, wholeColumns));
                 }
             });
         });
@@ -124,17 +131,20 @@ final class ColumnScan implements ChunkScan {
 
     /** Counts each page for the first slice that needs it. */
     private void addSliceBytes(List<Slice> slices, String table, BitSet columns, double[] sliceBytes) {
+        if (slices.isEmpty() || !chunkRead.getPart(table).hasRows()) {
+            return;
+        }
         double rowBytes = estimateRowBytes(table, columns);
-        int countedEndRow = 0;
+        ChunkTable files = chunkRead.getFiles(table);
+        int[] countedEndRows = new int[files.getFileCount()];
         for (int index = 0; index < slices.size(); index++) {
-            Range<Integer> rows = findRows(slices.get(index), table);
-            if (!rows.isEmpty()) {
-                PageDirectory directory = chunkRead.getSource(table).getDirectory();
-                int firstRow = directory.getFirstRow(directory.findPage(rows.lowerEndpoint()));
-                int endRow = directory.getFirstRow(directory.findPage(rows.upperEndpoint() - 1) + 1);
-                seekCount += firstRow > countedEndRow ? columns.cardinality() : 0;
-                sliceBytes[index] += (endRow - Math.max(firstRow, countedEndRow)) * rowBytes;
-                countedEndRow = endRow;
+            for (ChunkTable.FileRange range : findFileRanges(slices.get(index), table)) {
+                PageDirectory directory = files.getDirectory(range.file());
+                int firstRow = directory.getFirstRow(directory.findPage(range.firstRow()));
+                int endRow = directory.getFirstRow(directory.findPage(range.endRow() - 1) + 1);
+                seekCount += firstRow > countedEndRows[range.file()] ? columns.cardinality() : 0;
+                sliceBytes[index] += (endRow - Math.max(firstRow, countedEndRows[range.file()])) * rowBytes;
+                countedEndRows[range.file()] = endRow;
             }
         }
     }
@@ -155,15 +165,14 @@ final class ColumnScan implements ChunkScan {
     }
 
     /** Returns the slice's rows of its table or of a child table. */
-    private Range<Integer> findRows(Slice slice, String table) {
+    private List<ChunkTable.FileRange> findFileRanges(Slice slice, String table) {
+        ChunkTable files = chunkRead.getFiles(table);
         if (table.equals(sliceTable)) {
-            return Range.closedOpen(slice.firstRow(), slice.endRow());
+            return files.findFileRanges(slice.firstRow(), slice.endRow());
         }
-        return Range.closedOpen(
-                chunkRead.getChildOffset(table, slice.firstRow()),
-                slice.includesOrphans()
-                        ? chunkRead.getPart(table).getRows().getRowCount()
-                        : chunkRead.getChildOffset(table, slice.endRow()));
+        return files.findFileRanges(
+                files.getChildOffset(slice.firstRow()),
+                slice.includesOrphans() ? files.getRowCount() : files.getChildOffset(slice.endRow()));
     }
 
     private BitSet findDemands(Slice slice, IntPredicate isActive) {
@@ -175,31 +184,54 @@ final class ColumnScan implements ChunkScan {
         return indexes;
     }
 
-    private TableData planFile(
+    private TableData planFiles(
             int index, SegmentReads reads, String table, FileEntry entry, BitSet columnIndexes, BitSet wholeColumns) {
-        FileSegment segment = new FileSegment(store, (ScanFile) chunkRead.getFileSource(entry), reads);
-        PageDirectory directory = segment.file.getDirectory();
+        ChunkTable files = chunkRead.getFiles(entry);
         boolean hasNext = index + 1 < segments.size();
-        RangeSet<Integer> allRows = TreeRangeSet.create(List.of(Range.closedOpen(0, entry.getRowCount())));
-        RangeSet<Integer> sliceRows = TreeRangeSet.create();
-        RangeSet<Integer> nextRows = TreeRangeSet.create();
+        List<FileRows> rowsByFile = IntStream.range(0, files.getFileCount())
+                .mapToObj(file -> new FileRows(
+                        new FileSegment(store, (ScanFile) files.getSource(file), reads),
+                        TreeRangeSet.create(),
+                        TreeRangeSet.create()))
+                .toList();
         if (!wholeColumns.equals(columnIndexes)) {
-            segments.get(index).slices.forEach(slice -> sliceRows.add(findRows(slice, table)));
+            for (Slice slice : segments.get(index).slices) {
+                findFileRanges(slice, table)
+                        .forEach(range -> rowsByFile
+                                .get(range.file())
+                                .sliceRows
+                                .add(Range.closedOpen(range.firstRow(), range.endRow())));
+            }
             if (hasNext) {
-                nextRows.add(findRows(segments.get(index + 1).slices.getFirst(), table));
+                findFileRanges(segments.get(index + 1).slices.getFirst(), table)
+                        .forEach(range -> rowsByFile
+                                .get(range.file())
+                                .nextRows
+                                .add(Range.closedOpen(range.firstRow(), range.endRow())));
             }
         }
-        loadEntries(directory, wholeColumns.isEmpty() ? sliceRows : allRows, columnIndexes);
+        return files.mergeFiles(rowsByFile.stream()
+                .map(rows -> planFile(rows, hasNext, table, columnIndexes, wholeColumns))
+                .toList());
+    }
+
+    private TableData planFile(
+            FileRows rows, boolean hasNext, String table, BitSet columnIndexes, BitSet wholeColumns) {
+        FileSegment segment = rows.segment;
+        PageDirectory directory = segment.file.getDirectory();
+        RangeSet<Integer> allRows = TreeRangeSet.create(List.of(Range.closedOpen(0, directory.getRowCount())));
+        loadEntries(directory, wholeColumns.isEmpty() ? rows.sliceRows : allRows, columnIndexes);
         List<ColumnCache.Column> columns =
                 store.columnCache.getColumns(chunkRead.getManifest(), table, columnIndexes, new RoaringBitmap());
         store.columnCache.prepareUse(columns);
         int[] scanCounts = scanCountsByTable.computeIfAbsent(table, this::countScansByColumn);
         for (ColumnCache.Column column : columns) {
             boolean whole = wholeColumns.get(column.index);
-            List<Extent> extents = findExtents(directory, column.index, whole ? allRows : sliceRows);
+            List<Extent> extents = findExtents(directory, column.index, whole ? allRows : rows.sliceRows);
             segment.addColumn(column, scanCounts[column.index], extents);
             if (hasNext) {
-                segment.retainCommonBytes(extents, whole ? extents : findExtents(directory, column.index, nextRows));
+                segment.retainCommonBytes(
+                        extents, whole ? extents : findExtents(directory, column.index, rows.nextRows));
             }
         }
         segment.finishPlan(store.getPageGapBytes());

@@ -1,5 +1,6 @@
 package org.skyshard.storage.scan;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -7,9 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.skyshard.common.chunk.Slice;
+import org.skyshard.storage.merge.ChunkTable;
 import org.skyshard.storage.parquet.ParquetTable;
 import org.skyshard.storage.parquet.directory.PageDirectory;
 import org.skyshard.storage.release.ChunkRead;
+import org.skyshard.storage.scan.ChunkScan.ScanSegment;
+import org.skyshard.storage.scan.ChunkScan.ScanSlice;
 
 /**
  * Reads listed rows from a table's row copy, for one demand. Each segment is one slice of a table that has only the segment's
@@ -18,13 +22,16 @@ import org.skyshard.storage.release.ChunkRead;
 final class RecordScan implements ChunkScan {
     private static final int MAXIMUM_SEGMENT_ROW_COUNT = 1024;
 
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Segment(int file, int[] fileRows) {}
+
     private final ScanStore store;
     private final ChunkRead chunkRead;
     private final String table;
     private final int[] rows;
-    private final ScanFile file;
+    private final ChunkTable files;
+    private final List<Segment> segments = new ArrayList<>();
     private final long recordBytes;
-    private final int segmentRowCount;
     private final long segmentByteLimit;
     /** Reading across a smaller gap costs less than another operation. */
     private final int maximumGapBytes;
@@ -35,19 +42,31 @@ final class RecordScan implements ChunkScan {
         this.chunkRead = chunkRead;
         this.table = table;
         this.rows = rows;
-        file = (ScanFile) chunkRead.getSource(table);
-        recordBytes = file.getDirectory().estimateRecordBytes();
+        files = chunkRead.getFiles(table);
+        recordBytes = files.getDirectory(0).estimateRecordBytes();
         maximumGapBytes = 2 * store.seekCost.getBytes();
         segmentByteLimit = sizes.getSliceBytes();
-        segmentRowCount =
+        int segmentRowCount =
                 Math.clamp(segmentByteLimit / (recordBytes + maximumGapBytes / 2), 1, MAXIMUM_SEGMENT_ROW_COUNT);
+        for (int file = 0; file < files.getFileCount(); file++) {
+            int firstRow = files.locateRow(file, 0);
+            int rowCount = files.getDirectory(file).getRowCount();
+            int[] fileRows = Arrays.stream(rows)
+                    .map(row -> row - firstRow)
+                    .filter(row -> row >= 0 && row < rowCount)
+                    .toArray();
+            for (int first = 0; first < fileRows.length; first += segmentRowCount) {
+                segments.add(new Segment(
+                        file, Arrays.copyOfRange(fileRows, first, Math.min(fileRows.length, first + segmentRowCount))));
+            }
+        }
     }
 
     @Override
     public long[] getSegmentBytes() {
-        long[] byteCounts = new long[Math.ceilDiv(rows.length, segmentRowCount)];
-        Arrays.setAll(byteCounts, index -> getRows(index).length * (recordBytes + BufferPool.ALIGNMENT));
-        return byteCounts;
+        return segments.stream()
+                .mapToLong(segment -> segment.fileRows.length * (recordBytes + BufferPool.ALIGNMENT))
+                .toArray();
     }
 
     @Override
@@ -61,7 +80,8 @@ final class RecordScan implements ChunkScan {
 
     @Override
     public ScanSegment planSegment(int index, IntPredicate isActive) {
-        int[] segmentRows = getRows(index);
+        int[] segmentRows = segments.get(index).fileRows;
+        ScanFile file = (ScanFile) files.getSource(segments.get(index).file);
         SegmentData data = new SegmentData(chunkRead, new HashMap<>(), Map.of());
         SegmentReads segmentReads = store.planReads(segmentByteLimit, reads -> {
             FileSegment segment = new FileSegment(store, file, reads);
@@ -79,9 +99,5 @@ final class RecordScan implements ChunkScan {
     @Override
     public void close() {
         chunkRead.close();
-    }
-
-    private int[] getRows(int index) {
-        return Arrays.copyOfRange(rows, index * segmentRowCount, Math.min(rows.length, (index + 1) * segmentRowCount));
     }
 }

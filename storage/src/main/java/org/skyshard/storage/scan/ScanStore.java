@@ -11,7 +11,7 @@ import org.skyshard.common.io.IoClass;
 import org.skyshard.storage.file.FileCache;
 import org.skyshard.storage.file.StorageOptions;
 import org.skyshard.storage.file.StorageOptions.ScanMode;
-import org.skyshard.storage.parquet.directory.PageDirectory;
+import org.skyshard.storage.merge.ChunkTable;
 import org.skyshard.storage.pruning.RowConstraint;
 import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.ReleaseManifest;
@@ -67,7 +67,7 @@ public final class ScanStore {
             if (pages.estimateCostBytes() == 0
                     || !demand.wholeColumns().isEmpty()
                     || !demand.sliceColumns().keySet().stream().allMatch(table::equals)
-                    || !chunkRead.getSource(table).getDirectory().hasRowCopy()) {
+                    || !chunkRead.getFiles(table).hasRowCopy()) {
                 return pages;
             }
             ChunkScan records = new RecordScan(this, chunkRead, table, rows.rows(), sizes);
@@ -82,10 +82,10 @@ public final class ScanStore {
             int parentCount = manifest.getRowCount(
                     chunkId, chunkRead.getSchema(childTable).parent());
             for (int row = childRows.nextSetBit(0); row >= 0; ) {
-                PageDirectory directory = chunkRead.getSource(childTable).getDirectory();
-                int parent = directory.findParent(row);
+                ChunkTable children = chunkRead.getFiles(childTable);
+                int parent = children.findParent(row, parentCount);
                 parents.set(parent);
-                row = parent == parentCount ? -1 : childRows.nextSetBit(directory.getChildOffset(parent + 1));
+                row = parent == parentCount ? -1 : childRows.nextSetBit(children.getChildOffset(parent + 1));
             }
         }
         return parents;

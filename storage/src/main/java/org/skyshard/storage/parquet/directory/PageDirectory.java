@@ -1,6 +1,5 @@
 package org.skyshard.storage.parquet.directory;
 
-import com.google.common.base.Suppliers;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -8,7 +7,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.skyshard.common.DataType;
 import org.skyshard.storage.parquet.encoding.Checksums;
 import org.skyshard.storage.parquet.encoding.LittleEndian;
@@ -33,7 +31,6 @@ public final class PageDirectory {
     private final DirectoryRoot root;
     private final DirectoryShape shape;
     private final BlockLoader blocks;
-    private final Supplier<int[]> childOffsets;
 
     /** {@code fileName} identifies the file in the cache. */
     public PageDirectory(String fileName, DirectoryRoot root, BlockCache cache, RangeReader reader) {
@@ -41,7 +38,6 @@ public final class PageDirectory {
         this.reader = reader;
         shape = root.shape;
         blocks = new BlockLoader(fileName, root, cache, reader);
-        childOffsets = Suppliers.memoize(() -> getChildOffsets(0, root.shape.childOffsetCount() - 1));
     }
 
     public int getRowCount() {
@@ -96,12 +92,7 @@ public final class PageDirectory {
         blocks.loadBlocks(indexes);
     }
 
-    /** Returns each parent's first child row, then the first orphan. The caller must not modify the array. */
-    public int[] getChildOffsets() {
-        return childOffsets.get();
-    }
-
-    /** Returns elements {@code firstParent} to {@code endParent}, inclusive, of {@link #getChildOffsets()}. */
+    /** Returns the first child row of the parents {@code firstParent} to {@code endParent}, inclusive. The orphans follow the last parent. */
     public int[] getChildOffsets(int firstParent, int endParent) {
         int[] offsets = new int[endParent - firstParent + 1];
         if (offsets.length > 0) {
@@ -128,19 +119,9 @@ public final class PageDirectory {
         return LittleEndian.getInt(block, parentRow % shape.blockOffsetCount() * Integer.BYTES);
     }
 
-    /** Returns the parent row of a child row, or the parent row count for an orphan. */
-    public int findParent(int childRow) {
-        int low = 0;
-        int high = shape.childOffsetCount() - 1;
-        while (low < high) {
-            int middle = (low + high + 1) >>> 1;
-            if (getChildOffset(middle) <= childRow) {
-                low = middle;
-            } else {
-                high = middle - 1;
-            }
-        }
-        return low;
+    /** Includes the runs that follow the offsets in a file that an append has added. */
+    public int getChildOffsetCount() {
+        return shape.childOffsetCount();
     }
 
     /** Returns the page's least value converted to double; positive infinity if every row is NULL. */

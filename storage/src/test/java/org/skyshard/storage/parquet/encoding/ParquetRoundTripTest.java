@@ -325,16 +325,14 @@ class ParquetRoundTripTest {
         byte[] file = output.toByteArray();
         assertThat(toList(openTable(file, entry).openColumn(0).read(0, 60_000), 0, 60_000))
                 .isEqualTo(toList(ids, 0, 60_000));
-        assertThat(openTable(file, entry).getDirectory().getChildOffsets()).isEqualTo(offsets);
+        assertThat(openTable(file, entry).getDirectory().getChildOffsets(0, offsets.length - 1))
+                .isEqualTo(offsets);
         for (int attempt = 0; attempt < 200; attempt++) {
             PageDirectory pages = openTable(file, entry).getDirectory();
             int first = random.nextInt(offsets.length);
             int end = random.nextInt(first, offsets.length);
             assertThat(pages.getChildOffsets(first, end)).isEqualTo(Arrays.copyOfRange(offsets, first, end + 1));
-            assertThat(pages.findParent(first) + 1L)
-                    .isEqualTo(Arrays.stream(offsets)
-                            .filter(offset -> offset <= first)
-                            .count());
+
             assertThat(pages.hasRowCopy()).isFalse();
         }
     }

@@ -1,0 +1,2 @@
+/** Presents the files that appends have added to a table's chunk as one ordered table. */
+package org.skyshard.storage.merge;
