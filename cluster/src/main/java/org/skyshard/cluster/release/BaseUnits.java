@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.TableEntry;
+import org.skyshard.storage.release.DerivedManifests;
 import org.skyshard.storage.release.IdKeys;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.StoredFile;
@@ -23,7 +24,7 @@ public final class BaseUnits {
         Map<TableSchema, Integer> shardCounts = Maps.toMap(
                 derived.getSchema().tables(),
                 table -> derived.getTableEntry(table.name()).getIndexShardsCount());
-        return mapUnits(base, derived.listChunkStarts(), shardCounts);
+        return mapUnits(base, derived.getName(), derived.listChunkStarts(), shardCounts);
     }
 
     /**
@@ -33,7 +34,8 @@ public final class BaseUnits {
      * @param chunkStarts the first order-29 HEALPix index of each chunk
      * @param shardCounts the index shards of each table, in the order of the units
      */
-    public static int[] mapUnits(ReleaseManifest base, long[] chunkStarts, Map<TableSchema, Integer> shardCounts) {
+    public static int[] mapUnits(
+            ReleaseManifest base, String derivedName, long[] chunkStarts, Map<TableSchema, Integer> shardCounts) {
         long[] baseStarts = base.listChunkStarts();
         IntStream.Builder units = IntStream.builder();
         for (long start : chunkStarts) {
@@ -43,7 +45,7 @@ public final class BaseUnits {
         shardCounts.forEach((table, shardCount) -> IntStream.range(0, shardCount)
                 .forEach(shard -> units.add(mapShard(
                         base,
-                        table.name(),
+                        DerivedManifests.getBaseTableName(base, derivedName, table.name()),
                         shard,
                         shardCount / table.listIndexes().size()))));
         return units.build().toArray();
@@ -57,7 +59,8 @@ public final class BaseUnits {
             keys.add((4L << (2 * chunk.getOrder())) + chunk.getCell());
         }
         for (TableEntry table : manifest.getEntry().getTablesList()) {
-            long firstKey = IdKeys.getKey(table.getName() + "/" + table.getIndexShardsCount());
+            long firstKey = IdKeys.getKey(
+                    manifest.getSchema().getSimpleName(table.getName()) + "/" + table.getIndexShardsCount());
             IntStream.range(0, table.getIndexShardsCount()).forEach(shard -> keys.add(firstKey + shard));
         }
         // A value-added catalog has further, empty units.

@@ -99,11 +99,7 @@ final class BaseRelease {
                         .createError("the base " + manifest.getName() + " already has the table '"
                                 + table.name().text() + "'; give it the mode append or replace");
             }
-            if (table.mode() == LoadManifest.Mode.APPEND) {
-                throw table.name()
-                        .createError("mode append is not supported; replace the table '"
-                                + table.name().text() + "'");
-            }
+
             if (table.parent() != null) {
                 checkParent(table.name().text(), table.parent().text(), table.parent());
             }
@@ -149,10 +145,10 @@ final class BaseRelease {
 
     /** Returns whether the derived release keeps files of chunks or index shards, and so the base's chunks and workers. */
     boolean sharesUnits() {
-        return streamKeptTables().anyMatch(table -> table.kind() != TableKind.REPLICATED && !isRewritten(table));
+        return streamRetainedTables().anyMatch(table -> table.kind() != TableKind.REPLICATED && !isRewritten(table));
     }
 
-    /** Returns {@code options} with the base's replication factor as the default. */
+    /** Returns {@code options} with the base's replication factor and chunk size as the defaults. */
     LoadOptions resolveOptions(LoadOptions options) {
         int replicationFactor = Objects.requireNonNullElse(options.replication(), manifest.getReplicationFactor());
         if (sharesUnits() && (replicationFactor != manifest.getReplicationFactor() || options.gridOrder() != null)) {
@@ -162,27 +158,60 @@ final class BaseRelease {
                             + ", whose replication factor is " + manifest.getReplicationFactor()
                             + "; omit the options for the replication factor and the grid order");
         }
-        return new LoadOptions(replicationFactor, options.chunkSize(), options.gridOrder());
+        long baseChunkSize = manifest.getEntry().getChunkSizeOption();
+        boolean inheritsChunkSize = baseChunkSize > 0 && options.chunkSize() == null && options.gridOrder() == null;
+        return new LoadOptions(
+                replicationFactor,
+                inheritsChunkSize ? Long.valueOf(baseChunkSize) : options.chunkSize(),
+                options.gridOrder());
     }
 
-    /** Returns the tables whose rows are read from the base and written again. Their sentinel IDs are determined again. */
-    List<TableSchema> listRewrittenTables() {
+    /** Returns the tables that the manifest does not name, and that the load rewrites or extends. */
+    List<TableSchema> listAffectedTables() {
         return streamKeptTables()
-                .filter(this::isRewritten)
-                .map(table -> table.withLayout(table.orderColumns(), table.secondaryIndexes(), List.of()))
+                .filter(table -> isRewritten(table) || isExtended(table))
                 .toList();
     }
 
-    /** A child's files refer to its parent's rows, and the parent's ID index lists the children's unknown parent IDs. */
-    private boolean isRewritten(TableSchema keptTable) {
-        return load.tables().stream()
-                .anyMatch(loaded -> Objects.requireNonNullElse(loaded.parent(), loaded.name())
-                        .text()
-                        .equals(keptTable.getSliceTable()));
+    /** Returns whether the load reads all the base's rows of the table and writes them again, because they refer to those of a replaced parent. */
+    boolean isRewritten(TableSchema table) {
+        return isRetained(table.name()) && !isRetained(table.getSliceTable());
+    }
+
+    /** Returns whether the load adds to the base's files of the table. New rows in any shared chunk may split it, which affects all its tables. */
+    boolean isExtended(TableSchema table) {
+        if (!isRetained(table.name()) || isRewritten(table)) {
+            return false;
+        }
+        return table.kind() == TableKind.REPLICATED
+                ? loadedTables.containsKey(table.name())
+                : load.tables().stream()
+                        .anyMatch(loaded -> loaded.kind() != TableKind.REPLICATED
+                                && isRetained(Objects.requireNonNullElse(loaded.parent(), loaded.name())
+                                        .text()));
+    }
+
+    /** Returns the base's entry of a table whose rows the derived release has; otherwise the default instance. */
+    TableEntry getRetainedEntry(String table) {
+        return isRetained(table) ? requireNonNull(baseTables.get(table)) : TableEntry.getDefaultInstance();
+    }
+
+    private boolean isRetained(String table) {
+        LoadManifest.Table loaded = loadedTables.get(table);
+        return baseTables.containsKey(table)
+                && !droppedTables.contains(table)
+                && (loaded == null || loaded.mode() == LoadManifest.Mode.APPEND);
+    }
+
+    /** Returns the base's tables that the manifest does not name, or appends to. */
+    Stream<TableSchema> streamRetainedTables() {
+        return baseTables.values().stream()
+                .filter(table -> isRetained(table.getName()))
+                .map(TableEntries::toSchema);
     }
 
     /** Returns the base's tables that the manifest does not name. */
-    Stream<TableSchema> streamKeptTables() {
+    private Stream<TableSchema> streamKeptTables() {
         return baseTables.values().stream()
                 .filter(table -> !loadedTables.containsKey(table.getName()) && !droppedTables.contains(table.getName()))
                 .map(TableEntries::toSchema);
@@ -190,9 +219,7 @@ final class BaseRelease {
 
     /** Returns the name that a table has in the base. */
     String getBaseName(String table) {
-        return load.external()
-                ? manifest.getName() + table.substring(load.release().length())
-                : table;
+        return DerivedManifests.getBaseTableName(manifest, load.release(), table);
     }
 
     /** Adds the base and its tables' definitions to the manifest of the tables that the load writes. */

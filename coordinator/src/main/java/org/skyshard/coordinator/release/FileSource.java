@@ -1,12 +1,15 @@
 package org.skyshard.coordinator.release;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -28,6 +31,8 @@ import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.reader.HivePartitions;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.ingest.unit.InputSplits;
+import org.skyshard.storage.proto.ColumnEntry;
+import org.skyshard.storage.proto.TableEntry;
 
 /** The files of a manifest. Only keys are shuffled by ID; whole rows cross the network once, to their chunks. */
 final class FileSource implements LoadSource {
@@ -146,8 +151,13 @@ final class FileSource implements LoadSource {
 
     @Override
     public WritePlan prepareRows(PhaseRunner runner, LoadSettings settings) {
-        InputPlan input =
-                new InputPlan(manifest, inspectFiles(runner, settings), settings, parent, base, runner.getWorkers());
+        List<InspectedTable> inspectedTables = inspectFiles(runner, settings);
+        Map<String, List<Long>> inputDigests = new HashMap<>();
+        for (int table = 0; table < inspectedTables.size(); table++) {
+            String name = manifest.tables().get(table).name().text();
+            inputDigests.put(name, inspectedTables.get(table).appendDigests(getRetainedEntry(name)));
+        }
+        InputPlan input = new InputPlan(manifest, inspectedTables, settings, parent, base, runner.getWorkers());
         ChunkMap parentChunks = parent != null
                 ? ChunkMap.fromManifest(parent.getManifest())
                 : base != null && base.sharesUnits() ? ChunkMap.fromManifest(base.getManifest()) : null;
@@ -163,63 +173,97 @@ final class FileSource implements LoadSource {
                 .setBufferBytes(settings.getSegmentBytes())
                 .build();
 
+        BaseExtension extension = base == null ? null : BaseExtension.findExtension(base, context, runner);
+
         // The concatenated samples, and the sums of the other fields.
         UnitResult.Builder keys = UnitResult.newBuilder();
-        context = checkKeys(runner, input, context, keys);
+        context = checkKeys(runner, input, extension, context, keys);
 
         ByteDistribution distribution = ByteDistribution.fromSamples(
                 IntStream.range(0, keys.getPositionSamplesCount())
                         .mapToLong(keys::getPositionSamples)
                         .toArray(),
                 context.getSampleBytes());
-        ChunkMap chunks = parentChunks != null
-                ? parentChunks
-                : options.createChunkMap(distribution, chunkBytes, manifest.overlapDegrees());
+        ChunkMap chunks = extension != null
+                ? extension.splitChunks(distribution, chunkBytes, options)
+                : parentChunks != null
+                        ? parentChunks
+                        : options.createChunkMap(distribution, chunkBytes, manifest.overlapDegrees());
         context = context.toBuilder()
                 .clearChunkStarts()
                 .addAllChunkStarts(chunks.getStarts())
                 .build();
         context = runner.runPhase(Phase.ASSIGN_CHUNKS, context, input.createIdUnits(), (_, _) -> {});
-        // Other files affect a unit's routes only through the parents' positions, so it survives their correction.
-        context = context.toBuilder().setInputDigest(keys.getPositionDigest()).build();
-        context = runner.runPhase(Phase.ROUTE_ROWS, context, input.getUnits(), (_, _) -> {});
+        Long attachedRowCount = keys.getAttachedRowCount();
+        if (extension != null) {
+            context = extension.routeRows(context, input.getUnits(), chunks, Set.copyOf(keys.getAdoptionChunksList()));
+            attachedRowCount =
+                    keys.getAdoptionChunksCount() > 0 ? null : attachedRowCount + extension.countAttachedRows();
+        } else {
+            // Other files affect a unit's routes only through the parents' positions, so it survives their correction.
+            context =
+                    context.toBuilder().setInputDigest(keys.getPositionDigest()).build();
+            context = runner.runPhase(Phase.ROUTE_ROWS, context, input.getUnits(), (_, _) -> {});
+        }
         return new WritePlan(
                 context,
                 chunks,
                 distribution,
                 input.getReplicatedSplits(),
                 input.getRowCounts(),
-                keys.getAttachedRowCount());
+                attachedRowCount,
+                inputDigests,
+                extension);
     }
 
     /**
-     * Runs READ_KEYS and CHECK_IDS, and merges their results into {@code keys}. If they find sentinel IDs, they run again,
+     * Runs READ_KEYS and CHECK_IDS, and merges their results into {@code keys}. If they find sentinel IDs, or the parent of one, they run again,
      * because only then is the position of each such row sampled.
      */
     private static PhaseContext checkKeys(
-            PhaseRunner runner, InputPlan input, PhaseContext context, UnitResult.Builder keys) {
+            PhaseRunner runner,
+            InputPlan input,
+            @Nullable BaseExtension extension,
+            PhaseContext context,
+            UnitResult.Builder keys) {
         BiConsumer<Integer, UnitResult> mergeKeys = (_, result) -> {
             if (result.hasDuplicate()) {
                 throw input.createDuplicateError(result.getDuplicate());
             }
             // addAllPositionSamples would copy all earlier samples for each unit.
             result.getPositionSamplesList().forEach(keys::addPositionSamples);
+            result.getAdoptionChunksList().forEach(keys::addAdoptionChunks);
             keys.addAllSentinelIds(result.getSentinelIdsList())
+                    .addAllAdoptedSentinelIds(result.getAdoptedSentinelIdsList())
                     .setPositionDigest(keys.getPositionDigest() + result.getPositionDigest())
                     .setAttachedRowCount(keys.getAttachedRowCount() + result.getAttachedRowCount());
         };
-        PhaseContext next = runner.runPhase(Phase.READ_KEYS, context, input.getUnits(), mergeKeys);
+        PhaseContext next = extension != null
+                ? extension.readKeys(context, input.getUnits(), mergeKeys)
+                : runner.runPhase(Phase.READ_KEYS, context, input.getUnits(), mergeKeys);
         next = runner.runPhase(Phase.CHECK_IDS, next, input.createIdUnits(), mergeKeys);
-        if (keys.getSentinelIdsCount() == 0) {
+        if (keys.getSentinelIdsCount() == 0 && keys.getAdoptedSentinelIdsCount() == 0) {
             return next;
         }
         PhaseContext.Builder repeated = context.toBuilder();
+        for (SentinelId adopted : keys.getAdoptedSentinelIdsList()) {
+            TableEntry.Builder schema =
+                    repeated.getTablesBuilder(adopted.getTable()).getSchemaBuilder();
+            List<String> remainingIds = schema.getSentinelIdsList().stream()
+                    .filter(id -> !id.equals(adopted.getId()))
+                    .toList();
+            schema.clearSentinelIds().addAllSentinelIds(remainingIds);
+        }
         keys.getSentinelIdsList().stream()
                 .sorted(Comparator.comparing(SentinelId::getId))
                 .forEach(sentinel -> repeated.getTablesBuilder(sentinel.getTable())
                         .getSchemaBuilder()
                         .addSentinelIds(sentinel.getId()));
-        return checkKeys(runner, input, repeated.build(), keys.clear());
+        return checkKeys(runner, input, extension, repeated.build(), keys.clear());
+    }
+
+    private TableEntry getRetainedEntry(String table) {
+        return base == null ? TableEntry.getDefaultInstance() : base.getRetainedEntry(table);
     }
 
     private String getParentHash() {
@@ -228,7 +272,7 @@ final class FileSource implements LoadSource {
                 : parent == null ? "" : parent.getManifest().getHash();
     }
 
-    /** In the context of this phase, a table has only its partition columns. */
+    /** In the context of this phase, a table has only its partition columns, and {@code extends_base} if its files are appended. */
     private List<InspectedTable> inspectFiles(PhaseRunner runner, LoadSettings settings) {
         long unitBytes = InputPlan.getUnitBytes(
                 (double) files.stream().mapToLong(InputSplit::getFileSize).sum(), settings);
@@ -237,7 +281,11 @@ final class FileSource implements LoadSource {
         List<UnitRequest> units = new ArrayList<>();
         int firstFile = 0;
         for (LoadManifest.Table table : manifest.tables()) {
-            context.addTablesBuilder().setSchema(InputSplits.toEntry(HivePartitions.findColumns(table.files())));
+            List<String> baseColumns =
+                    Lists.transform(getRetainedEntry(table.name().text()).getColumnsList(), ColumnEntry::getName);
+            context.addTablesBuilder()
+                    .setExtendsBase(table.mode() == LoadManifest.Mode.APPEND)
+                    .setSchema(InputSplits.toEntry(HivePartitions.findColumns(table.files(), baseColumns)));
             tables.add(new InspectedTable(
                     files.subList(firstFile, firstFile + table.files().size()), unitBytes));
             units.addAll(tables.getLast().getUnits());

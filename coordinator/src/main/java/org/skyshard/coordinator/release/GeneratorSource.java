@@ -63,6 +63,7 @@ final class GeneratorSource implements LoadSource {
                 plan.setIndexShardCount(LoadSource.getIndexShardCount(generatorOptions.getObjectCount(), settings));
             }
         }
-        return new WritePlan(context.build(), chunks, generator::estimateBytes, List.of(), rowCounts, null);
+        return new WritePlan(
+                context.build(), chunks, generator::estimateBytes, List.of(), rowCounts, null, Map.of(), null);
     }
 }

@@ -51,7 +51,7 @@ final class InputPlan {
     private static final int ID_BUCKETS_PER_CHUNK = 8;
 
     private final LoadSettings settings;
-    /** The tables of {@link #inputs}, and then those that a derived load rewrites. */
+    /** The tables of {@link #inputs}, and then those that a derived load rewrites or extends. */
     private final List<TableSchema> schemas;
 
     private final List<InspectedTable> inputs;
@@ -71,12 +71,13 @@ final class InputPlan {
         this.settings = settings;
         this.inputs = inputs;
         Map<String, TableSchema> storedParents = base != null
-                ? Maps.uniqueIndex(base.streamKeptTables().iterator(), TableSchema::name)
+                ? Maps.uniqueIndex(base.streamRetainedTables().iterator(), TableSchema::name)
                 : parent == null ? Map.of() : parent.getTablesByReference();
         schemas = new ArrayList<>(SchemaResolver.resolveSchemas(
                 manifest, inputs.stream().map(InspectedTable::getLayouts).toList(), storedParents));
         if (base != null) {
-            base.listRewrittenTables().forEach(table -> addRewrittenTable(manifest, table));
+            schemas.addAll(base.listAffectedTables());
+            schemas.replaceAll(table -> base.isRewritten(table) ? prepareRewrittenTable(manifest, table) : table);
         }
         long unitBytes = getUnitBytes(estimatePartitionedBytes(), settings);
         for (int table = 0; table < schemas.size(); table++) {
@@ -89,18 +90,23 @@ final class InputPlan {
                     .setSchema(TableEntries.toEntry(schemas.get(table)))
                     .setRowBytes(rowBytes)
                     .setFirstUnit(units.size());
-            if (base != null && table >= inputs.size()) {
+            if (base != null && base.isExtended(schemas.get(table))) {
+                plan.setExtendsBase(true)
+                        .setBaseTable(base.getBaseName(schemas.get(table).name()));
+            } else if (base != null && base.isRewritten(schemas.get(table))) {
                 plan.setBaseTable(base.getBaseName(schemas.get(table).name()));
                 int chunkCount = base.getManifest().getChunkCount();
                 int chunksPerUnit = Math.clamp(
                         (long) ((double) chunkCount * unitBytes / estimateBytes(IntStream.of(table))), 1, chunkCount);
                 units.addAll(LoadPlacement.groupStoredChunks(
-                        base.getPlacement(), chunkCount, chunksPerUnit, table, workers));
-            } else if (kind != TableKind.REPLICATED) {
+                        base.getPlacement(), IntStream.range(0, chunkCount), chunksPerUnit, table, workers));
+            }
+            if (kind != TableKind.REPLICATED && table < inputs.size()) {
                 units.addAll(groupSplits(
                         GeneratedIds.numberRows(
                                 inputs.get(table).getSplits(),
-                                manifest.tables().get(table).findGeneratedIdColumn()),
+                                manifest.tables().get(table).findGeneratedIdColumn(),
+                                schemas.get(table).rowCount()),
                         split -> split.getRowCount() * rowBytes,
                         unitBytes));
             }
@@ -122,7 +128,8 @@ final class InputPlan {
         }
     }
 
-    private void addRewrittenTable(LoadManifest manifest, TableSchema table) {
+    /** The table's sentinel IDs are determined again. */
+    private TableSchema prepareRewrittenTable(LoadManifest manifest, TableSchema table) {
         for (int parent = 0; parent < inputs.size(); parent++) {
             if (schemas.get(parent).name().equals(table.parent())
                     && LoadOptions.hasTextIds(schemas.get(parent)) != LoadOptions.hasTextIds(table)) {
@@ -135,13 +142,12 @@ final class InputPlan {
                                 + " is; declare that type under 'columns', or replace both tables");
             }
         }
-        schemas.add(table);
+        return table.withLayout(table.orderColumns(), table.secondaryIndexes(), List.of());
     }
 
     private long getRowCount(int table) {
-        return table < inputs.size()
-                ? inputs.get(table).getRowCount()
-                : schemas.get(table).rowCount();
+        return schemas.get(table).rowCount()
+                + (table < inputs.size() ? inputs.get(table).getRowCount() : 0);
     }
 
     private static int countShardedIndexes(TableSchema table) {
@@ -261,15 +267,18 @@ final class InputPlan {
     }
 
     SkyshardException createDuplicateError(DuplicateId duplicate) {
-        InputSplit first = InputSplits.findSource(units, duplicate.getFirstSource());
+        InputSplit first =
+                duplicate.getFirstSource() < 0 ? null : InputSplits.findSource(units, duplicate.getFirstSource());
         InputSplit second = InputSplits.findSource(units, duplicate.getSecondSource());
         TableSchema table = schemas.get(second.getTable());
         return InputSplits.getFile(second)
                 .createError(
                         second.getFirstRow(),
                         table.columns().get(table.idColumn()).name(),
-                        "duplicate ID " + duplicate.getId() + ", which is also in " + first.getName() + ", row "
-                                + (first.getFirstRow() + 1));
+                        "duplicate ID " + duplicate.getId() + ", which is also in "
+                                + (first == null
+                                        ? "table " + table.name() + " of the base"
+                                        : first.getName() + ", row " + (first.getFirstRow() + 1)));
     }
 
     private IntStream findTables(TableKind kind) {
@@ -285,7 +294,8 @@ final class InputPlan {
     long estimateRowBytes(int table) {
         List<DataType> types = ColumnTypes.getTypes(schemas.get(table).columns());
         long valueBytes = types.stream().mapToInt(InputPlan::getValueBytes).sum();
-        if (table >= inputs.size()) {
+        if (table >= inputs.size()
+                || inputs.get(table).getRowCount() < schemas.get(table).rowCount()) {
             return Math.max(valueBytes, (long) schemas.get(table).estimateBytes(1));
         }
         InspectedTable input = inputs.get(table);

@@ -68,9 +68,9 @@ final class LoadPlacement {
 
     /** Returns units that read a table of a stored release. Each has at most {@code chunksPerUnit} chunks, which have the same replicas. */
     static List<UnitRequest> groupStoredChunks(
-            Placement placement, int chunkCount, int chunksPerUnit, int table, List<NodeInfo> workers) {
+            Placement placement, IntStream storedChunks, int chunksPerUnit, int table, List<NodeInfo> workers) {
         Map<String, NodeInfo> workersById = Maps.uniqueIndex(workers, NodeInfo::id);
-        return IntStream.range(0, chunkCount)
+        return storedChunks
                 .boxed()
                 .collect(Collectors.groupingBy(placement::getReplicas, LinkedHashMap::new, Collectors.toList()))
                 .values()

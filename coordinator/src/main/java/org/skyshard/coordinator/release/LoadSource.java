@@ -20,6 +20,8 @@ sealed interface LoadSource permits FileSource, GeneratorSource {
      * @param replicatedSplits the input of the replicated tables
      * @param rowCounts by name, for the tables whose size is known
      * @param attachedRowCount the child rows whose parent exists, if they have been counted
+     * @param inputDigests by table name, see {@code TableEntry.input_digests}
+     * @param extension null unless the load extends a partitioned table of its base
      */
     record WritePlan(
             PhaseContext context,
@@ -27,7 +29,9 @@ sealed interface LoadSource permits FileSource, GeneratorSource {
             ByteDistribution distribution,
             List<InputSplit> replicatedSplits,
             Map<String, Long> rowCounts,
-            @Nullable Long attachedRowCount) {}
+            @Nullable Long attachedRowCount,
+            Map<String, List<Long>> inputDigests,
+            @Nullable BaseExtension extension) {}
 
     String getRelease();
 

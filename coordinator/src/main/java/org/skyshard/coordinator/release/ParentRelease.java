@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.Placement;
@@ -106,6 +107,6 @@ final class ParentRelease {
     /** Returns the units of READ_KEYS for a parent table: one for all chunks with the same replicas. */
     List<UnitRequest> createKeyUnits(int table, List<NodeInfo> workers) {
         return LoadPlacement.groupStoredChunks(
-                getPlacement(), manifest.getChunkCount(), Integer.MAX_VALUE, table, workers);
+                getPlacement(), IntStream.range(0, manifest.getChunkCount()), Integer.MAX_VALUE, table, workers);
     }
 }

@@ -27,6 +27,8 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.sky.SkyPosition;
 import org.skyshard.ingest.manifest.ManifestFormatter;
+import org.skyshard.ingest.partition.MergePolicy;
+import org.skyshard.storage.merge.FileParts;
 import org.skyshard.storage.parquet.ParquetWriter;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.FileEntry;
@@ -52,7 +54,7 @@ public final class ReleaseContents implements AutoCloseable {
             List<String> replicas,
             List<String> liveReplicas) {}
 
-    /** A Parquet file of a table's rows. {@code checksum} is its CRC32C; a replicated table has only chunk 0. */
+    /** A Parquet file of a table's rows. {@code checksum} is its CRC32C; a replicated table has only chunk 0. Each further file of a chunk adds the chunk count to {@code chunk}. */
     public record ExportFile(String table, int chunk, long bytes, int checksum) {}
 
     /** {@code manifest} is YAML that loads the files from {@code TABLE/*.parquet}. */
@@ -124,8 +126,9 @@ public final class ReleaseContents implements AutoCloseable {
     public Export planExport() {
         List<ExportFile> files = new ArrayList<>();
         for (TableSchema table : manifest.getSchema().tables()) {
-            int chunkCount =
-                    table.kind() == TableKind.REPLICATED || table.rowCount() == 0 ? 1 : manifest.getChunkCount();
+            int chunkCount = table.kind() == TableKind.REPLICATED || table.rowCount() == 0
+                    ? 1
+                    : MergePolicy.MAXIMUM_FILE_COUNT * manifest.getChunkCount();
             for (int chunk = 0; chunk < chunkCount; chunk++) {
                 if (table.rowCount() == 0) {
                     byte[] empty = createEmptyFile(table);
@@ -153,15 +156,14 @@ public final class ReleaseContents implements AutoCloseable {
         if (table.rowCount() == 0) {
             return new ByteArrayInputStream(createEmptyFile(table));
         }
-        if (chunk < 0
-                || chunk >= manifest.getChunkCount()
-                || getFile(table, chunk).getRowCount() == 0) {
+        if (chunk < 0 || getFile(table, chunk).getRowCount() == 0) {
+
             throw new SkyshardException(ErrorCode.NOT_FOUND, "table " + tableName + " has no rows in chunk " + chunk);
         }
         StoredFile file = manifest.toStoredFile(getFile(table, chunk));
         List<String> holders = table.kind() == TableKind.REPLICATED
                 ? pin.getPlacement().getWorkerIds()
-                : pin.getPlacement().getReplicas(chunk);
+                : pin.getPlacement().getReplicas(chunk % manifest.getChunkCount());
         return replicatedFiles.openFile(
                 new FileReference(new FileInfo(file.name(), file.size(), file.checksum()), holders));
     }
@@ -172,9 +174,13 @@ public final class ReleaseContents implements AutoCloseable {
     }
 
     private FileEntry getFile(TableSchema table, int chunk) {
-        return table.kind() == TableKind.REPLICATED
-                ? manifest.getTableEntry(table.name()).getReplicatedFile()
-                : manifest.getChunkTable(manifest.getChunk(chunk), table.name()).getRows();
+        List<FileEntry> files = FileParts.listFiles(
+                table.kind() == TableKind.REPLICATED
+                        ? manifest.getTableEntry(table.name()).getReplicatedFile()
+                        : manifest.getChunkTable(manifest.getChunk(chunk % manifest.getChunkCount()), table.name())
+                                .getRows());
+        int index = chunk / manifest.getChunkCount();
+        return index < files.size() ? files.get(index) : FileEntry.getDefaultInstance();
     }
 
     /** An empty table has no stored file, but its export needs one that gives its columns. */

@@ -4,15 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.Placement;
@@ -26,8 +28,10 @@ import org.skyshard.ingest.proto.Peer;
 import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.proto.UnitRequest;
+import org.skyshard.storage.merge.FileParts;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.ChunkTableEntry;
+import org.skyshard.storage.proto.FileEntry;
 import org.skyshard.storage.release.ManifestBuilder;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.TableEntries;
@@ -90,7 +94,7 @@ final class ReleaseWriter {
         base = source.getBase();
         basePlacement = base != null && base.sharesUnits() ? base.getPlacement() : null;
         placement = base != null && basePlacement != null
-                ? basePlacement.selectUnits(mapWrittenUnits(base.getManifest()))
+                ? basePlacement.selectUnits(mapWrittenUnits(base.getManifest(), source.getRelease()))
                 : parent != null
                         ? parent.getPlacement()
                         : LoadPlacement.createPlacement(
@@ -112,11 +116,24 @@ final class ReleaseWriter {
             base.describeBase(manifest);
         }
         source.getDefinitions().forEach(manifest::setDefinition);
+        plan.inputDigests().forEach(manifest::setInputDigests);
+        BaseExtension extension = plan.extension();
+        manifest.setChunkSizes(
+                Objects.requireNonNullElse(source.getOptions().chunkSize(), 0L),
+                extension != null
+                        ? extension.getOriginalChunkBytes()
+                        : base != null && base.sharesUnits()
+                                ? base.getManifest().getEntry().getOriginalChunkBytes()
+                                : 0);
+        if (extension != null) {
+            extension.describeTables(plan.context(), manifest);
+        }
     }
 
-    private int[] mapWrittenUnits(ReleaseManifest baseManifest) {
+    private int[] mapWrittenUnits(ReleaseManifest baseManifest, String release) {
         return BaseUnits.mapUnits(
                 baseManifest,
+                release,
                 Longs.toArray(plan.chunks().getStarts()),
                 Maps.toMap(
                         tables,
@@ -149,8 +166,7 @@ final class ReleaseWriter {
                         .build());
             }
         } else {
-            PhaseContext context = writeChunks();
-            writeIndex(context.hasGenerator() ? plan.context() : groupIndexEntries(context));
+            writeChunksAndIndexes();
         }
         ReleaseManifest release = manifest.build();
         plan.rowCounts()
@@ -180,6 +196,12 @@ final class ReleaseWriter {
                                 .filter(split -> split.getTable() == table)
                                 .toList())
                         .addAllReplicas(getReplicas(0))
+                        .setMergedFiles(
+                                base == null
+                                        ? FileEntry.getDefaultInstance()
+                                        : base.getRetainedEntry(
+                                                        tables.get(table).name())
+                                                .getReplicatedFile())
                         .build())
                 .<UnitRequest>mapMulti((rows, consumer) -> {
                     consumer.accept(rows);
@@ -200,16 +222,38 @@ final class ReleaseWriter {
         });
     }
 
-    private PhaseContext writeChunks() {
-        int[] largestFirst = IntStream.range(0, plan.chunks().getChunkCount()).toArray();
-        List<UnitRequest> units = Arrays.stream(largestFirst)
-                .mapToObj(chunk -> UnitRequest.newBuilder()
-                        .addAllReplicas(getReplicas(chunk))
-                        .build())
-                .toList();
-        IntArrays.stableSort(largestFirst, (left, right) -> Long.compare(unitBytes[right], unitBytes[left]));
-        return runner.runPhase(
-                Phase.WRITE_CHUNKS, plan.context(), units, largestFirst, (_, result) -> addChunk(result.getChunk()));
+    private void writeChunksAndIndexes() {
+        ChunkExtensions extensions =
+                plan.extension() == null ? null : plan.extension().getChunkExtensions();
+        List<UnitRequest> units = new ArrayList<>();
+        IntArrayList unitChunks = new IntArrayList();
+        for (int chunk = 0; chunk < plan.chunks().getChunkCount(); chunk++) {
+            UnitRequest.Builder unit = extensions == null ? UnitRequest.newBuilder() : extensions.createUnit(chunk);
+            if (extensions != null && unit.getExtensionsCount() == 0) {
+                addChunk(extensions.addKeptFiles(ChunkEntry.newBuilder()
+                        .setId(chunk)
+                        .setOrder(plan.chunks().getOrder(chunk))
+                        .setCell(plan.chunks().getCell(chunk))
+                        .build()));
+            } else {
+                units.add(unit.addAllReplicas(getReplicas(chunk)).build());
+                unitChunks.add(chunk);
+            }
+        }
+        int[] largestFirst = IntStream.range(0, units.size()).toArray();
+        IntArrays.stableSort(
+                largestFirst,
+                (left, right) -> Long.compare(unitBytes[unitChunks.getInt(right)], unitBytes[unitChunks.getInt(left)]));
+        PhaseContext context = runner.runPhase(
+                Phase.WRITE_CHUNKS,
+                plan.context(),
+                units,
+                largestFirst,
+                (_, result) ->
+                        addChunk(extensions == null ? result.getChunk() : extensions.addKeptFiles(result.getChunk())));
+        IndexExtensions indexes = new IndexExtensions(base, plan.context(), workersById);
+        writeIndex(
+                context.hasGenerator() ? plan.context() : groupIndexEntries(context, units.size(), indexes), indexes);
     }
 
     private void addChunk(ChunkEntry chunk) {
@@ -221,8 +265,7 @@ final class ReleaseWriter {
         }
     }
 
-    private PhaseContext groupIndexEntries(PhaseContext context) {
-        long chunkCount = plan.chunks().getChunkCount();
+    private PhaseContext groupIndexEntries(PhaseContext context, long chunkCount, IndexExtensions indexes) {
         int unitCount = Math.min(shardUnits.size(), INDEX_GROUPS_PER_WORKER * settings.getWorkersCount());
         List<UnitRequest> units = IntStream.range(0, unitCount)
                 .mapToObj(unit -> UnitRequest.newBuilder()
@@ -230,18 +273,35 @@ final class ReleaseWriter {
                         .setEndChunk((int) (chunkCount * (unit + 1) / unitCount))
                         .build())
                 .toList();
-        return runner.runPhase(Phase.GROUP_INDEX, context, units, (_, _) -> {});
+        return runner.runPhase(
+                Phase.GROUP_INDEX,
+                context,
+                Stream.concat(units.stream(), indexes.createReshardingUnits().stream())
+                        .toList(),
+                (_, result) -> indexes.addEntryCounts(result));
     }
 
-    private void writeIndex(PhaseContext context) {
-        List<UnitRequest> units = IntStream.range(0, shardUnits.size())
-                .mapToObj(unit -> shardUnits.get(unit).toBuilder()
-                        .addAllReplicas(getReplicas(plan.chunks().getChunkCount() + unit))
-                        .build())
-                .toList();
+    private void writeIndex(PhaseContext context, IndexExtensions indexes) {
+        List<UnitRequest> units = new ArrayList<>();
+        List<FileEntry> keptFiles = new ArrayList<>();
+        for (int shard = 0; shard < shardUnits.size(); shard++) {
+            UnitRequest unit = shardUnits.get(shard);
+            FileDivision files = indexes.divideFiles(unit, shard);
+            if (!files.hasNewFile() && files.kept().getSize() > 0) {
+                manifest.addIndexShard(getTableName(unit), unit.getPartition(), files.kept());
+            } else {
+                units.add(unit.toBuilder()
+                        .setMergedFiles(files.merged())
+                        .addAllReplicas(getReplicas(plan.chunks().getChunkCount() + shard))
+                        .build());
+                keptFiles.add(files.kept());
+            }
+        }
         runner.runPhase(Phase.WRITE_INDEX, context, units, (unit, result) -> {
             manifest.addIndexShard(
-                    getTableName(units.get(unit)), units.get(unit).getPartition(), result.getFile());
+                    getTableName(units.get(unit)),
+                    units.get(unit).getPartition(),
+                    FileParts.appendFiles(keptFiles.get(unit), result.getFile()));
             result.getTotalsMap().forEach((sql, total) -> totals.merge(sql, new BigInteger(total), BigInteger::add));
         });
     }

@@ -143,7 +143,14 @@ final class LoadSimulation {
                 settings,
                 runner,
                 new LoadSource.WritePlan(
-                        plan.context(), plan.chunks(), plan.distribution(), List.of(), plan.rowCounts(), null));
+                        plan.context(),
+                        plan.chunks(),
+                        plan.distribution(),
+                        List.of(),
+                        plan.rowCounts(),
+                        null,
+                        Map.of(),
+                        null));
         ReleaseManifest manifest = writer.writeRelease();
 
         ManagementFactory.getMemoryMXBean().gc();

@@ -131,12 +131,19 @@ public final class SchemaResolver {
         });
     }
 
-    /** {@code layouts} has, for each table, one element for each file. {@code storedParents} has each of {@link LoadManifest#listStoredParents}. */
+    /** {@code layouts} has, for each table, one element for each file. {@code storedParents} has each of {@link LoadManifest#listStoredParents}, and the base's table for each appended one, which is its result. */
     public static List<TableSchema> resolveSchemas(
             LoadManifest manifest, List<List<FileLayout>> layouts, Map<String, TableSchema> storedParents) {
         Map<String, SchemaResolver> resolvers = new LinkedHashMap<>();
         for (int index = 0; index < layouts.size(); index++) {
             LoadManifest.Table table = manifest.tables().get(index);
+            if (table.mode() == LoadManifest.Mode.APPEND) {
+                new AppendedFileChecker(
+                                table,
+                                requireNonNull(storedParents.get(table.name().text())))
+                        .checkFiles(layouts.get(index));
+                continue;
+            }
             resolvers.put(
                     table.name().text(), new SchemaResolver(table, removePartialColumns(table, layouts.get(index))));
         }
@@ -148,8 +155,12 @@ public final class SchemaResolver {
                         .toList());
             }
         }
-        return resolvers.values().stream()
-                .map(resolver -> {
+        return manifest.tables().stream()
+                .map(table -> {
+                    SchemaResolver resolver = resolvers.get(table.name().text());
+                    if (resolver == null) {
+                        return requireNonNull(storedParents.get(table.name().text()));
+                    }
                     TableSchema parent = storedParents.get(resolver.getParent());
                     if (parent == null) {
                         return resolver.createSchema(resolver.getParent());

@@ -28,6 +28,9 @@ public final class ChunkPlanner {
     /** Default sizes have this many steps between two powers of two. */
     private static final int SIZE_STEP_COUNT = 8;
 
+    /** Four standard deviations of the size estimate above 1, so that a chunk that has not grown is not split. */
+    private static final double SPLIT_FACTOR = 1.5;
+
     public static final int MAXIMUM_ORDER = 16;
 
     private ChunkPlanner() {}
@@ -81,6 +84,26 @@ public final class ChunkPlanner {
         LongArrayList starts = new LongArrayList();
         for (int cell = 0; cell < Healpix.BASE_CELL_COUNT; cell++) {
             splitCell(distribution, chunkBytes, overlapDegrees, 0, cell, starts);
+        }
+        return new ChunkMap(starts.toLongArray());
+    }
+
+    /** Returns {@code chunks} with those that have grown well beyond {@code chunkBytes} split as in {@link #createAdaptiveMap}. */
+    public static ChunkMap splitLargeChunks(
+            ChunkMap chunks, ByteDistribution distribution, long chunkBytes, double overlapDegrees) {
+        LongArrayList starts = new LongArrayList();
+        for (int chunk = 0; chunk < chunks.getChunkCount(); chunk++) {
+            if (distribution.estimateBytes(chunks.getStart(chunk), chunks.getEnd(chunk)) > SPLIT_FACTOR * chunkBytes) {
+                splitCell(
+                        distribution,
+                        chunkBytes,
+                        overlapDegrees,
+                        chunks.getOrder(chunk),
+                        chunks.getCell(chunk),
+                        starts);
+            } else {
+                starts.add(chunks.getStart(chunk));
+            }
         }
         return new ChunkMap(starts.toLongArray());
     }

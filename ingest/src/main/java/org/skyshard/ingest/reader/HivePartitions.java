@@ -44,8 +44,9 @@ public final class HivePartitions {
     /**
      * Returns the partition columns of a table's files, with types that hold all their values. A key with one value is
      * skipped unless only such directories lie between it and a file: {@code /run=5/object/} is not a partition.
+     * Nor is one of {@code baseColumns} skipped, which the table that the files are appended to has.
      */
-    public static List<ColumnSchema> findColumns(List<TableFile> files) {
+    public static List<ColumnSchema> findColumns(List<TableFile> files, List<String> baseColumns) {
         Map<String, List<String>> valuesByKey = new LinkedHashMap<>();
         Set<String> innerKeys = new HashSet<>();
         for (TableFile file : files) {
@@ -62,7 +63,10 @@ public final class HivePartitions {
         List<ColumnSchema> columns = new ArrayList<>();
         valuesByKey.forEach((key, values) -> {
             Set<String> distinctValues = new HashSet<>(values);
-            if (innerKeys.contains(key) || distinctValues.size() > 1 || values.size() < files.size()) {
+            if (innerKeys.contains(key)
+                    || ColumnNames.find(baseColumns, key) >= 0
+                    || distinctValues.size() > 1
+                    || values.size() < files.size()) {
                 columns.add(new ColumnSchema(
                         key,
                         distinctValues.stream()
@@ -103,6 +107,14 @@ public final class HivePartitions {
         } else {
             TableFiles.read(file, split, storedColumns, rows -> consumer.accept(insertConstants(rows, constants)));
         }
+    }
+
+    /** Returns the text that the file's path gives to each of the columns; empty if it has none. */
+    public static List<String> listValues(TableFile file, List<String> partitionColumns) {
+        Map<String, String> values = parseValues(getDirectories(file));
+        return partitionColumns.stream()
+                .map(column -> values.getOrDefault(column, ""))
+                .toList();
     }
 
     private static ColumnVector convertValue(TableFile file, ColumnSchema column, @Nullable String value) {

@@ -83,6 +83,15 @@ public final class TableFiles {
         return layout;
     }
 
+    /** Returns true for delimited text, whose types {@link #inspect} infers from its values. */
+    public static boolean hasInferredTypes(TableFile file) {
+        try {
+            return FormatDetector.detectFormat(file) instanceof CsvFormat;
+        } catch (IOException e) {
+            throw describeFailure(file, e);
+        }
+    }
+
     static void checkColumns(TableFile file, List<ColumnSchema> columns) {
         if (columns.isEmpty()) {
             throw file.createError("the table has no columns");

@@ -9,6 +9,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.common.vector.Batch;
@@ -25,11 +28,13 @@ public final class UnitFileWriter implements AutoCloseable {
     private final BlockCodec codec = new BlockCodec();
     private final List<UnitFile.Entry> slots;
     private final int[] lastSlots;
+    private final long[] rowCounts;
     private long offset;
 
     public UnitFileWriter(Path path, int partitionCount) {
         slots = new ArrayList<>(Collections.nCopies(UnitFile.getFirstSlot(partitionCount), UnitFile.Entry.EMPTY));
         lastSlots = new int[partitionCount];
+        rowCounts = new long[partitionCount];
         try {
             output = new BufferedOutputStream(DiskFiles.newOutputStream(path, IoClass.LOAD), MAXIMUM_BLOCK_BYTES);
         } catch (IOException e) {
@@ -41,11 +46,20 @@ public final class UnitFileWriter implements AutoCloseable {
         return lastSlots.length;
     }
 
+    /** Omits the empty partitions. */
+    public Map<Integer, Long> getRowCountsByPartition() {
+        return IntStream.range(0, rowCounts.length)
+                .filter(partition -> rowCounts[partition] > 0)
+                .boxed()
+                .collect(Collectors.toMap(partition -> partition, partition -> rowCounts[partition]));
+    }
+
     public void writeRows(int partition, Batch rows) {
         writeRows(partition, rows, 0, rows.rowCount());
     }
 
     void writeRows(int partition, Batch rows, int start, int end) {
+        rowCounts[partition] += end - start;
         long rowBytes = Math.ceilDiv(Batches.getByteSize(rows) + 1, rows.rowCount() + 1);
         int blockRowCount = Math.clamp(MAXIMUM_BLOCK_BYTES / rowBytes, 1, MAXIMUM_BLOCK_BYTES / Long.BYTES);
         for (int first = start; first < end; first += blockRowCount) {

@@ -1,8 +1,6 @@
 package org.skyshard.ingest.unit;
 
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
@@ -14,7 +12,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.api.ExecutionContext;
-import org.skyshard.ingest.proto.Phase;
+import org.skyshard.ingest.proto.TableExtension;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
 import org.skyshard.storage.release.ChunkWriter;
 import org.skyshard.storage.release.IdKeys;
@@ -23,8 +21,9 @@ import org.skyshard.storage.release.RowLocation;
 /** WRITE_CHUNKS for loaded rows: sorts one partitioned table's rows of a chunk, and those of its children. */
 final class ChunkAssembler {
     private final LoadPhase phase;
-    private final int chunk;
+    private final ChunkInput input;
     private final int table;
+    private final int[] childTables;
     private final ChunkWriter writer;
     private final ExecutionContext context;
     /** The number of a parent ID is its row. */
@@ -36,20 +35,15 @@ final class ChunkAssembler {
     private final List<IndexEntryWriter> parentIndexes;
     private int nextOrphanRow;
 
-    ChunkAssembler(
-            LoadPhase phase,
-            int chunk,
-            int table,
-            ChunkWriter writer,
-            UnitFileWriter output,
-            ExecutionContext context) {
+    ChunkAssembler(ChunkInput input, int table, ChunkWriter writer, UnitFileWriter output, ExecutionContext context) {
         this.output = output;
 
-        this.phase = phase;
-        this.chunk = chunk;
+        this.input = input;
+        phase = input.phase();
         this.table = table;
         this.writer = writer;
         this.context = context;
+        childTables = input.selectWrittenTables(phase.findChildren(table));
         parentIndexes = createIndexWriters(table);
     }
 
@@ -57,14 +51,11 @@ final class ChunkAssembler {
     void writeTables() {
         TableSchema schema = phase.getTable(table);
         if (phase.isStored(table)) {
-            phase.getStoredParents().readRows(phase, schema.name(), chunk, rows -> {
-                writer.addStoredRows(schema.name(), rows);
-                IntStream.range(0, rows.rowCount()).forEach(row -> parents.add(rows.getColumn(0), row));
-            });
+            phase.getStoredParents().readRows(phase, schema.name(), input.chunk(), this::addStoredParents);
         } else {
             writeParents(schema);
         }
-        for (int child : phase.findChildren(table)) {
+        for (int child : childTables) {
             writeChildren(child);
         }
         parentIndexes.forEach(IndexEntryWriter::flushEntries);
@@ -76,63 +67,88 @@ final class ChunkAssembler {
                 .mapToObj(index -> new IndexEntryWriter(
                         schema,
                         index,
-                        chunk,
+                        input.getIndexChunkId(indexedTable),
                         entries -> output.writeRows(phase.getIndexPartition(indexedTable, index), entries)))
                 .toList();
     }
 
+    private void addStoredParents(Batch keys) {
+        writer.addStoredRows(phase.getTable(table).name(), keys);
+        IntStream.range(0, keys.rowCount()).forEach(row -> parents.add(keys.getColumn(0), row));
+    }
+
     private void writeParents(TableSchema schema) {
-        try (StableSorter sorter = schema.hasPosition() ? sortByPosition(chunk) : sortById()) {
-            writer.writeTable(schema.name(), sorter.finish(rows -> addParents(rows, schema.idColumn())));
+        TableExtension extension = input.getExtension(table);
+        parentCount = extension.getKeptRows().getRowCount();
+        if (childTables.length > 0) {
+            input.readKeptKeys(table, this::addStoredParents);
         }
-        try (StableSorter sorter = sortByPosition(RowRouter.getOverlapPartition(phase.getChunks(), chunk))) {
+        try (StableSorter sorter = createParentSorter()) {
+            BatchSource unmovedRows = () -> null;
+            if (extension.getKeepsIndexEntries()) {
+                unmovedRows = input.openMergedRows(table, rows -> addParents(rows, schema.idColumn()));
+            } else {
+                input.readMergedRows(table, (unit, rows) -> sortParents(sorter, unit, rows));
+            }
+            input.readRoutedRows(table, (unit, rows) -> sortParents(sorter, unit, rows));
+            BatchSource sortedRows = sorter.finish(rows -> {
+                parentIndexes.forEach(index -> index.addRows(rows, row -> parentCount + row));
+                addParents(rows, schema.idColumn());
+            });
+            writer.writeTable(
+                    schema.name(),
+                    BaseFiles.concatenateSources(
+                            List.of(unmovedRows, sortedRows).iterator()));
+        }
+        try (StableSorter sorter = createParentSorter()) {
+            input.readOverlapRows(table, (unit, rows) -> sortParents(sorter, unit, rows));
             writer.writeOverlap(schema.name(), sorter.finish(_ -> {}));
         }
     }
 
     /** CHECK_IDS has found the IDs distinct. Only children need them in memory. */
     private void addParents(Batch rows, int idColumn) {
-        parentIndexes.forEach(index -> index.addRows(rows, row -> parentCount + row));
         parentCount += rows.rowCount();
-        if (phase.findChildren(table).length > 0) {
+        if (childTables.length > 0) {
             for (int row = 0; row < rows.rowCount(); row++) {
                 parents.add(rows.getColumn(idColumn), row);
             }
         }
     }
 
-    private StableSorter sortById() {
+    private StableSorter createParentSorter() {
         TableSchema schema = phase.getTable(table);
-        StableSorter sorter =
-                new StableSorter(schema, schema.columns().get(schema.idColumn()).type(), context);
-        phase.readTablePartition(
-                Phase.ROUTE_ROWS,
-                table,
-                chunk,
-                (unit, rows) -> sorter.add(unit, rows, rows.getColumn(schema.idColumn())));
-        return sorter;
+        return new StableSorter(
+                schema,
+                schema.hasPosition()
+                        ? DataType.BIGINT
+                        : schema.columns().get(schema.idColumn()).type(),
+                context);
     }
 
-    private StableSorter sortByPosition(int partition) {
+    private void sortParents(StableSorter sorter, int unit, Batch rows) {
         TableSchema schema = phase.getTable(table);
-        StableSorter sorter = new StableSorter(schema, DataType.BIGINT, context);
-        phase.readTablePartition(Phase.ROUTE_ROWS, table, partition, (unit, rows) -> {
+        if (schema.hasPosition()) {
             long[] indexes = new long[rows.rowCount()];
             Arrays.setAll(indexes, Positions.getPositions(schema, rows)::getIndex);
             sorter.add(unit, rows, new LongColumn(indexes, null));
-        });
-        return sorter;
+        } else {
+            sorter.add(unit, rows, rows.getColumn(schema.idColumn()));
+        }
     }
 
     private void writeChildren(int child) {
         TableSchema schema = phase.getTable(child);
         int[] offsets = new int[parents.getSize() + 1];
         List<IndexEntryWriter> indexes = createIndexWriters(child);
+        boolean keepsIndexEntries = input.getExtension(child).getKeepsIndexEntries();
         IdTable sentinelIds = IdTable.collectSentinelIds(schema);
         try (ChildSorter children = new ChildSorter(schema, parents.getSize(), context);
                 StableSorter orphans = new StableSorter(
                         schema, schema.columns().get(schema.idColumn()).type(), context)) {
-            phase.readTablePartition(Phase.ROUTE_ROWS, child, chunk, (unit, rows) -> {
+            input.readRows(child, (unit, rows) -> {
+                boolean isIndexed = keepsIndexEntries && unit == ChunkInput.MERGED_UNIT;
+                List<IndexEntryWriter> rowIndexes = isIndexed ? List.of() : indexes;
                 ColumnVector ids = rows.getColumn(schema.idColumn());
                 int[] parentRows = new int[rows.rowCount()];
                 boolean hasOrphans = false;
@@ -146,7 +162,7 @@ final class ChunkAssembler {
                 }
 
                 if (!hasOrphans) {
-                    addChildren(children, indexes, unit, rows, parentRows);
+                    addChildren(children, rowIndexes, unit, rows, parentRows);
                     return;
                 }
                 int[] childRows = IntStream.range(0, parentRows.length)
@@ -154,7 +170,7 @@ final class ChunkAssembler {
                         .toArray();
                 addChildren(
                         children,
-                        indexes,
+                        rowIndexes,
                         unit,
                         Batches.gather(rows, childRows, 0, childRows.length),
                         Arrays.stream(childRows).map(row -> parentRows[row]).toArray());
@@ -163,6 +179,12 @@ final class ChunkAssembler {
                         .toArray();
                 Batch unattached = Batches.gather(rows, orphanRows, 0, orphanRows.length);
                 orphans.add(unit, unattached, unattached.getColumn(schema.idColumn()));
+                if (isIndexed) {
+                    return;
+                }
+                if (keepsIndexEntries) {
+                    indexes.forEach(index -> index.addRows(unattached, _ -> RowLocation.ORPHANS));
+                }
                 addUnknownParents(
                         ids,
                         Arrays.stream(orphanRows).filter(row -> !ids.isNull(row) && !sentinelIds.containsId(ids, row)));
@@ -172,10 +194,14 @@ final class ChunkAssembler {
                 offsets[parent + 1] = Math.addExact(offsets[parent + 1], offsets[parent]);
             }
             nextOrphanRow = offsets[parents.getSize()];
+            BatchSource sortedOrphans =
+                    orphans.finish(rows -> indexOrphans(keepsIndexEntries ? List.of() : indexes, rows));
             writer.writeChildren(
                     schema.name(),
                     offsets,
-                    concatenate(children.finish(offsets), orphans.finish(rows -> indexOrphans(indexes, rows))));
+                    BaseFiles.concatenateSources(
+                            List.of(children.finish(offsets), sortedOrphans).iterator()),
+                    input.openKeptFiles(child));
         }
         indexes.forEach(IndexEntryWriter::flushEntries);
     }
@@ -198,18 +224,5 @@ final class ChunkAssembler {
     private void indexOrphans(List<IndexEntryWriter> indexes, Batch rows) {
         indexes.forEach(index -> index.addRows(rows, row -> RowLocation.encodeOrphanBlock(nextOrphanRow + row)));
         nextOrphanRow += rows.rowCount();
-    }
-
-    private static BatchSource concatenate(BatchSource first, BatchSource second) {
-        Deque<BatchSource> sources = new ArrayDeque<>(List.of(first, second));
-        return () -> {
-            for (; !sources.isEmpty(); sources.removeFirst()) {
-                Batch batch = sources.getFirst().readBatch();
-                if (batch != null) {
-                    return batch;
-                }
-            }
-            return null;
-        };
     }
 }

@@ -17,12 +17,13 @@ public final class GeneratedIds {
     private GeneratedIds() {}
 
     /** Returns all splits of one table, each with its first ID unless {@code idColumn} is null. */
-    public static List<InputSplit> numberRows(List<InputSplit> splits, @Nullable ManifestValue idColumn) {
+    public static List<InputSplit> numberRows(
+            List<InputSplit> splits, @Nullable ManifestValue idColumn, long earlierRowCount) {
         if (idColumn == null) {
             return splits;
         }
         List<InputSplit> numbered = new ArrayList<>();
-        long firstId = 1;
+        long firstId = earlierRowCount + 1;
         for (InputSplit split : splits) {
             numbered.add(split.toBuilder()
                     .setGeneratedIdColumn(idColumn.text())

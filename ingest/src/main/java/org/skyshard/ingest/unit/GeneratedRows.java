@@ -20,7 +20,7 @@ import org.skyshard.storage.release.ChunkWriter;
 /** The synthetic catalog, which each worker generates in stored order without a shuffle. */
 record GeneratedRows(CatalogGenerator generator, LoadPhase phase) implements RowSource {
     @Override
-    public void writeChunk(int chunk, ChunkWriter writer, UnitFileWriter output) {
+    public void writeChunk(UnitRequest unit, int chunk, ChunkWriter writer, UnitFileWriter output) {
         CatalogGenerator.ChunkRows rows = generator.generateChunk(
                 phase.getChunks(), chunk, phase.getContext().getOverlapDegrees());
         writer.writeTable(HollisSchema.OBJECT.name(), rows.objects());
@@ -29,14 +29,14 @@ record GeneratedRows(CatalogGenerator generator, LoadPhase phase) implements Row
     }
 
     @Override
-    public Map<String, BigInteger> readIndexShard(int table, int shard, Consumer<BatchSource> reader) {
+    public Map<String, BigInteger> readIndexShard(UnitRequest unit, Consumer<BatchSource> reader) {
         LongArrayList keys = new LongArrayList();
         IntArrayList chunks = new IntArrayList();
         IntArrayList rows = new IntArrayList();
         Map<String, BigInteger> totals = generator.generateIndexShard(
                 phase.getChunks(),
-                shard,
-                phase.getContext().getTables(table).getIndexShardCount(),
+                unit.getPartition(),
+                phase.getContext().getTables(unit.getTable()).getIndexShardCount(),
                 (key, chunk, row) -> {
                     keys.add(key);
                     chunks.add(chunk);

@@ -6,14 +6,17 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.Healpix;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
@@ -35,6 +38,9 @@ import org.skyshard.storage.release.IdKeys;
  * children, so they stay together and usually near their own positions. One with too many children is reported as a sentinel.
  */
 final class IdChecker {
+    /** The partition of the output with the new parents of orphans of the base: their ID, their HEALPix index and the orphans' chunk. */
+    static final int ADOPTION_PARTITION = 1;
+
     /** The heap for each ID, with hash table slack. */
     private static final int BYTES_PER_ID = 64;
 
@@ -56,6 +62,9 @@ final class IdChecker {
     /** For each child table, the numbers of its IDs that have no parent row. */
     private final Map<Integer, BitSet> orphanIdsByTable = new TreeMap<>();
 
+    /** The number of parents, plus that of the unknown parents whose orphans are in the base. */
+    private int placedIdCount;
+
     private long attachedRowCount;
     private @Nullable DuplicateId duplicate;
 
@@ -64,19 +73,22 @@ final class IdChecker {
         table = unit.getTable();
         partition = unit.getPartition();
         maximumUnknownParentCount = 2 * context.getMemory().getLimitBytes() / BYTES_PER_ID;
-        TableSchema schema = phase.getTable(table);
-        idValues = ColumnBuilder.create(
-                schema.columns().get(schema.idColumn()).type() == DataType.VARCHAR
-                        ? DataType.VARCHAR
-                        : DataType.BIGINT);
+        idValues = ColumnBuilder.create(IdTable.getIdType(phase.getTable(table)));
     }
 
     UnitResult checkIds(UnitFileWriter output) {
-        phase.readTablePartition(Phase.READ_KEYS, table, partition, (_, rows) -> addParents(rows));
+        List<Batch> baseOrphans = new ArrayList<>();
+        phase.readTablePartition(
+                Phase.READ_KEYS,
+                table,
+                partition,
+                (unit, rows) -> addParents(unit < 0 ? BaseKeyReader.separateOrphans(rows, baseOrphans) : rows));
         if (duplicate != null) {
             return UnitResult.newBuilder().setDuplicate(duplicate).build();
         }
         int[] children = phase.findChildren(table);
+        UnitResult.Builder result = UnitResult.newBuilder().addAllAdoptedSentinelIds(findAdoptedSentinelIds(children));
+        result.addAllAdoptionChunks(addBaseOrphans(baseOrphans, output));
         for (int child : children) {
             phase.readTablePartition(Phase.READ_KEYS, child, partition, (_, rows) -> addChildren(child, rows));
         }
@@ -97,7 +109,7 @@ final class IdChecker {
         if (children.length > 0) {
             output.writeRows(0, new Batch(indexes.size(), List.of(values, new LongColumn(indexes.elements(), null))));
         }
-        return sampler.createResult().toBuilder()
+        return result.mergeFrom(sampler.createResult())
                 .setPositionDigest(digest)
                 .setAttachedRowCount(attachedRowCount)
                 .addAllSentinelIds(findSentinelIds(values))
@@ -122,7 +134,7 @@ final class IdChecker {
         long[] sources = ((LongColumn) rows.getColumn(2)).values();
         long rowBytes = phase.getContext().getTables(table).getRowBytes();
         for (int row = 0; row < rows.rowCount(); row++) {
-            int number = addId(rows.getColumn(0), row, rowBytes);
+            int number = addId(rows.getColumn(0), row, rowBytes + BaseKeyReader.getChildBytes(sources[row]));
             if (number == parentSources.size()) {
                 parentSources.add(sources[row]);
                 indexes.set(number, Healpix.getFirstIndex(ChunkPlanner.MAXIMUM_ORDER, cells[row]));
@@ -136,6 +148,48 @@ final class IdChecker {
         }
     }
 
+    /** Call it while {@link #ids} has only parents. */
+    private List<SentinelId> findAdoptedSentinelIds(int[] children) {
+        boolean isText = idValues.getVector() instanceof BytesColumn;
+        List<SentinelId> adopted = new ArrayList<>();
+        for (int child : children) {
+            phase.getTable(child).sentinelIds().stream()
+                    .filter(id -> ids.containsText(id, isText))
+                    .forEach(id -> adopted.add(
+                            SentinelId.newBuilder().setTable(child).setId(id).build()));
+        }
+        return adopted;
+    }
+
+    /** Keeps unknown parents in their chunks, and writes those that are now known. Returns the chunks of the orphans of the latter. */
+    private SortedSet<Integer> addBaseOrphans(List<Batch> batches, UnitFileWriter output) {
+        SortedSet<Integer> adoptionChunks = new TreeSet<>();
+        for (Batch rows : batches) {
+            ColumnVector parentIds = rows.getColumn(0);
+            long[] cells = ((LongColumn) rows.getColumn(1)).values();
+            long[] sources = ((LongColumn) rows.getColumn(2)).values();
+            BatchBuilder adoptions = new BatchBuilder(
+                    List.of(IdTable.getIdType(phase.getTable(table)), DataType.BIGINT, DataType.INTEGER));
+            for (int row = 0; row < rows.rowCount(); row++) {
+                int number = addId(parentIds, row, BaseKeyReader.getChildBytes(sources[row]));
+                long index = Healpix.getFirstIndex(ChunkPlanner.MAXIMUM_ORDER, cells[row]);
+                if (number >= parentSources.size()) {
+                    indexes.set(number, Math.min(indexes.getLong(number), index));
+                    continue;
+                }
+                int chunk = phase.getChunks().findChunk(index);
+                adoptionChunks.add(chunk);
+                adoptions.getColumn(0).appendRow(parentIds, row);
+                adoptions.getColumn(1).appendLong(indexes.getLong(number));
+                adoptions.getColumn(2).appendLong(chunk);
+                adoptions.commitRows(1);
+            }
+            output.writeRows(ADOPTION_PARTITION, adoptions.build());
+        }
+        placedIdCount = indexes.size();
+        return adoptionChunks;
+    }
+
     private void addChildren(int child, Batch rows) {
         ColumnVector parentIds = rows.getColumn(0);
         long[] cells = ((LongColumn) rows.getColumn(1)).values();
@@ -144,8 +198,8 @@ final class IdChecker {
         BitSet orphanIds = orphanIdsByTable.computeIfAbsent(child, _ -> new BitSet());
         for (int row = 0; row < rows.rowCount(); row++) {
             int number = addId(parentIds, row, Math.abs(lengths[row]) * rowBytes);
-            boolean hasChunk = number < parentSources.size();
-            if (hasChunk && parentSources.getLong(number) != StoredParents.ORPHAN_SOURCE) {
+            boolean hasChunk = number < placedIdCount;
+            if (number < parentSources.size() && parentSources.getLong(number) != StoredParents.ORPHAN_SOURCE) {
                 attachedRowCount += Math.abs(lengths[row]);
             } else {
                 orphanIds.set(number);
@@ -158,7 +212,7 @@ final class IdChecker {
                                 Healpix.getFirstIndex(KeyReader.CHILD_CELL_ORDER, cells[row])));
             }
         }
-        if (indexes.size() - parentSources.size() > maximumUnknownParentCount) {
+        if (indexes.size() - placedIdCount > maximumUnknownParentCount) {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "table " + phase.getTable(child).name() + " has over "

@@ -39,6 +39,16 @@ final class IdTable {
         return getSize() > 0 && find(ids, row) != ABSENT;
     }
 
+    /** {@code id} has the form of {@link TableSchema#sentinelIds}. */
+    boolean containsText(String id, boolean isVarchar) {
+        return isVarchar ? strings.containsKey(id) : integers.containsKey(Long.parseLong(id));
+    }
+
+    /** Returns the type of the builder that {@link #appendId} needs for the table's IDs or parent IDs. */
+    static DataType getIdType(TableSchema table) {
+        return table.columns().get(table.idColumn()).type() == DataType.VARCHAR ? DataType.VARCHAR : DataType.BIGINT;
+    }
+
     int getSize() {
         return integers.size() + strings.size();
     }

@@ -1,5 +1,6 @@
 package org.skyshard.ingest.unit;
 
+import com.google.common.collect.ContiguousSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -174,8 +175,8 @@ public final class InputSplits {
         throw new IllegalArgumentException("no split holds source " + source);
     }
 
-    /** The unit of the phase INSPECT. It adds those of the table's {@code partitionColumns} that a file lacks. */
-    public static UnitResult inspectFiles(UnitRequest unit, List<ColumnSchema> partitionColumns) {
+    /** The unit of the phase INSPECT. It adds those of the table's {@code partitionColumns} that a file lacks, and reports no inferred types if the base has the types. */
+    public static UnitResult inspectFiles(UnitRequest unit, List<ColumnSchema> partitionColumns, boolean isAppended) {
         UnitResult.Builder result = UnitResult.newBuilder();
         FileColumns previousColumns = FileColumns.getDefaultInstance();
         for (InputSplit file : unit.getSplitsList()) {
@@ -191,11 +192,18 @@ public final class InputSplits {
             FileColumns columns = FileColumns.newBuilder()
                     .setSchema(toEntry(Stream.concat(layout.columns().stream(), addedColumns.stream())
                             .toList()))
-                    .addAllUntypedColumns(layout.untypedColumns())
+                    .addAllUntypedColumns(
+                            isAppended && TableFiles.hasInferredTypes(getFile(file))
+                                    ? ContiguousSet.closedOpen(0, storedNames.size())
+                                    : layout.untypedColumns())
+                    .addAllUntypedColumns(ContiguousSet.closedOpen(
+                            storedNames.size(), storedNames.size() + (isAppended ? addedColumns.size() : 0)))
                     .putAllTypeErrors(layout.typeErrors())
                     .setDerivedColumn(layout.derivedColumn())
                     .build();
-            FileInspection.Builder inspection = result.addFilesBuilder();
+            FileInspection.Builder inspection = result.addFilesBuilder()
+                    .setDigest(readUnchanged(
+                            file, () -> InputDigests.computeDigest(file, ColumnNames.getNames(addedColumns))));
             if (!columns.equals(previousColumns)) {
                 inspection.setColumns(columns);
             }

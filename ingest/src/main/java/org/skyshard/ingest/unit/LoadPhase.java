@@ -3,6 +3,8 @@ package org.skyshard.ingest.unit;
 import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -17,10 +19,12 @@ import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.proto.TablePlan;
+import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.shuffle.RowPartitioner;
 import org.skyshard.ingest.shuffle.ShuffleReader;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
 import org.skyshard.storage.release.IdKeys;
+import org.skyshard.storage.release.IndexChunks;
 import org.skyshard.storage.release.TableEntries;
 
 /** A phase's context on one worker, shared by its units. Thread-safe. */
@@ -31,6 +35,7 @@ public final class LoadPhase {
     private final ShuffleReader input;
     private final StoredParents storedParents;
     private final Supplier<CatalogGenerator> generator;
+    private final Map<Integer, IndexChunks> indexChunksByTable = new ConcurrentHashMap<>();
 
     public LoadPhase(PhaseContext context, ShuffleReader input, StoredParents storedParents) {
         this.storedParents = storedParents;
@@ -117,7 +122,7 @@ public final class LoadPhase {
     int countOutputPartitions() {
         return switch (context.getKey().getPhase()) {
             case READ_KEYS -> context.getIdPartitionCount();
-            case CHECK_IDS -> 1;
+            case CHECK_IDS -> IdChecker.ADOPTION_PARTITION + 1;
             case ASSIGN_CHUNKS ->
                 context.getTablesList().stream()
                         .mapToInt(TablePlan::getEndUnit)
@@ -139,10 +144,45 @@ public final class LoadPhase {
         return new RowPartitioner(types, expectedRowCount, context.getBufferBytes(), output, resources);
     }
 
-    /** Reads a partition of what READ_KEYS or ROUTE_ROWS wrote for one table. */
+    /** Reads a partition of what READ_KEYS or ROUTE_ROWS wrote for one table. Rows from the base of an extended table have negative units. */
     void readTablePartition(Phase phase, int table, int partition, ShuffleReader.BlockConsumer consumer) {
         TablePlan plan = context.getTables(table);
         input.readPartition(phase, plan.getFirstUnit(), plan.getEndUnit(), partition, consumer);
+        input.readPartition(
+                phase,
+                plan.getFirstBaseUnit(),
+                plan.getEndBaseUnit(),
+                partition,
+                (unit, rows) -> consumer.acceptBlock(unit - plan.getEndBaseUnit(), rows));
+    }
+
+    IndexChunks getIndexChunks(int table) {
+        return indexChunksByTable.computeIfAbsent(
+                table, _ -> new IndexChunks(context.getTables(table).getSchema()));
+    }
+
+    boolean extendsBase(int table) {
+        return context.getTables(table).getExtendsBase();
+    }
+
+    /** Returns true for a unit of READ_KEYS or ROUTE_ROWS that reads an extended table from the base. */
+    boolean isBaseUnit(UnitRequest unit) {
+        return unit.getStoredChunksCount() > 0 && extendsBase(unit.getTable());
+    }
+
+    /** Returns true if the coordinator needs the size of each output partition, to choose the files that the load merges. */
+    boolean reportsPartitions() {
+        return (context.getKey().getPhase() == Phase.ROUTE_ROWS
+                        || context.getKey().getPhase() == Phase.GROUP_INDEX)
+                && context.getTablesList().stream().anyMatch(TablePlan::getExtendsBase);
+    }
+
+    int findParent(int child) {
+        return IntStream.range(0, tables.size())
+                .filter(table ->
+                        tables.get(table).name().equals(tables.get(child).parent()))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Returns true for a table of the release to which value-added tables belong. */
@@ -162,7 +202,9 @@ public final class LoadPhase {
         return input;
     }
 
-    RowSource createRowSource(ExecutionContext resources) {
-        return context.hasGenerator() ? new GeneratedRows(generator.get(), this) : new ShuffledRows(this, resources);
+    RowSource createRowSource(ExecutionContext resources, BaseFiles baseFiles) {
+        return context.hasGenerator()
+                ? new GeneratedRows(generator.get(), this)
+                : new ShuffledRows(this, resources, baseFiles);
     }
 }

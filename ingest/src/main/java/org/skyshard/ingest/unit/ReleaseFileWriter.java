@@ -23,17 +23,17 @@ final class ReleaseFileWriter {
     private final String directory;
     private final RowSource source;
 
-    ReleaseFileWriter(LoadPhase phase, UnitRequest request, UnitResources resources) {
+    ReleaseFileWriter(LoadPhase phase, UnitRequest request, UnitResources resources, BaseFiles baseFiles) {
         this.phase = phase;
         this.request = request;
         this.resources = resources;
         directory = phase.getContext().getDirectory();
-        source = phase.createRowSource(resources);
+        source = phase.createRowSource(resources, baseFiles);
     }
 
     UnitResult writeChunk(UnitFileWriter output) {
         ChunkMap chunks = phase.getChunks();
-        int chunk = request.getUnit();
+        int chunk = request.hasChunk() ? request.getChunk() : request.getUnit();
         ChunkWriter writer = new ChunkWriter(
                 resources.getDirectory(),
                 directory,
@@ -41,7 +41,7 @@ final class ReleaseFileWriter {
                 chunk,
                 chunks.getOrder(chunk),
                 chunks.getCell(chunk));
-        source.writeChunk(chunk, writer, output);
+        source.writeChunk(request, chunk, writer, output);
         ChunkEntry.Builder entry = writer.finish().toBuilder();
         // The manifest does not use these summaries, which would double the size of the result.
         entry.getTablesBuilderList().stream()
@@ -54,7 +54,7 @@ final class ReleaseFileWriter {
         int shard = request.getPartition();
 
         UnitResult.Builder result = UnitResult.newBuilder();
-        source.readIndexShard(request.getTable(), shard, entries -> result.setFile(writeEntries(shard, entries)))
+        source.readIndexShard(request, entries -> result.setFile(writeEntries(shard, entries)))
                 .forEach((sql, total) -> result.putTotals(sql, total.toString()));
         return result.build();
     }

@@ -1,10 +1,13 @@
 package org.skyshard.ingest.unit;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
@@ -25,6 +28,10 @@ final class RowRouter {
     private final TableSchema table;
     private final ChunkMap chunks;
     private final ParentRuns runs;
+
+    /** Empty unless the table extends the base. The summaries of its new files also count rows of the base, so they cannot give these. */
+    private final long[] nullCounts;
+
     private int runChunk;
 
     RowRouter(LoadPhase phase, UnitRequest unit) {
@@ -33,6 +40,8 @@ final class RowRouter {
         table = phase.getTable(unit.getTable());
         chunks = phase.getChunks();
         runs = new ParentRuns(table);
+        nullCounts =
+                new long[phase.extendsBase(unit.getTable()) ? table.columns().size() : 0];
     }
 
     /** A chunk's own rows are in the partition that has its number. */
@@ -44,14 +53,11 @@ final class RowRouter {
         try (RowPartitioner partitioner = phase.createPartitioner(
                 ColumnTypes.getTypes(table.columns()), InputSplits.countRows(unit), output, context)) {
             if (table.kind() == TableKind.PARTITIONED) {
-                InputReader.readRows(phase, unit, table, context, (_, rows) -> routeParents(rows, partitioner));
+                readRows(context, (_, rows) -> routeParents(rows, partitioner));
             } else {
                 try (Arena arena = Arena.ofConfined()) {
                     ParentChunks parents = new ParentChunks(phase, unit, context, arena);
-                    InputReader.readRows(
-                            phase,
-                            unit,
-                            table,
+                    readRows(
                             context,
                             (firstSource, rows) ->
                                     partitioner.addRows(rows, findChildChunks(firstSource, rows, parents)));
@@ -59,25 +65,56 @@ final class RowRouter {
             }
             partitioner.finish();
         }
-        return UnitResult.getDefaultInstance();
+        return UnitResult.newBuilder()
+                .addAllNullCounts(Longs.asList(nullCounts))
+                .build();
+    }
+
+    private void readRows(ExecutionContext context, InputReader.RowConsumer consumer) {
+        InputReader.readRows(phase, unit, table, context, (firstSource, rows) -> {
+            for (int column = 0; column < nullCounts.length; column++) {
+                ColumnVector values = rows.getColumn(column);
+                for (int row = 0; row < rows.rowCount(); row++) {
+                    nullCounts[column] += values.isNull(row) ? 1 : 0;
+                }
+            }
+            consumer.acceptRows(firstSource, rows);
+        });
     }
 
     private void routeParents(Batch rows, RowPartitioner partitioner) {
+        long[] indexes = new long[rows.rowCount()];
+        Arrays.setAll(indexes, phase.getParentIndexes(unit.getTable(), table, rows));
+        int[] rowChunks = new int[rows.rowCount()];
+        Arrays.setAll(rowChunks, row -> chunks.findChunk(indexes[row]));
+        partitioner.addRows(rows, rowChunks);
+        routeOverlap(phase, table, rows, row -> indexes[row], _ -> true, partitioner);
+    }
+
+    /** Copies each row to the overlap of those other chunks near it that {@code isTarget} accepts. */
+    static void routeOverlap(
+            LoadPhase phase,
+            TableSchema table,
+            Batch rows,
+            IntToLongFunction indexes,
+            IntPredicate isTarget,
+            RowPartitioner partitioner) {
+        if (!table.hasPosition()) {
+            return;
+        }
         Positions positions = Positions.getPositions(table, rows);
-        IntToLongFunction indexes = phase.getParentIndexes(unit.getTable(), table, rows);
-        double margin = table.hasPosition() ? phase.getContext().getOverlapDegrees() : 0;
+        ChunkMap chunks = phase.getChunks();
+        double margin = phase.getContext().getOverlapDegrees();
         IntArrayList overlapRows = new IntArrayList();
         IntArrayList overlapPartitions = new IntArrayList();
-        int[] rowChunks = new int[rows.rowCount()];
-        Arrays.setAll(rowChunks, row -> {
-            long index = indexes.applyAsLong(row);
-            chunks.visitOverlapChunks(positions.getRa(row), positions.getDec(row), index, margin, chunk -> {
-                overlapRows.add(row);
-                overlapPartitions.add(getOverlapPartition(chunks, chunk));
-            });
-            return chunks.findChunk(index);
-        });
-        partitioner.addRows(rows, rowChunks);
+        IntStream.range(0, rows.rowCount())
+                .forEach(row -> chunks.visitOverlapChunks(
+                        positions.getRa(row), positions.getDec(row), indexes.applyAsLong(row), margin, chunk -> {
+                            if (isTarget.test(chunk)) {
+                                overlapRows.add(row);
+                                overlapPartitions.add(getOverlapPartition(chunks, chunk));
+                            }
+                        }));
         if (!overlapRows.isEmpty()) {
             partitioner.addRows(
                     Batches.gather(rows, overlapRows.elements(), 0, overlapRows.size()), overlapPartitions.elements());

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.skyshard.common.DataType;
 import org.skyshard.common.geometry.BoundsColumns;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.api.ExecutionContext;
@@ -23,22 +24,33 @@ import org.skyshard.ingest.shuffle.UnitFileWriter;
 import org.skyshard.storage.release.ChunkWriter;
 import org.skyshard.storage.release.IdKeys;
 
-/** The rows of input files, as the earlier phases have shuffled them. */
-record ShuffledRows(LoadPhase phase, ExecutionContext context) implements RowSource {
+/** The rows of input files, as the earlier phases have shuffled them, and of the files of the base that they are merged with. */
+record ShuffledRows(LoadPhase phase, ExecutionContext context, BaseFiles baseFiles) implements RowSource {
 
     @Override
-    public void writeChunk(int chunk, ChunkWriter writer, UnitFileWriter output) {
-        for (int table : phase.findPartitionedTables()) {
-            new ChunkAssembler(phase, chunk, table, writer, output, context).writeTables();
+    public void writeChunk(UnitRequest unit, int chunk, ChunkWriter writer, UnitFileWriter output) {
+        ChunkInput input = new ChunkInput(phase, unit, chunk, baseFiles);
+        for (int table : input.selectWrittenTables(phase.findPartitionedTables())) {
+            new ChunkAssembler(input, table, writer, output, context).writeTables();
         }
     }
 
-    /** GROUP_INDEX: shuffles the index entries of a range of chunks by shard, so that no shard reads from every chunk. */
+    /** GROUP_INDEX: shuffles the index entries of a range of chunks, or of one shard of the base, by shard, so that no shard reads from every chunk. */
     UnitResult groupIndexEntries(UnitRequest unit, UnitFileWriter output) throws IOException {
         try (RowPartitioner partitioner = phase.createPartitioner(IndexCompactor.ENTRY_TYPES, 0, output, context)) {
+            if (unit.hasMergedFiles()) {
+                baseFiles.readIndexEntries(unit, createShardRouter(unit.getTable(), unit.getIndex(), partitioner));
+            }
             for (int table : phase.findIndexedTables()) {
                 for (int index = 0; index < phase.getTable(table).listIndexes().size(); index++) {
-                    groupIndexEntries(unit, table, index, partitioner);
+                    Consumer<Batch> router = createShardRouter(table, index, partitioner);
+                    phase.getInput()
+                            .readPartition(
+                                    Phase.WRITE_CHUNKS,
+                                    unit.getFirstChunk(),
+                                    unit.getEndChunk(),
+                                    phase.getIndexPartition(table, index),
+                                    (_, entries) -> router.accept(entries));
                 }
             }
             partitioner.finish();
@@ -46,26 +58,20 @@ record ShuffledRows(LoadPhase phase, ExecutionContext context) implements RowSou
         return UnitResult.getDefaultInstance();
     }
 
-    private void groupIndexEntries(UnitRequest unit, int table, int index, RowPartitioner partitioner) {
+    private Consumer<Batch> createShardRouter(int table, int index, RowPartitioner partitioner) {
         int shardCount = phase.getContext().getTables(table).getIndexShardCount()
                 / phase.getTable(table).listIndexes().size();
         int firstShard = phase.countShardsBefore(table) + index * shardCount;
-        phase.getInput()
-                .readPartition(
-                        Phase.WRITE_CHUNKS,
-                        unit.getFirstChunk(),
-                        unit.getEndChunk(),
-                        phase.getIndexPartition(table, index),
-                        (_, entries) -> {
-                            long[] keys = ((LongColumn) entries.getColumn(0)).values();
-                            int[] shards = new int[entries.rowCount()];
-                            Arrays.setAll(shards, entry -> firstShard + IdKeys.getShard(keys[entry], shardCount));
-                            partitioner.addRows(entries, shards);
-                        });
+        return entries -> {
+            long[] keys = ((LongColumn) entries.getColumn(0)).values();
+            int[] shards = new int[entries.rowCount()];
+            Arrays.setAll(shards, entry -> firstShard + IdKeys.getShard(keys[entry], shardCount));
+            partitioner.addRows(entries, shards);
+        };
     }
 
     @Override
-    public Map<String, BigInteger> readIndexShard(int table, int shard, Consumer<BatchSource> reader) {
+    public Map<String, BigInteger> readIndexShard(UnitRequest unit, Consumer<BatchSource> reader) {
 
         try (ExternalSorter sorter =
                 new ExternalSorter(IndexCompactor.ENTRY_TYPES, IndexCompactor.ENTRY_ORDER, context)) {
@@ -74,8 +80,9 @@ record ShuffledRows(LoadPhase phase, ExecutionContext context) implements RowSou
                             Phase.GROUP_INDEX,
                             0,
                             Integer.MAX_VALUE,
-                            phase.countShardsBefore(table) + shard,
+                            phase.countShardsBefore(unit.getTable()) + unit.getPartition(),
                             (_, entries) -> sorter.add(new PlainRowBatch(entries)));
+            baseFiles.readIndexEntries(unit, entries -> sorter.add(new PlainRowBatch(entries)));
             reader.accept(sorter.finish());
         }
         return Map.of();
@@ -87,7 +94,7 @@ record ShuffledRows(LoadPhase phase, ExecutionContext context) implements RowSou
         BoundsColumns bounds = BoundsColumns.findSortingBounds(table);
         if (bounds != null) {
             try (StableSorter sorter = new StableSorter(table, DataType.BIGINT, context)) {
-                InputReader.readRows(phase, unit, table, context, (_, rows) -> {
+                readReplicatedRows(unit, rows -> {
                     long[] indexes = new long[rows.rowCount()];
                     Arrays.setAll(
                             indexes,
@@ -99,10 +106,16 @@ record ShuffledRows(LoadPhase phase, ExecutionContext context) implements RowSou
         }
         // File readers push rows and the writer pulls them, so the rows pass through a spill file.
         try (SpillFile spill = new SpillFile(context)) {
-            InputReader.readRows(phase, unit, table, context, (_, rows) -> spill.append(rows));
+            readReplicatedRows(unit, spill::append);
             try (BatchSource rows = spill.openReader()) {
                 return reader.apply(rows);
             }
         }
+    }
+
+    private void readReplicatedRows(UnitRequest unit, Consumer<Batch> consumer) {
+        TableSchema table = phase.getTable(unit.getTable());
+        baseFiles.readFiles(unit.getMergedFiles(), table.columns().size(), consumer);
+        InputReader.readRows(phase, unit, table, context, (_, rows) -> consumer.accept(rows));
     }
 }

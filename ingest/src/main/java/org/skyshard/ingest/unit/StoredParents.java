@@ -22,7 +22,6 @@ import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.shuffle.RowPartitioner;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
-import org.skyshard.storage.file.CorruptFileException;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.ChunkTableEntry;
 import org.skyshard.storage.proto.FileEntry;
@@ -39,7 +38,7 @@ public record StoredParents(WorkerReleases releases, FileStore files) {
             throws IOException {
         ReleaseManifest manifest = releases.getManifest(phase.getContext().getParentHash());
         TableSchema keys = phase.getTable(unit.getTable());
-        DataType idType = keys.columns().getFirst().type() == DataType.VARCHAR ? DataType.VARCHAR : DataType.BIGINT;
+        DataType idType = IdTable.getIdType(keys);
         long rowCount = unit.getStoredChunksList().stream()
                 .mapToLong(chunk -> manifest.getRowCount(chunk, keys.name()))
                 .sum();
@@ -150,9 +149,6 @@ public record StoredParents(WorkerReleases releases, FileStore files) {
             ReleaseManifest manifest, FileEntry file, List<Integer> columns, int firstRow, Consumer<Batch> consumer) {
         try (ChunkColumnReader reader = new ChunkColumnReader(manifest, files::resolvePath)) {
             reader.readColumns(file, columns, firstRow, consumer);
-        } catch (CorruptFileException e) {
-            releases.reportDamagedFile(manifest.getHash(), e.getFileName());
-            throw e;
         }
     }
 }

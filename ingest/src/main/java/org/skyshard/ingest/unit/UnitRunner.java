@@ -24,6 +24,7 @@ import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.shuffle.Peers;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
 import org.skyshard.ingest.shuffle.UnitStore;
+import org.skyshard.storage.file.CorruptFileException;
 import org.skyshard.storage.release.ChunkWriter;
 import org.skyshard.storage.release.ReleaseFiles;
 import org.skyshard.storage.release.StoredFile;
@@ -93,9 +94,20 @@ public final class UnitRunner {
             Path outputPath = resources.createSpillFile();
             UnitResult result;
             computePermits.acquire();
-            try (UnitFileWriter output = new UnitFileWriter(outputPath, phase.countOutputPartitions())) {
-                result = computeResult(phase, request, resources, output);
+            try (UnitFileWriter output = new UnitFileWriter(outputPath, phase.countOutputPartitions());
+                    BaseFiles baseFiles = new BaseFiles(phase, resources)) {
+                result = computeResult(phase, request, resources, baseFiles, output);
+                if (phase.reportsPartitions()) {
+                    result = result.toBuilder()
+                            .putAllPartitionRowCounts(output.getRowCountsByPartition())
+                            .build();
+                }
                 output.finish(result);
+            } catch (CorruptFileException e) {
+                phase.getStoredParents()
+                        .releases()
+                        .reportDamagedFile(phase.getContext().getParentHash(), e.getFileName());
+                throw e;
             } finally {
                 computePermits.release();
             }
@@ -147,28 +159,33 @@ public final class UnitRunner {
     }
 
     private static UnitResult computeResult(
-            LoadPhase phase, UnitRequest request, UnitResources resources, UnitFileWriter output) throws IOException {
+            LoadPhase phase, UnitRequest request, UnitResources resources, BaseFiles baseFiles, UnitFileWriter output)
+            throws IOException {
         return switch (phase.getContext().getKey().getPhase()) {
             case INSPECT ->
                 InputSplits.inspectFiles(
-                        request, phase.getTable(request.getTable()).columns());
+                        request, phase.getTable(request.getTable()).columns(), phase.extendsBase(request.getTable()));
             case READ_KEYS ->
                 phase.isStored(request.getTable())
                         ? phase.getStoredParents().readKeys(phase, request, output, resources)
-                        : new KeyReader(phase, request).readKeys(output, resources);
+                        : phase.isBaseUnit(request)
+                                ? new BaseKeyReader(phase, request, baseFiles).readKeys(output, resources)
+                                : new KeyReader(phase, request).readKeys(output, resources);
             case CHECK_IDS -> new IdChecker(phase, request, resources).checkIds(output);
             case ASSIGN_CHUNKS -> ParentChunks.assignChunks(phase, request, output);
             case ROUTE_ROWS ->
                 phase.isStored(request.getTable())
                         ? UnitResult.getDefaultInstance()
-                        : new RowRouter(phase, request).routeRows(output, resources);
-            case GROUP_INDEX -> new ShuffledRows(phase, resources).groupIndexEntries(request, output);
-            case WRITE_CHUNKS -> new ReleaseFileWriter(phase, request, resources).writeChunk(output);
-            case WRITE_INDEX -> new ReleaseFileWriter(phase, request, resources).writeIndexShard();
+                        : phase.isBaseUnit(request)
+                                ? new BaseRowRouter(phase, request, baseFiles).routeRows(output, resources)
+                                : new RowRouter(phase, request).routeRows(output, resources);
+            case GROUP_INDEX -> new ShuffledRows(phase, resources, baseFiles).groupIndexEntries(request, output);
+            case WRITE_CHUNKS -> new ReleaseFileWriter(phase, request, resources, baseFiles).writeChunk(output);
+            case WRITE_INDEX -> new ReleaseFileWriter(phase, request, resources, baseFiles).writeIndexShard();
             case WRITE_REPLICATED ->
                 request.hasIndex()
-                        ? new ReleaseFileWriter(phase, request, resources).writeReplicatedIndex()
-                        : new ReleaseFileWriter(phase, request, resources).writeReplicatedTable();
+                        ? new ReleaseFileWriter(phase, request, resources, baseFiles).writeReplicatedIndex()
+                        : new ReleaseFileWriter(phase, request, resources, baseFiles).writeReplicatedTable();
             case PHASE_UNSPECIFIED, UNRECOGNIZED ->
                 throw new SkyshardException(
                         ErrorCode.INTERNAL,

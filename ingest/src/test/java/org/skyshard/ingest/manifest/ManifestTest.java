@@ -292,7 +292,8 @@ class ManifestTest {
                                                 UnitRequest.newBuilder()
                                                         .addSplits(InputSplits.describeFile(0, file))
                                                         .build(),
-                                                List.of())
+                                                List.of(),
+                                                false)
                                         .getFiles(0)
                                         .getColumns()))
                                 .toList())

@@ -46,7 +46,8 @@ class ColumnGroupsTest {
                                     UnitRequest.newBuilder()
                                             .addSplits(described)
                                             .build(),
-                                    List.of())
+                                    List.of(),
+                                    false)
                             .getFiles(0)
                             .getSplits(0))
                     .build();

@@ -2,6 +2,7 @@ package org.skyshard.storage.merge;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.skyshard.storage.proto.FileEntry;
 
 /** Converts between a list of files and one {@link FileEntry}, which is composite if there are several. */
@@ -24,6 +25,12 @@ public final class FileParts {
                 .setSize(files.stream().mapToLong(FileEntry::getSize).sum())
                 .addAllParts(files)
                 .build();
+    }
+
+    /** Either argument may be the default instance. */
+    public static FileEntry appendFiles(FileEntry entry, FileEntry file) {
+        return combineFiles(Stream.concat(listFiles(entry).stream(), listFiles(file).stream())
+                .toList());
     }
 
     public static FileEntry mapFiles(FileEntry entry, UnaryOperator<FileEntry> mapper) {

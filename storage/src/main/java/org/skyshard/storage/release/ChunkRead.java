@@ -98,18 +98,25 @@ public final class ChunkRead implements ChunkData, AutoCloseable {
     /** Restricts a child table's orphans to those that {@code rows}, which are values of {@link RowLocation#row}, select. */
     public void selectOrphans(String childTable, List<Integer> rows) {
         ChunkTableEntry part = getPart(childTable);
-        if (part.getHasMovedOrphans() || rows.contains(RowLocation.ORPHANS) || rows.contains(RowLocation.ALL_ROWS)) {
+        if (part.getOrphanCount() == 0
+                || part.getHasMovedOrphans()
+                || rows.contains(RowLocation.ORPHANS)
+                || rows.contains(RowLocation.ALL_ROWS)) {
             return;
         }
-        int endRow = part.getRows().getRowCount();
+        ChunkTable files = getFiles(childTable);
+        int endRow = files.getDirectory(0).getRowCount();
         RowRanges ranges = new RowRanges();
         rows.stream()
                 .filter(RowLocation::isOrphanBlock)
                 .map(RowLocation::decodeOrphanBlock)
                 .sorted()
                 .forEach(firstRow -> ranges.addRange(
-                        Math.max(firstRow, endRow - part.getOrphanCount()),
-                        firstRow + Math.min(RowLocation.ORPHAN_BLOCK_ROW_COUNT, endRow - firstRow)));
+                        Math.max(files.locateRow(0, firstRow), files.getRowCount() - part.getOrphanCount()),
+                        files.locateRow(
+                                        0,
+                                        firstRow + Math.min(RowLocation.ORPHAN_BLOCK_ROW_COUNT, endRow - firstRow) - 1)
+                                + 1));
         selectedOrphans.put(childTable, ranges);
     }
 

@@ -2,6 +2,7 @@ package org.skyshard.storage.release;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -63,13 +64,17 @@ public final class ChunkWriter {
                 rows,
                 ReleaseFiles.NO_OFFSETS,
                 null,
-                getParents(table)::addRows);
+                batch -> addStoredRows(
+                        table,
+                        new Batch(
+                                batch.rowCount(),
+                                Lists.transform(getSchema(table).listKeyColumns(), batch::getColumn))));
         if (file != null) {
             getPart(table).setRows(file);
         }
     }
 
-    /** Takes the place of {@link #writeTable} for the next rows of a parent that is stored already. */
+    /** Takes the place of {@link #writeTable} for the next rows of a parent that is stored already. They have only {@link TableSchema#listKeyColumns}. */
     public void addStoredRows(String table, Batch rows) {
         getParents(table).addRows(rows);
     }
@@ -167,7 +172,7 @@ public final class ChunkWriter {
         return parents.computeIfAbsent(
                 table,
                 _ -> new ParentRows(
-                        getSchema(table),
+                        getSchema(table).selectKeyColumns(),
                         chunk.getOrder(),
                         chunk.getCell(),
                         tables.stream().anyMatch(child -> child.parent().equals(table))));

@@ -76,4 +76,9 @@ public final class DerivedManifests {
         }
         return ReleaseManifest.parse(manifest.build().toByteArray());
     }
+
+    /** Returns the name in {@code base} of a table of the derived release or catalog {@code name}. */
+    public static String getBaseTableName(ReleaseManifest base, String name, String table) {
+        return base.getSchema().external() ? base.getName() + table.substring(name.length()) : table;
+    }
 }

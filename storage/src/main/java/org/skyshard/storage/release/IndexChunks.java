@@ -13,11 +13,10 @@ import org.skyshard.storage.proto.TableEntry;
 public final class IndexChunks {
     public static final int OBSOLETE = -1;
 
-    private final List<Integer> indexChunkIds;
     private final Int2IntOpenHashMap chunks;
 
     public IndexChunks(TableEntry table) {
-        indexChunkIds = table.getIndexChunkIdsList();
+        List<Integer> indexChunkIds = table.getIndexChunkIdsList();
         chunks = new Int2IntOpenHashMap(
                 Ints.toArray(indexChunkIds),
                 IntStream.range(0, indexChunkIds.size()).toArray());
@@ -25,10 +24,10 @@ public final class IndexChunks {
 
     /** Returns the chunk to which an entry refers, or {@link #OBSOLETE}. */
     public int findChunk(int indexChunkId) {
-        return indexChunkIds.isEmpty() ? indexChunkId : chunks.getOrDefault(indexChunkId, OBSOLETE);
+        return chunks.isEmpty() ? indexChunkId : chunks.getOrDefault(indexChunkId, OBSOLETE);
     }
 
-    public int getIndexChunkId(int chunk) {
-        return indexChunkIds.isEmpty() ? chunk : indexChunkIds.get(chunk);
+    public static int getIndexChunkId(TableEntry table, int chunk) {
+        return table.getIndexChunkIdsCount() == 0 ? chunk : table.getIndexChunkIds(chunk);
     }
 }

@@ -67,6 +67,20 @@ public final class ManifestBuilder {
         definitions.put(table, definition);
     }
 
+    /** See {@link ManifestEntry#getChunkSizeOption} and {@link ManifestEntry#getOriginalChunkBytes}. */
+    public void setChunkSizes(long chunkSizeOption, long originalChunkBytes) {
+        manifest.setChunkSizeOption(chunkSizeOption).setOriginalChunkBytes(originalChunkBytes);
+    }
+
+    public void setInputDigests(String table, List<Long> digests) {
+        getAccumulator(table).setInputDigests(digests);
+    }
+
+    /** Lets the table's entries include files of the base, which have no summaries. Call it before adding a file. */
+    public void extendTable(String table, ExtendedStatistics statistics, List<Integer> indexChunkIds) {
+        getAccumulator(table).extendBase(statistics, indexChunkIds);
+    }
+
     public void addChunk(ChunkEntry chunk) {
         checkArgument(!chunks.containsKey(chunk.getId()), "chunk %s was added twice", chunk.getId());
         ChunkEntry.Builder compact = chunk.toBuilder();
@@ -79,10 +93,10 @@ public final class ManifestBuilder {
                         chunk.getId(),
                         table.name());
                 accumulators.get(part.getTable()).addChunkFile(chunk.getId(), part.getRows());
-                part.setRows(omitLineage(part.getRows()).toBuilder().clearColumns());
+                part.setRows(TableAccumulator.removeSummaries(omitLineage(part.getRows())));
             }
             if (part.hasOverlap()) {
-                part.setOverlap(omitLineage(part.getOverlap()).toBuilder().clearColumns());
+                part.setOverlap(TableAccumulator.removeSummaries(omitLineage(part.getOverlap())));
             }
         }
         chunks.put(

@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.storage.merge.FileParts;
 import org.skyshard.storage.proto.ColumnEntry;
 import org.skyshard.storage.proto.ColumnSummary;
 import org.skyshard.storage.proto.FileEntry;
@@ -37,6 +39,9 @@ final class TableAccumulator {
 
     private final long[] distinctCountSums;
 
+    private @Nullable ExtendedStatistics baseStatistics;
+    private long keptRowCount;
+
     TableAccumulator(TableSchema schema) {
         this.schema = schema;
         table = TableEntries.toEntry(schema).toBuilder().clearRowCount();
@@ -47,7 +52,32 @@ final class TableAccumulator {
         distinctCountSums = new long[table.getColumnsCount()];
     }
 
-    void addChunkFile(int chunkId, FileEntry file) {
+    static FileEntry removeSummaries(FileEntry entry) {
+        return FileParts.mapFiles(entry, file -> file.toBuilder().clearColumns().build());
+    }
+
+    void setInputDigests(List<Long> digests) {
+        table.addAllInputDigests(digests);
+    }
+
+    void extendBase(ExtendedStatistics statistics, List<Integer> indexChunkIds) {
+        baseStatistics = statistics;
+        table.addAllIndexChunkIds(indexChunkIds);
+    }
+
+    /** Only the entry's last file may be new. */
+    void addChunkFile(int chunkId, FileEntry entry) {
+        for (FileEntry file : FileParts.listFiles(entry)) {
+            if (baseStatistics != null && file.getColumnsCount() == 0) {
+                keptRowCount += file.getRowCount();
+                baseStatistics.addKeptChunk(chunkId);
+            } else {
+                addNewFile(chunkId, file);
+            }
+        }
+    }
+
+    private void addNewFile(int chunkId, FileEntry file) {
         mergeSummaries(file);
         float[] ranges = new float[2 * file.getColumnsCount()];
         for (int column = 0; column < file.getColumnsCount(); column++) {
@@ -64,7 +94,7 @@ final class TableAccumulator {
     }
 
     void addIndexShard(int shard, FileEntry file) {
-        indexShards.put(shard, file.toBuilder().clearColumns().build());
+        indexShards.put(shard, removeSummaries(file));
         shardKeyCounts.put(
                 shard,
                 file.getColumnsList().stream()
@@ -84,13 +114,17 @@ final class TableAccumulator {
         } else {
             entry.addAllIndexShards(indexShards.values());
         }
-        List<Integer> rangedColumns = selectRangedColumns();
+        ExtendedStatistics base = keptRowCount == 0 ? null : baseStatistics;
+        List<Integer> rangedColumns = base == null ? selectRangedColumns() : base.listRangedColumns();
         for (int column = 0; column < entry.getColumnsCount(); column++) {
             ColumnEntry.Builder target = entry.getColumnsBuilder(column);
             target.getSummaryBuilder().setDistinctCount(estimateDistinctCount(column));
             if (rangedColumns.contains(column)) {
                 target.addAllChunkRanges(Floats.asList(collectRanges(column, chunkCount)));
             }
+        }
+        if (base != null) {
+            base.addKeptRows(entry, keptRowCount);
         }
         return entry.build();
     }
@@ -115,7 +149,8 @@ final class TableAccumulator {
 
     /** Files share their values unless the column is an ID or correlates with position. */
     private long estimateDistinctCount(int column) {
-        if (schema.secondaryIndexes().contains(List.of(column))) {
+        if (schema.secondaryIndexes().contains(List.of(column))
+                && (baseStatistics == null || !shardKeyCounts.containsValue(0L))) {
             return countKeys(schema.listIndexes().indexOf(List.of(column)));
         }
         ColumnSummary summary = table.getColumns(column).getSummary();

@@ -81,7 +81,7 @@ class ChunkTableTest {
         Comparator<Row> order = Comparator.comparing(Row::id, Comparator.nullsLast(Comparator.naturalOrder()));
         if (seed % 3 != 0) {
             order = order.thenComparing(Row::band, Comparator.nullsLast(Comparator.naturalOrder()))
-                    .thenComparing(Row::time);
+                    .thenComparingDouble(Row::time);
         }
         ReleaseManifest manifest = new ManifestBuilder("dr1", "unused", 0, 1, List.of()).build();
         try (ChunkColumnReader reader = new ChunkColumnReader(manifest, root::resolve)) {

@@ -98,19 +98,8 @@ final class ClusterEngine implements FuzzEngine {
                 "release: dr" + ++releaseCount + "\noverlap_arcsec: " + catalog.getOverlapArcsec() + "\ntables:\n");
         for (FuzzCatalog.Table table : catalog.getTables()) {
             reference.exportTable(table, directory.resolve(table.name() + ".parquet"));
-            String role = switch (table.kind()) {
-                case PARTITIONED ->
-                    "kind: partitioned, id_column: "
-                            + table.columns().getFirst().name();
-                case CHILD -> "kind: child, parent: object, parent_id_column: object_id";
-                case REPLICATED, ATTACHED, RESULT -> "kind: replicated";
-            };
-            List<String> orderColumns = catalog.getOrderColumns(table);
-            role += orderColumns.isEmpty() ? "" : ", order_by: " + orderColumns;
-            role += ", indexes: " + catalog.listIndexes(table);
-            boolean hasPosition = catalog.declaresPosition(table);
-            manifest.append("  - {name: %1$s, files: [%1$s.parquet], %2$s%3$s}\n"
-                    .formatted(table.name(), role, hasPosition ? ", ra_column: ra, dec_column: dec" : ""));
+            manifest.append("  - {name: %1$s, files: [%1$s.parquet], %2$s}\n"
+                    .formatted(table.name(), formatDefinition(catalog, table)));
         }
         Path manifestFile = Files.writeString(directory.resolve("manifest.yaml"), manifest);
         var _ = ProcessCluster.runCommand(
@@ -123,6 +112,20 @@ final class ClusterEngine implements FuzzEngine {
                         String.valueOf(chunkBytes),
                         "--publish")
                 .getSuccessfulOutput();
+    }
+
+    /** Returns the keys of the table's manifest entry, other than its name and files. */
+    static String formatDefinition(FuzzCatalog catalog, FuzzCatalog.Table table) {
+        String role = switch (table.kind()) {
+            case PARTITIONED ->
+                "kind: partitioned, id_column: " + table.columns().getFirst().name();
+            case CHILD -> "kind: child, parent: object, parent_id_column: object_id";
+            case REPLICATED, ATTACHED, RESULT -> "kind: replicated";
+        };
+        List<String> orderColumns = catalog.getOrderColumns(table);
+        role += orderColumns.isEmpty() ? "" : ", order_by: " + orderColumns;
+        role += ", indexes: " + catalog.listIndexes(table);
+        return role + (catalog.declaresPosition(table) ? ", ra_column: ra, dec_column: dec" : "");
     }
 
     @Override

@@ -100,14 +100,18 @@ final class Fuzzer {
         assertThat(counts.get(Outcome.PASSED)).isGreaterThan(options.roundCount() * options.queriesPerRound() * 3 / 4);
     }
 
+    static FuzzCatalog createCatalog(long seed, boolean hasLightCurves) {
+        return hasLightCurves
+                ? new FuzzCatalog(
+                        seed,
+                        CURVE_COUNT,
+                        LONGEST_CURVE_ROW_COUNTS.get(Math.floorMod(seed, LONGEST_CURVE_ROW_COUNTS.size())))
+                : new FuzzCatalog(seed, OBJECT_COUNTS.get(Math.floorMod(seed, OBJECT_COUNTS.size())));
+    }
+
     private void runRounds(boolean hasLightCurves) throws Exception {
         for (long seed = options.firstSeed(); seed < options.firstSeed() + options.roundCount(); seed++) {
-            FuzzCatalog catalog = hasLightCurves
-                    ? new FuzzCatalog(
-                            seed,
-                            CURVE_COUNT,
-                            LONGEST_CURVE_ROW_COUNTS.get(Math.floorMod(seed, LONGEST_CURVE_ROW_COUNTS.size())))
-                    : new FuzzCatalog(seed, OBJECT_COUNTS.get(Math.floorMod(seed, OBJECT_COUNTS.size())));
+            FuzzCatalog catalog = createCatalog(seed, hasLightCurves);
             try (ReferenceDatabase duckDb = ReferenceDatabase.openDuckDb(catalog, true);
                     ReferenceDatabase other = options.postgresUrl().isEmpty()
                             ? ReferenceDatabase.openDuckDb(catalog, false)
@@ -124,6 +128,20 @@ final class Fuzzer {
             }
             log.println("after seed " + seed + ": " + counts);
         }
+        verifyOutcomes();
+    }
+
+    /** Runs one round on an engine that holds the catalog already, and fails on a wrong answer or a refusal. Returns the right answers of all rounds so far. */
+    int verifyCatalog(long seed, boolean hasLightCurves, FuzzCatalog catalog, FuzzEngine engine) throws Exception {
+        try (ReferenceDatabase duckDb = ReferenceDatabase.openDuckDb(catalog, true);
+                ReferenceDatabase other = ReferenceDatabase.openDuckDb(catalog, false)) {
+            new Round(seed, hasLightCurves, catalog, engine, duckDb, other).runQueries();
+        }
+        verifyOutcomes();
+        return counts.getOrDefault(Outcome.PASSED, 0);
+    }
+
+    private void verifyOutcomes() {
         signatureCounts.forEach((signature, count) -> log.println(count + " x " + signature));
         assertThat(counts)
                 .as("outcomes; the output has the minimized queries")

@@ -140,13 +140,18 @@ public final class ReferenceDatabase implements AutoCloseable {
 
     /** Writes a table of a DuckDB reference as Parquet, with the catalog's own types. */
     public void exportTable(FuzzCatalog.Table table, Path file) throws SQLException {
+        exportRows(table, "TRUE", file);
+    }
+
+    /** {@code condition} may use {@code rowid}, the index of a row in the catalog's table. */
+    void exportRows(FuzzCatalog.Table table, String condition, Path file) throws SQLException {
         String columns = table.columns().stream()
                 .map(column -> column.name() + "::" + column.type() + " AS " + column.name())
                 .collect(Collectors.joining(", "));
         executeStatement(
                 owner,
-                "COPY (SELECT " + columns + " FROM " + table.name() + ") TO " + DualSql.createLiteral(file.toString())
-                        + " (FORMAT parquet)");
+                "COPY (SELECT " + columns + " FROM " + table.name() + " WHERE " + condition + ") TO "
+                        + DualSql.createLiteral(file.toString()) + " (FORMAT parquet)");
     }
 
     @Override

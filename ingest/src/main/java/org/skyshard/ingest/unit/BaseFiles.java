@@ -1,0 +1,127 @@
+package org.skyshard.ingest.unit;
+
+import com.google.common.collect.Iterators;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.ingest.proto.UnitRequest;
+import org.skyshard.storage.merge.ChunkTable;
+import org.skyshard.storage.merge.FileParts;
+import org.skyshard.storage.proto.ChunkEntry;
+import org.skyshard.storage.proto.ChunkTableEntry;
+import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.release.ChunkColumnReader;
+import org.skyshard.storage.release.IndexChunks;
+import org.skyshard.storage.release.ReleaseManifest;
+
+/** One unit's access to this worker's replicas of the base. For one thread. */
+final class BaseFiles implements AutoCloseable {
+    private final LoadPhase phase;
+    private final ExecutionContext context;
+    private @Nullable ChunkColumnReader reader;
+
+    BaseFiles(LoadPhase phase, ExecutionContext context) {
+        this.phase = phase;
+        this.context = context;
+    }
+
+    ChunkEntry getChunk(int baseChunk) {
+        return getManifest().getChunk(baseChunk);
+    }
+
+    /** Returns the default instance unless the table extends the base and has rows or overlap rows in the chunk. */
+    ChunkTableEntry getPart(ChunkEntry chunk, int table) {
+        return phase.extendsBase(table)
+                ? getManifest()
+                        .getChunkTable(
+                                chunk, phase.getContext().getTables(table).getBaseTable())
+                : ChunkTableEntry.getDefaultInstance();
+    }
+
+    /** See {@link ChunkColumnReader#openFiles}. */
+    ChunkTable openTable(FileEntry entry) {
+        return getReader().openFiles(entry);
+    }
+
+    /** See {@link ChunkColumnReader#readColumns}. */
+    void readColumns(FileEntry entry, List<Integer> columns, int firstRow, Consumer<Batch> consumer) {
+        if (firstRow < entry.getRowCount()) {
+            getReader().readColumns(entry, columns, firstRow, consumer.andThen(_ -> context.checkCancelled()));
+        }
+    }
+
+    /** Passes whole rows, file by file instead of merged. Each batch is valid only during its call. */
+    void readFiles(FileEntry entry, int columnCount, Consumer<Batch> consumer) {
+        FileParts.listFiles(entry).forEach(file -> readColumns(file, listColumns(columnCount), 0, consumer));
+    }
+
+    /** As {@link #readFiles}. Each batch is valid only until the next one is read. */
+    BatchSource openFiles(FileEntry entry, int columnCount) {
+        return concatenateSources(Iterators.transform(
+                FileParts.listFiles(entry).iterator(),
+                file -> getReader().openColumns(file, listColumns(columnCount), 0)));
+    }
+
+    /** Passes the index entries in the unit's {@code merged_files} that are not obsolete. */
+    void readIndexEntries(UnitRequest unit, Consumer<Batch> consumer) {
+        IndexChunks chunks = phase.getIndexChunks(unit.getTable());
+        readFiles(unit.getMergedFiles(), IndexCompactor.ENTRY_TYPES.size(), entries -> {
+            int[] chunkIds = ((IntColumn) entries.getColumn(1)).values();
+            int[] validRows = IntStream.range(0, entries.rowCount())
+                    .filter(row -> chunks.findChunk(chunkIds[row]) != IndexChunks.OBSOLETE)
+                    .toArray();
+            if (validRows.length > 0) {
+                consumer.accept(Batches.gather(entries, validRows, 0, validRows.length));
+            }
+        });
+    }
+
+    /** Closes the files that have been opened so far. */
+    @Override
+    public void close() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
+    }
+
+    static BatchSource concatenateSources(Iterator<BatchSource> sources) {
+        return new BatchSource() {
+            private BatchSource current = () -> null;
+
+            @Override
+            public @Nullable Batch readBatch() {
+                Batch batch;
+                while ((batch = current.readBatch()) == null && sources.hasNext()) {
+                    current = sources.next();
+                }
+                return batch;
+            }
+        };
+    }
+
+    private static List<Integer> listColumns(int columnCount) {
+        return IntStream.range(0, columnCount).boxed().toList();
+    }
+
+    private ReleaseManifest getManifest() {
+        return phase.getStoredParents()
+                .releases()
+                .getManifest(phase.getContext().getParentHash());
+    }
+
+    private ChunkColumnReader getReader() {
+        if (reader == null) {
+            reader = new ChunkColumnReader(
+                    getManifest(), phase.getStoredParents().files()::resolvePath);
+        }
+        return reader;
+    }
+}

@@ -1,0 +1,267 @@
+package org.skyshard.testing.release;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cli.release.ReleaseClient;
+import org.skyshard.cli.release.ReleaseExporter;
+import org.skyshard.cluster.release.ReleaseStatus;
+import org.skyshard.common.client.TapClient;
+import org.skyshard.coordinator.release.LoadOptions;
+import org.skyshard.coordinator.release.LoadRequest;
+import org.skyshard.testing.ProcessCluster;
+
+/** The appends that {@code AppendFuzzTest} does not generate: special columns and tables, the stored files, and failures. */
+class AppendTest {
+    private static final String OBJECT = "kind: partitioned, id_column: id, ra_column: ra, dec_column: dec";
+    private static final String DETECTION =
+            "kind: child, parent: object, parent_id_column: id, id_column: serial, ra_column: ra, dec_column: dec";
+    private static final String SPECIAL_COLUMNS =
+            ", columns: [{name: fluxes, type: 'DOUBLE[]'}, {name: footprint, type: CIRCLE}]";
+
+    /** Gives a partitioned table a row copy. */
+    private static final int EXTRA_COLUMN_COUNT = 30;
+
+    @TempDir
+    static Path directory;
+
+    private static ProcessCluster cluster;
+    private static TapClient client;
+    private static ReleaseClient releases;
+
+    private final Random random = new Random(Long.getLong("skyshard.seed", 1));
+    private int nextSerial;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 1, 1, 3, Map.of());
+        client = new TapClient(cluster.getUrl(0));
+        releases = new ReleaseClient(client);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void appendsArraysGeometriesWideRowsAndGeneratedIdsToACatalog() throws IOException {
+        Map<String, String> definitions = ImmutableMap.of(
+                "object",
+                OBJECT,
+                "detection",
+                DETECTION + ", order_by: [c0]",
+                "star",
+                "kind: partitioned, generated_id_column: star_id, ra_column: ra, dec_column: dec",
+                "image",
+                "kind: replicated, indexes: [serial]");
+        int nightCount = 7;
+        for (int night = 0; night < nightCount; night++) {
+            List<String> tables = new ArrayList<>();
+            int firstId = 1 + 100 * night;
+            for (Map.Entry<String, String> table : definitions.entrySet()) {
+                // The sentinel 0 finds its parent in the last night but one.
+                IntStream ids = table.getKey().equals("detection")
+                        ? random.ints(400, -firstId / 3 - 30, firstId + 102).map(id -> Math.max(0, id))
+                        : IntStream.concat(
+                                IntStream.range(firstId, firstId + 100),
+                                night == nightCount - 2 ? IntStream.of(0) : IntStream.empty());
+                String file =
+                        writeWideRows(table.getKey() + "_" + night + ".csv", night == 3 ? IntStream.empty() : ids);
+                tables.add(formatTable(
+                        table.getKey(), night == 0 ? table.getValue() + SPECIAL_COLUMNS : "mode: append", file));
+            }
+            loadManifest(
+                    "catalog: night_" + night + (night == 0 ? "" : "\nbase: night_" + (night - 1)) + "\ntables: "
+                            + tables,
+                    50_000L);
+        }
+        String name = "night_" + (nightCount - 1);
+        loadManifest(
+                "catalog: expected\ntables: "
+                        + definitions.entrySet().stream()
+                                .map(table -> formatTable(
+                                        table.getKey(), table.getValue() + SPECIAL_COLUMNS, table.getKey() + "_*.csv"))
+                                .toList(),
+                null);
+        assertEqualAnswers(name, definitions.keySet());
+
+        Path exported = new ReleaseExporter(releases, name, directory.resolve("export")).exportRelease((_, _) -> {});
+        releases.dropRelease(name);
+        releases.publishRelease(releases.loadRelease(new LoadRequest(exported.toString(), LoadOptions.DEFAULT), _ -> {})
+                .release());
+        assertEqualAnswers(name, definitions.keySet());
+    }
+
+    private static void assertEqualAnswers(String name, Set<String> tables) {
+        for (String table : tables) {
+            for (String template : List.of(
+                    "SELECT * FROM $.# ORDER BY serial",
+                    "SELECT * FROM $.# WHERE id IN (0, 3, 177, 420, 605, 701) ORDER BY serial",
+                    "SELECT * FROM $.# WHERE serial IN (5, 150, 151, 152, 650, 900, 3700, 4190) ORDER BY serial",
+                    "SELECT serial FROM $.# WHERE CONTAINS(POINT(30, 10), footprint) = 1 ORDER BY 1",
+                    "SELECT o.serial, t.fluxes FROM $.object AS o JOIN $.# AS t ON o.id = t.id ORDER BY t.serial")) {
+                String query = template.replace("#", table);
+                assertThat(client.fetchRows(query.replace("$", name)))
+                        .as(query)
+                        .isEqualTo(client.fetchRows(query.replace("$", "expected")));
+            }
+        }
+    }
+
+    @Test
+    void sharesTheFilesOfTheBaseAndSplitsGrownChunksAndShards() throws IOException {
+        loadManifest(
+                "release: small\ntables: "
+                        + List.of(
+                                formatTable("object", OBJECT, writeRows("o0.csv", IntStream.range(0, 100))),
+                                formatTable("detection", DETECTION, writeRows("d0.csv", random.ints(300, 0, 120)))),
+                200_000L);
+        loadManifest(
+                "release: large\nbase: small\ntables: "
+                        + List.of(
+                                formatTable(
+                                        "object", "mode: append", writeRows("o1.csv", IntStream.range(100, 30_000))),
+                                formatTable(
+                                        "detection",
+                                        "mode: append",
+                                        writeRows("d1.csv", random.ints(100_000, 0, 30_000)))),
+                null);
+        loadManifest(
+                "release: latest\nbase: large\ntables: "
+                        + List.of(
+                                formatTable("detection", "mode: append", writeRows("d2.csv", IntStream.of(7, 29_999))),
+                                formatTable(
+                                        "flag",
+                                        "kind: child, parent: object, parent_id_column: id",
+                                        writeRows("f.csv", IntStream.of(7, 40_000)))),
+                null);
+        loadManifest(
+                "catalog: added\ntables: "
+                        + formatTable("z", "kind: child, parent: latest.object, parent_id_column: id", "d0.csv"),
+                null);
+
+        Map<String, ReleaseStatus> statuses = Maps.uniqueIndex(releases.listReleases(), ReleaseStatus::name);
+        assertThat(releases.getSummary("large").chunkCount())
+                .isGreaterThan(2 * releases.getSummary("small").chunkCount());
+        assertThat(statuses.get("latest").ownBytes())
+                .isBetween(1L, statuses.get("latest").totalBytes() / 100);
+        assertThat(client.fetchRows("SELECT serial FROM latest.detection WHERE serial IN (100, 399, 30300, 130301)"))
+                .hasSize(4);
+        assertThat(client.fetchRows("SELECT id FROM latest.object WHERE id IN (0, 50, 99, 110, 29999, 40000)"))
+                .hasSize(5);
+        assertThat(client.fetchRows("SELECT id FROM latest.flag WHERE id IN (7, 40000)"))
+                .hasSize(2);
+        assertThat(client.fetchRows("SELECT z.serial FROM added.z JOIN latest.object USING (id)"))
+                .hasSize(300);
+    }
+
+    @Test
+    void namesTheFileThatCannotBeAppendedAndChangesNothing() throws IOException {
+        loadManifest(
+                "release: first\ntables: "
+                        + List.of(
+                                formatTable("object", OBJECT, writeRows("objects.csv", IntStream.range(0, 50))),
+                                formatTable("detection", DETECTION, writeRows("loaded.csv", IntStream.range(0, 60)))),
+                null);
+        loadManifest(
+                "release: valid\nbase: first\ntables: "
+                        + formatTable("detection", "mode: append", writeRows("appended.csv", IntStream.range(0, 9))),
+                null);
+        Files.copy(directory.resolve("appended.csv"), directory.resolve("copy.csv"));
+        writeRows("stored.csv", IntStream.of(55, 49));
+        writeRows("twice.csv", IntStream.of(70, 71, 70));
+        Files.writeString(directory.resolve("narrow.csv"), "id,ra,dec\n70,1,2\n");
+        Files.writeString(directory.resolve("wide.csv"), "id,serial,ra,dec,flux\n70,1,2,3,4\n");
+        Files.writeString(directory.resolve("text.csv"), "id,serial,ra,dec\n70,x,2,3\n");
+        String ecsv =
+                "# %%ECSV 1.0\n# ---\n# datatype:\n# - {name: id, datatype: int64}\n# - {name: serial, datatype: %s}\n# - {name: ra, datatype: float64, unit: %s}\n# - {name: dec, datatype: float64}\nid serial ra dec\n70 1 2 3\n";
+        Files.writeString(directory.resolve("type.ecsv"), ecsv.formatted("float64", "deg"));
+        Files.writeString(directory.resolve("unit.ecsv"), ecsv.formatted("int32", "rad"));
+        List<ReleaseStatus> expected = releases.listReleases();
+        ImmutableMap.<String, String>builder()
+                .put("object stored.csv", "duplicate ID 49, which is also in table object of the base")
+                .put("object twice.csv", "duplicate ID 70, which is also in twice.csv, row 1")
+                .put("object narrow.csv", "lacks the column serial")
+                .put("object wide.csv", "has the column flux")
+                .put("object text.csv", "'x' is not a valid BIGINT")
+                .put("object type.ecsv", "the column serial is DOUBLE, but BIGINT in the base")
+                .put("object unit.ecsv", "the column ra has the unit rad, but deg in the base")
+                .put("detection loaded.csv", "was already appended")
+                .put("detection copy.csv", "was already appended")
+                .buildOrThrow()
+                .forEach((input, message) -> {
+                    List<String> words = Splitter.on(' ').splitToList(input);
+                    assertThatThrownBy(() -> loadManifest(
+                                    "release: invalid\nbase: valid\ntables: "
+                                            + formatTable(words.getFirst(), "mode: append", words.getLast()),
+                                    null))
+                            .hasMessageContainingAll(words.getLast(), message);
+                });
+        assertThat(releases.listReleases()).isEqualTo(expected);
+        assertThat(releases.verifyRelease("valid")).isEmpty();
+    }
+
+    private String writeRows(String name, IntStream ids) throws IOException {
+        return writeRows(name, ids, "", _ -> "");
+    }
+
+    private String writeWideRows(String name, IntStream ids) throws IOException {
+        return writeRows(
+                name,
+                ids,
+                ",fluxes,footprint"
+                        + IntStream.range(0, EXTRA_COLUMN_COUNT)
+                                .mapToObj(column -> ",c" + column)
+                                .collect(Collectors.joining()),
+                position -> ",\""
+                        + Arrays.toString(random.doubles(random.nextInt(5)).toArray()) + "\","
+                        + position.replace(',', ' ') + " " + random.nextInt(1, 20)
+                        + random.ints(EXTRA_COLUMN_COUNT, 0, 99)
+                                .mapToObj(value -> "," + value)
+                                .collect(Collectors.joining()));
+    }
+
+    /** {@code formatExtraValues} receives the text of the row's position. Returns {@code name}. */
+    private String writeRows(String name, IntStream ids, String extraColumns, UnaryOperator<String> formatExtraValues)
+            throws IOException {
+        StringBuilder text = new StringBuilder("id,serial,ra,dec" + extraColumns + "\n");
+        for (int id : ids.toArray()) {
+            String position = random.nextInt(9000) / 100.0 + "," + random.nextInt(-3000, 3000) / 100.0;
+            text.append(id + "," + nextSerial++ + "," + position + formatExtraValues.apply(position) + "\n");
+        }
+        Files.writeString(directory.resolve(name), text);
+        return name;
+    }
+
+    private static String formatTable(String name, String keys, String file) {
+        return "{name: " + name + ", " + keys + ", files: '" + file + "'}";
+    }
+
+    private static void loadManifest(String text, Long chunkSize) throws IOException {
+        Path manifest = Files.writeString(directory.resolve("release.yaml"), text);
+        releases.publishRelease(
+                releases.loadRelease(new LoadRequest(manifest.toString(), new LoadOptions(2, chunkSize, null)), _ -> {})
+                        .release());
+    }
+}
