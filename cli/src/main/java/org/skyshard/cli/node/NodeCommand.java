@@ -2,6 +2,7 @@ package org.skyshard.cli.node;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.skyshard.cluster.ClusterRuntime;
@@ -89,6 +90,10 @@ public final class NodeCommand {
                     components.accept(new NodeWarmUp(
                                     runtime.getConfiguration(),
                                     runtime.getCounters(),
+                                    () -> coordinator
+                                            .getQueryService()
+                                            .getNodeCounters()
+                                            .values(),
                                     () -> runtime.getReleaseCatalog().listReleases().stream()
                                             .anyMatch(ReleaseStatus::current),
                                     servingOptions.warmUpFile)
@@ -115,6 +120,7 @@ public final class NodeCommand {
                     components.accept(new NodeWarmUp(
                                     runtime.getConfiguration(),
                                     runtime.getCounters(),
+                                    List::of,
                                     () -> !runtime.getFileStore()
                                             .listDirectory("releases")
                                             .isEmpty(),

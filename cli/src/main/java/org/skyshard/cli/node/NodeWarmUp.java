@@ -7,9 +7,11 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
@@ -49,16 +51,25 @@ final class NodeWarmUp implements AutoCloseable {
 
     private final NodeConfiguration configuration;
     private final Counters counters;
+    private final Supplier<Collection<Map<String, Long>>> peerCounters;
     private final BooleanSupplier hasRelease;
     private final @Nullable Path markerFile;
     private volatile boolean closed;
     private long previousActivityCount;
 
-    /** {@code markerFile} exists during a warm-up that began at the node's start, until that pauses or ends. */
+    /**
+     * @param peerCounters fetches the counters of the nodes whose work also pauses this warm-up in a local cluster
+     * @param markerFile exists during a warm-up that began at the node's start, until that pauses or ends
+     */
     NodeWarmUp(
-            NodeConfiguration configuration, Counters counters, BooleanSupplier hasRelease, @Nullable Path markerFile) {
+            NodeConfiguration configuration,
+            Counters counters,
+            Supplier<Collection<Map<String, Long>>> peerCounters,
+            BooleanSupplier hasRelease,
+            @Nullable Path markerFile) {
         this.configuration = configuration;
         this.counters = counters;
+        this.peerCounters = peerCounters;
         this.hasRelease = hasRelease;
         this.markerFile = markerFile;
     }
@@ -139,10 +150,12 @@ final class NodeWarmUp implements AutoCloseable {
         }
     }
 
-    /** Lookups count only in a local cluster, whose warm-ups together take all cores of the machine. */
-    private boolean hasNewActivity() {
+    /** Lookups and other nodes' queries count only in a local cluster, whose warm-ups together take all cores of the machine. */
+    boolean hasNewActivity() {
         long activityCount = sumCounters("scan_bytes_read", "scan_queries", "ingest_units_run", "routed_rows_received")
-                + (configuration.isLocal() ? sumCounters("lookup_bytes_read", "interactive_queries") : 0);
+                + (configuration.isLocal()
+                        ? sumCounters("lookup_bytes_read", "interactive_queries") + countPeerActivity()
+                        : 0);
         boolean hasChanged = activityCount != previousActivityCount;
         previousActivityCount = activityCount;
         return hasChanged;
@@ -154,8 +167,17 @@ final class NodeWarmUp implements AutoCloseable {
                 && sumCounters("scan_queries") < MAX_SCAN_COUNT;
     }
 
+    private long countPeerActivity() {
+        return peerCounters.get().stream()
+                .mapToLong(snapshot -> sumValues(snapshot, "scan_bytes_read", "scan_queries", "interactive_queries"))
+                .sum();
+    }
+
     private long sumCounters(String... names) {
-        Map<String, Long> snapshot = counters.createSnapshot();
+        return sumValues(counters.createSnapshot(), names);
+    }
+
+    private static long sumValues(Map<String, Long> snapshot, String... names) {
         return Stream.of(names)
                 .mapToLong(name -> snapshot.getOrDefault(name, 0L))
                 .sum();
