@@ -4,6 +4,7 @@ import static org.skyshard.executor.aggregate.input.ValueKernels.DOUBLES;
 import static org.skyshard.executor.aggregate.input.ValueKernels.LANES;
 import static org.skyshard.executor.aggregate.input.ValueKernels.LONGS;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
@@ -34,15 +35,19 @@ final class DoublePieceAdder extends ScaledPieceAdder {
         LongVector highSums = LongVector.zero(LONGS);
         LongVector lowSums = highSums;
         LongVector changedBits = highSums;
-        LongVector residualBits = highSums;
-        int count = 0;
+        int inexactWords = 0;
+        // The compiler spills a scalar count to a vector register, which triples the time of the loop on AMD
+        // processors.
+        DoubleVector counts = DoubleVector.zero(DOUBLES);
         long laneCount = 0;
         for (int word = 0; word < piece.wordCount; word++) {
             long bits = piece.words[word];
-            for (int i = piece.wordStarts[word]; bits != 0; i += LANES, bits >>>= LANES, laneCount += LANES) {
+            laneCount += Long.SIZE - (Long.numberOfLeadingZeros(bits) & -LANES);
+            LongVector residualBits = LongVector.zero(LONGS);
+            for (int i = piece.wordStarts[word]; bits != 0; i += LANES, bits >>>= LANES) {
                 DoubleVector value = DoubleVector.fromArray(DOUBLES, source, i);
                 VectorMask<Double> isNumber = LaneMasks.findNumbers(value, bits);
-                count += isNumber.trueCount();
+                counts = counts.add(DoubleVector.zero(DOUBLES).blend(1.0, isNumber));
                 value = DoubleVector.zero(DOUBLES).blend(value, isNumber);
                 DoubleVector high = value.add(highOffset);
                 value = value.sub(high.sub(highOffset));
@@ -54,15 +59,29 @@ final class DoublePieceAdder extends ScaledPieceAdder {
                 residualBits = residualBits.or(value.reinterpretAsLongs()
                         .lanewise(VectorOperators.XOR, low.sub(lowOffset).reinterpretAsLongs()));
             }
+            if (residualBits.reinterpretAsDoubles().eq(0).toLong() != (1L << LANES) - 1) {
+                inexactWords |= 1 << word;
+            }
         }
+        int count = (int) counts.reduceLanes(VectorOperators.ADD);
         long highSum = highSums.reduceLanes(VectorOperators.ADD);
         long lowSum = lowSums.reduceLanes(VectorOperators.ADD);
         // A value that is too great changes the exponent of its offset.
-        if (residualBits.and(Long.MAX_VALUE).or(changedBits.and(-1L << 52)).reduceLanes(VectorOperators.OR) != 0) {
+        if (changedBits.reduceLanes(VectorOperators.OR) >>> 52 != 0
+                || (inexactWords != 0 && !tryAddResiduals(piece, inexactWords))) {
             return REJECTED;
         }
         addTotal(piece.group, 0, highSum, laneCount);
         addTotal(piece.group, 1, lowSum, laneCount);
         return count;
+    }
+
+    @Override
+    void collectResiduals(int position, double[] offsets, DoubleArrayList residuals) {
+        double value = values.doubles()[position];
+        if (!Double.isNaN(value)) {
+            value -= value + offsets[0] - offsets[0];
+            appendNonzero(value - (value + offsets[1] - offsets[1]), residuals);
+        }
     }
 }

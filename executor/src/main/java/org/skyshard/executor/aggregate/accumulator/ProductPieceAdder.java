@@ -4,6 +4,7 @@ import static org.skyshard.executor.aggregate.input.ValueKernels.DOUBLES;
 import static org.skyshard.executor.aggregate.input.ValueKernels.LANES;
 import static org.skyshard.executor.aggregate.input.ValueKernels.LONGS;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
@@ -44,13 +45,15 @@ final class ProductPieceAdder extends ScaledPieceAdder {
         LongVector middleSums = highSums;
         LongVector lowSums = highSums;
         LongVector changedBits = highSums;
-        LongVector residualBits = highSums;
+        int inexactWords = 0;
         int count = 0;
         long laneCount = 0;
         for (int word = 0; word < piece.wordCount; word++) {
             long bits = piece.words[word];
             count += Long.bitCount(bits);
-            for (int i = piece.wordStarts[word]; bits != 0; i += LANES, bits >>>= LANES, laneCount += LANES) {
+            laneCount += Long.SIZE - (Long.numberOfLeadingZeros(bits) & -LANES);
+            LongVector residualBits = LongVector.zero(LONGS);
+            for (int i = piece.wordStarts[word]; bits != 0; i += LANES, bits >>>= LANES) {
                 DoubleVector value = LaneMasks.zeroLanes(ValueKernels.loadValues(leftFloats, leftDoubles, i), bits);
                 DoubleVector factor = LaneMasks.zeroLanes(ValueKernels.loadValues(rightFloats, rightDoubles, i), bits);
                 DoubleVector product = value.mul(factor);
@@ -76,16 +79,36 @@ final class ProductPieceAdder extends ScaledPieceAdder {
                         .or(error.reinterpretAsLongs()
                                 .lanewise(VectorOperators.XOR, low.sub(shifted).reinterpretAsLongs()));
             }
+            if (residualBits.reinterpretAsDoubles().eq(0).toLong() != (1L << LANES) - 1) {
+                inexactWords |= 1 << word;
+            }
         }
         long highSum = highSums.reduceLanes(VectorOperators.ADD);
         long middleSum = middleSums.reduceLanes(VectorOperators.ADD);
         long lowSum = lowSums.reduceLanes(VectorOperators.ADD);
-        if (residualBits.and(Long.MAX_VALUE).or(changedBits.and(-1L << 52)).reduceLanes(VectorOperators.OR) != 0) {
+        if (changedBits.reduceLanes(VectorOperators.OR) >>> 52 != 0
+                || (inexactWords != 0 && !tryAddResiduals(piece, inexactWords))) {
             return REJECTED;
         }
         addTotal(piece.group, 0, highSum, laneCount);
         addTotal(piece.group, 1, middleSum, laneCount);
         addTotal(piece.group, 2, lowSum, laneCount);
         return count;
+    }
+
+    @Override
+    void collectResiduals(int position, double[] offsets, DoubleArrayList residuals) {
+        double value = left.getValue(position);
+        double factor = right.getValue(position);
+        double product = value * factor;
+        double error = Math.fma(value, factor, -product);
+        product -= product + offsets[0] - offsets[0];
+        for (int digitIndex = 1; digitIndex < offsets.length; digitIndex++) {
+            double shifted = product + offsets[digitIndex];
+            product -= shifted - offsets[digitIndex];
+            error -= shifted + error - shifted;
+        }
+        appendNonzero(product, residuals);
+        appendNonzero(error, residuals);
     }
 }
