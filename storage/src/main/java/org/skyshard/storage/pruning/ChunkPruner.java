@@ -2,11 +2,14 @@ package org.skyshard.storage.pruning;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.SkyRegion;
@@ -24,7 +27,9 @@ public final class ChunkPruner {
             .expireAfterAccess(Duration.ofDays(1))
             .build(ChunkPruner::new);
 
-    private final ReleaseManifest manifest;
+    // A reference to the manifest would keep its entry in INSTANCES, and so the manifest, in memory.
+    private final ReleaseSchema schema;
+    private final ListMultimap<String, ColumnEntry> columnsByTable = ArrayListMultimap.create();
     /** For each table, the chunks in which it has rows. */
     private final Map<String, RoaringBitmap> occupiedChunks = new HashMap<>();
 
@@ -32,12 +37,14 @@ public final class ChunkPruner {
     private final Map<String, Double> displacedChunkCounts = new HashMap<>();
 
     public ChunkPruner(ReleaseManifest manifest) {
-        this.manifest = manifest;
-        List<TableSchema> tables = manifest.getSchema().tables();
+        schema = manifest.getSchema();
+        List<TableSchema> tables = schema.tables();
         ChunkTree.Cells cells = new ChunkTree.Cells(manifest.getChunkCount());
         Map<String, ChunkTree.Builder> builders = new HashMap<>();
         for (TableSchema table : tables) {
             occupiedChunks.put(table.name(), new RoaringBitmap());
+            columnsByTable.putAll(
+                    table.name(), manifest.getTableEntry(table.name()).getColumnsList());
             if (table.kind() != TableKind.REPLICATED && table.hasPosition()) {
                 builders.put(table.name(), new ChunkTree.Builder(cells));
             }
@@ -72,7 +79,7 @@ public final class ChunkPruner {
      */
     public RoaringBitmap findChunks(String sliceTable, List<RowConstraint> constraints) {
         RoaringBitmap chunks = new RoaringBitmap();
-        for (TableSchema table : manifest.getSchema().tables()) {
+        for (TableSchema table : schema.tables()) {
             if (table.getSliceTable().equals(sliceTable)) {
                 chunks.or(getOccupiedChunks(table.name()));
             }
@@ -94,7 +101,7 @@ public final class ChunkPruner {
             return getOccupiedChunks(constraint.table());
         }
         RoaringBitmap chunks = new RoaringBitmap();
-        TableSchema table = manifest.getSchema().getTable(constraint.table());
+        TableSchema table = schema.getTable(constraint.table());
         for (SkyRegion region : Coordinates.narrowRegions(constraint.regions(), table)) {
             tree.collectChunks(region, chunks);
         }
@@ -108,7 +115,7 @@ public final class ChunkPruner {
     }
 
     private void removeChunksOutsideRange(RowConstraint.Range range, RoaringBitmap chunks) {
-        ColumnEntry column = manifest.getTableEntry(range.table()).getColumns(range.column());
+        ColumnEntry column = columnsByTable.get(range.table()).get(range.column());
         if (column.getSummary().getMinimum() > range.maximum()
                 || column.getSummary().getMaximum() < range.minimum()) {
             chunks.clear();
