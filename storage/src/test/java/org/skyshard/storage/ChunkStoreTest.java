@@ -182,7 +182,8 @@ class ChunkStoreTest {
         byte[] original = Files.readAllBytes(path);
         try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS.withScanMode(mode));
                 ChunkScan scan = openScan(store, DENSE_CHUNK, "star", 1)) {
-            ChunkData planned = scan.planSegment(0, _ -> true).data();
+            ChunkData planned =
+                    scan.planSegment(0, _ -> true).slices().getFirst().data();
             Files.write(path, new byte[0]);
             assertThatThrownBy(() -> readDenseChunk(store)).isInstanceOf(CorruptFileException.class);
             if (mode == ScanMode.MAPPED) {

@@ -8,11 +8,11 @@ import org.skyshard.common.chunk.Slice;
 
 /** One pass over one chunk for a list of demands, as a sequence of segments. Close it after all of them. */
 public interface ChunkScan extends AutoCloseable {
-    /** @param demandIndexes the demands that may have a row in the slice */
-    record ScanSlice(Slice slice, BitSet demandIndexes) {}
+    /** @param demandIndexes the demands that may have a row in the slice, which are all of one release */
+    record ScanSlice(ChunkData data, Slice slice, BitSet demandIndexes) {}
 
     /** The slices may be executed once the reads of this segment and of all earlier ones have finished. */
-    record ScanSegment(SegmentReads reads, ChunkData data, List<ScanSlice> slices) {}
+    record ScanSegment(SegmentReads reads, List<ScanSlice> slices) {}
 
     /** Returns the estimated size of each segment. There is none if no row can satisfy a demand. */
     long[] getSegmentBytes();

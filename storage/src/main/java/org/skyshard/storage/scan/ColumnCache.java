@@ -42,9 +42,9 @@ public final class ColumnCache {
 
     private static final int MAXIMUM_IDLE_PERIOD_COUNT = 3;
 
-    private record Key(String directory, String table, int column) {}
+    private record Key(String lineage, String table, int column) {}
 
-    /** One column of one release. The non-volatile fields are guarded by the cache. */
+    /** One column of the releases of one lineage. The non-volatile fields are guarded by the cache. */
     static final class Column implements ColumnCost {
         final int index;
         /** The size on this worker, which was measured over at least {@link #chunkCount} chunks. */
@@ -116,7 +116,7 @@ public final class ColumnCache {
         List<Column> selected = new ArrayList<>();
         for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
             Column column = columns.computeIfAbsent(
-                    new Key(manifest.getDirectory(), table, index),
+                    new Key(manifest.getLineage(), manifest.getSchema().getSimpleName(table), index),
                     key -> new Column(
                             key.column, (double) statistics.get(key.column).byteCount() / manifest.getChunkCount()));
             if (chunkCount > column.chunkCount) {
@@ -158,9 +158,9 @@ public final class ColumnCache {
         return complete;
     }
 
-    /** Forgets the releases whose directories start with the prefix. */
+    /** Forgets the lineages whose directories start with the prefix. */
     public synchronized void evictReleases(String namePrefix) {
-        columns.keySet().removeIf(key -> (key.directory + "/").startsWith(namePrefix));
+        columns.keySet().removeIf(key -> (key.lineage + "/").startsWith(namePrefix));
     }
 
     private void selectColumns() {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.ObjDoubleConsumer;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.chunk.Slice;
@@ -42,6 +43,8 @@ final class ColumnScan implements ChunkScan {
     private final List<SliceGroup> segments = new ArrayList<>();
     private final Map<String, int[]> scanCountsByTable = new HashMap<>();
     private final long segmentByteLimit;
+    private final int columnCount;
+    private final double[] sliceBytes;
     private long seekCount;
 
     ColumnScan(ScanStore store, ChunkRead chunkRead, String sliceTable, List<ScanDemand> demands, ScanSizes sizes) {
@@ -66,17 +69,17 @@ final class ColumnScan implements ChunkScan {
             byteCount += tableRowCount * estimateRowBytes(entry.getKey(), entry.getValue());
             rowCount += tableRowCount;
         }
-        segmentByteLimit = sizes.getSegmentBytes(
-                columns.values().stream().mapToInt(BitSet::cardinality).sum());
+        columnCount = columns.values().stream().mapToInt(BitSet::cardinality).sum();
+        segmentByteLimit = sizes.getSegmentBytes(columnCount);
         List<Slice> slices = SlicePlanner.divideRows(
                 chunkRead,
                 sliceTable,
                 childTables,
                 rows,
                 sizes.getSliceRowCount(byteCount / rowCount, !childTables.isEmpty()));
-        double[] sliceBytes = new double[slices.size()];
-        columns.forEach((table, indexes) -> addSliceBytes(slices, table, indexes, sliceBytes));
-        groupSlices(slices, sliceBytes);
+        sliceBytes = new double[slices.size()];
+        columns.forEach((table, indexes) -> addSliceBytes(slices, table, indexes));
+        groupSlices(slices);
     }
 
     @Override
@@ -91,29 +94,52 @@ final class ColumnScan implements ChunkScan {
 
     @Override
     public ScanSegment planSegment(int index, IntPredicate isActive) {
+        List<ScanSlice> slices = new ArrayList<>();
+        return new ScanSegment(
+                store.planReads(segmentByteLimit, reads -> slices.addAll(planSlices(index, isActive, reads))), slices);
+    }
+
+    int getColumnCount() {
+        return columnCount;
+    }
+
+    /** Passes each slice, in order, with its estimated size. */
+    void visitSlices(ObjDoubleConsumer<Slice> visitor) {
+        List<Slice> slices =
+                segments.stream().flatMap(segment -> segment.slices.stream()).toList();
+        IntStream.range(0, slices.size()).forEach(index -> visitor.accept(slices.get(index), sliceBytes[index]));
+    }
+
+    /** Divides the same slices into other segments, which may be empty and whose sizes the caller estimates. */
+    void replaceSegments(List<List<Slice>> slicesBySegment) {
+        segments.clear();
+        slicesBySegment.forEach(slices -> segments.add(new SliceGroup(slices, 0)));
+    }
+
+    /** As {@link #planSegment}, but adds to the reads of the caller. */
+    List<ScanSlice> planSlices(int index, IntPredicate isActive, SegmentReads reads) {
         SegmentData data = new SegmentData(chunkRead, new HashMap<>(), new HashMap<>());
         List<ScanSlice> slices = new ArrayList<>();
         BitSet demandIndexes = new BitSet();
         for (Slice slice : segments.get(index).slices) {
-            slices.add(new ScanSlice(slice, findDemands(slice, isActive)));
+            slices.add(new ScanSlice(data, slice, findDemands(slice, isActive)));
             demandIndexes.or(slices.getLast().demandIndexes());
         }
         ScanDemand union = ScanDemand.uniteColumns(
                 demandIndexes.stream().mapToObj(demands::get).toList());
-        SegmentReads segmentReads = store.planReads(segmentByteLimit, reads -> {
-            union.getAllColumns().forEach((table, columns) -> {
-                ChunkTableEntry part = chunkRead.getPart(table);
-                BitSet wholeColumns = union.wholeColumns().getOrDefault(table, new BitSet());
-                if (part.getRows().getRowCount() > 0) {
-                    data.tables().put(table, planFiles(index, reads, table, part.getRows(), columns, wholeColumns));
-                }
-                if (part.getOverlap().getRowCount() > 0 && !wholeColumns.isEmpty()) {
-                    data.overlaps()
-                            .put(table, planFiles(index, reads, table, part.getOverlap(), wholeColumns, wholeColumns));
-                }
-            });
+
+        union.getAllColumns().forEach((table, columns) -> {
+            ChunkTableEntry part = chunkRead.getPart(table);
+            BitSet wholeColumns = union.wholeColumns().getOrDefault(table, new BitSet());
+            if (part.getRows().getRowCount() > 0) {
+                data.tables().put(table, planFiles(index, reads, table, part.getRows(), columns, wholeColumns));
+            }
+            if (part.getOverlap().getRowCount() > 0 && !wholeColumns.isEmpty()) {
+                data.overlaps()
+                        .put(table, planFiles(index, reads, table, part.getOverlap(), wholeColumns, wholeColumns));
+            }
         });
-        return new ScanSegment(segmentReads, data, slices);
+        return slices;
     }
 
     @Override
@@ -130,7 +156,7 @@ final class ColumnScan implements ChunkScan {
     }
 
     /** Counts each page for the first slice that needs it. */
-    private void addSliceBytes(List<Slice> slices, String table, BitSet columns, double[] sliceBytes) {
+    private void addSliceBytes(List<Slice> slices, String table, BitSet columns) {
         if (slices.isEmpty() || !chunkRead.getPart(table).hasRows()) {
             return;
         }
@@ -150,7 +176,7 @@ final class ColumnScan implements ChunkScan {
     }
 
     /** Forms segments of similar size, since a small last one would have small reads. */
-    private void groupSlices(List<Slice> slices, double[] sliceBytes) {
+    private void groupSlices(List<Slice> slices) {
         double totalBytes = Arrays.stream(sliceBytes).sum();
         double targetBytes = totalBytes / Math.max(1, Math.ceil(totalBytes / segmentByteLimit));
         double byteCount = 0;
@@ -187,7 +213,8 @@ final class ColumnScan implements ChunkScan {
     private TableData planFiles(
             int index, SegmentReads reads, String table, FileEntry entry, BitSet columnIndexes, BitSet wholeColumns) {
         ChunkTable files = chunkRead.getFiles(entry);
-        boolean hasNext = index + 1 < segments.size();
+        boolean hasNext =
+                index + 1 < segments.size() && !segments.get(index + 1).slices.isEmpty();
         List<FileRows> rowsByFile = IntStream.range(0, files.getFileCount())
                 .mapToObj(file -> new FileRows(
                         new FileSegment(store, (ScanFile) files.getSource(file), reads),

@@ -36,6 +36,18 @@ final class FileSegment implements PageSource, RangeReader {
         this.file = file;
         this.reads = reads;
         ranges = new TreeMap<>(file.retainedRanges);
+        reads.getPlannedRanges(file).forEach(this::addSharedRange);
+    }
+
+    /** Uses bytes that the segment reads for another release. */
+    private void addSharedRange(long offset, MemorySegment memory) {
+        for (Range<Long> range : findMissingRanges(List.of(new Extent(offset, Math.toIntExact(memory.byteSize()))))
+                .asRanges()) {
+            addedRanges.add(range);
+            ranges.put(
+                    range.lowerEndpoint(),
+                    memory.asSlice(range.lowerEndpoint() - offset, range.upperEndpoint() - range.lowerEndpoint()));
+        }
     }
 
     /** Adds a column's extents, which may overlap, for {@code scanCount} scans. */

@@ -93,7 +93,7 @@ final class RecordScan implements ChunkScan {
             data.tables().put(table, new ParquetTable(directory, segment).openRowCopy(segmentRows));
         });
         Slice slice = new Slice(table, 0, segmentRows.length, false);
-        return new ScanSegment(segmentReads, data, List.of(new ScanSlice(slice, BitSet.valueOf(new long[] {1}))));
+        return new ScanSegment(segmentReads, List.of(new ScanSlice(data, slice, BitSet.valueOf(new long[] {1}))));
     }
 
     @Override

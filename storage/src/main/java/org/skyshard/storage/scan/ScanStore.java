@@ -1,11 +1,15 @@
 package org.skyshard.storage.scan;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.storage.file.FileCache;
@@ -53,6 +57,38 @@ public final class ScanStore {
     public ChunkScan openScan(
             ReleaseManifest manifest, int chunkId, String sliceTable, List<ScanDemand> demands, ScanSizes sizes) {
         return createScan(manifest, chunkId, chunkRead -> new ColumnScan(this, chunkRead, sliceTable, demands, sizes));
+    }
+
+    /** Opens one scan for demands on the same cell and partitioned table in any releases of one lineage. */
+    public ChunkScan openScan(List<ChunkDemand> demands, ScanSizes sizes) {
+        Map<String, List<Integer>> indexesByHash = IntStream.range(0, demands.size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        index -> demands.get(index).manifest().getHash()));
+        List<VersionScan.Version> versions = new ArrayList<>();
+        try {
+            for (List<Integer> indexes : indexesByHash.values()) {
+                List<ChunkDemand> selected = Lists.transform(indexes, demands::get);
+                ChunkDemand first = selected.getFirst();
+                versions.add(new VersionScan.Version(
+                        createScan(
+                                first.manifest().addCatalogs(Lists.transform(selected, ChunkDemand::manifest)),
+                                first.chunkId(),
+                                chunkRead -> new ColumnScan(
+                                        this,
+                                        chunkRead,
+                                        first.sliceTable(),
+                                        selected.stream()
+                                                .map(ChunkDemand::demand)
+                                                .toList(),
+                                        sizes)),
+                        indexes));
+            }
+            return versions.size() == 1 ? versions.getFirst().scan() : new VersionScan(this, versions, sizes);
+        } catch (RuntimeException | Error e) {
+            versions.forEach(version -> version.scan().close());
+            throw e;
+        }
     }
 
     /**
@@ -145,7 +181,7 @@ public final class ScanStore {
         return throttle.isLimited() || !(isSelective ? admitted : source.isResident());
     }
 
-    private ChunkScan createScan(ReleaseManifest manifest, int chunkId, Function<ChunkRead, ChunkScan> factory) {
+    private <T extends ChunkScan> T createScan(ReleaseManifest manifest, int chunkId, Function<ChunkRead, T> factory) {
         ChunkRead chunkRead = openChunkRead(manifest, chunkId);
         try {
             return factory.apply(chunkRead);

@@ -2,8 +2,10 @@ package org.skyshard.storage.scan;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +58,9 @@ public final class SegmentReads implements AutoCloseable {
     private final SeekCost seekCost;
     private final long maximumBufferBytes;
     private final List<Read> reads = new ArrayList<>();
+    /** By file and offset. The scans of several releases may add parts of one file. */
+    private final Map<Path, Map<Long, MemorySegment>> plannedRanges = new HashMap<>();
+
     private final List<MemorySegment> buffers = new ArrayList<>();
     private final List<Runnable> completionActions = new ArrayList<>();
     private final AtomicInteger finishedReadCount = new AtomicInteger();
@@ -121,6 +126,11 @@ public final class SegmentReads implements AutoCloseable {
         return closed;
     }
 
+    /** Returns the memory, by offset, that will hold the parts of the file that were added so far. */
+    Map<Long, MemorySegment> getPlannedRanges(ScanFile file) {
+        return plannedRanges.getOrDefault(file.file.getPath(), Map.of());
+    }
+
     /** Runs the action after the last read. There must be a read. */
     void runAfterReads(Runnable action) {
         completionActions.add(action);
@@ -174,7 +184,11 @@ public final class SegmentReads implements AutoCloseable {
         MemorySegment memory = buffer == null ? Objects.requireNonNull(file.mapping) : buffer;
         long usedBytes = 0;
         for (Part part : parts) {
-            ranges.put(part.offset, memory.asSlice(part.offset - offset, part.end - part.offset));
+            MemorySegment range = memory.asSlice(part.offset - offset, part.end - part.offset);
+            ranges.put(part.offset, range);
+            plannedRanges
+                    .computeIfAbsent(file.file.getPath(), _ -> new HashMap<>())
+                    .put(part.offset, range);
             usedBytes += part.end - part.offset;
         }
         totalUsedBytes += usedBytes;

@@ -35,6 +35,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.ChunkStore;
 import org.skyshard.storage.file.StorageOptions;
 import org.skyshard.storage.file.StorageOptions.ScanMode;
+import org.skyshard.storage.proto.BaseEntry;
 import org.skyshard.storage.pruning.RowConstraint;
 import org.skyshard.storage.release.ChunkWriter;
 import org.skyshard.storage.release.ManifestBuilder;
@@ -93,7 +94,7 @@ public class ScanStoreTest {
                 ScanSegment segment = scan.planSegment(index, _ -> true);
                 try (SegmentReads reads = segment.reads()) {
                     IntStream.range(0, reads.getReadCount()).forEach(reads::executeRead);
-                    segment.slices().forEach(slice -> consumer.accept(segment.data(), slice));
+                    segment.slices().forEach(slice -> consumer.accept(slice.data(), slice));
                     peakBytes = Math.max(peakBytes, reads.getBufferBytes());
                 }
             }
@@ -136,7 +137,7 @@ public class ScanStoreTest {
                         segment.slices()
                                 .forEach(part -> part.demandIndexes().stream().forEach(index -> {
                                     Slice slice = part.slice();
-                                    verifySlice(segment.data(), slice, demands.get(index));
+                                    verifySlice(part.data(), slice, demands.get(index));
                                     missingRows
                                             .get(index)
                                             .clear(
@@ -167,6 +168,39 @@ public class ScanStoreTest {
             scans.freeIdleBuffers();
             assertThat(scans.getBufferBytes()).isZero();
         }
+    }
+
+    @Test
+    void readsTheCommonPagesOfVersionsOnceAndKeepsTheirSlicesApart() {
+        ScanDemand demand = createDemand("child", 0, 3, 4, 5, 6, 7);
+        List<ChunkDemand> demands = List.of(
+                new ChunkDemand(manifest, 0, "parent", demand),
+                new ChunkDemand(deriveManifest("dr2"), 0, "parent", demand),
+                new ChunkDemand(deriveManifest("dr3"), 0, "parent", createDemand("child", 3, 4, 5, 6, 7)));
+        try (ChunkStore store = new ChunkStore(root, StorageOptions.DEFAULTS.withScanMode(ScanMode.DIRECT))) {
+            ScanStore scans = store.getScanStore();
+            executeScan(scans.openScan(demands.subList(0, 1), SIZES), (_, _) -> {});
+            long passBytes = scans.getBytesRead();
+            int[] parentCounts = new int[demands.size()];
+            long peakBytes = executeScan(scans.openScan(demands, SIZES), (data, part) -> {
+                assertThat(part.demandIndexes().cardinality()).isOne();
+                int index = part.demandIndexes().nextSetBit(0);
+                verifySlice(data, part.slice(), demands.get(index).demand());
+                parentCounts[index] += part.slice().endRow() - part.slice().firstRow();
+            });
+            assertThat(parentCounts).containsOnly(PARENT_COUNT);
+            assertThat(peakBytes).isLessThan(SIZES.bufferBytes() / 2);
+            assertThat(scans.getBytesRead() - passBytes).isBetween(passBytes, passBytes * 3 / 2);
+        }
+    }
+
+    private static ReleaseManifest deriveManifest(String name) {
+        return ReleaseManifest.parse(manifest.getEntry().toBuilder()
+                .setName(name)
+                .setDirectory(name)
+                .setBase(BaseEntry.newBuilder().setLineage(manifest.getLineage()))
+                .build()
+                .toByteArray());
     }
 
     @Test

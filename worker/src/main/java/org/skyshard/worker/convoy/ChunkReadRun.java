@@ -1,15 +1,17 @@
 package org.skyshard.worker.convoy;
 
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.executor.api.SharedScan;
+import org.skyshard.storage.scan.ChunkDemand;
 import org.skyshard.storage.scan.ChunkScan;
 import org.skyshard.storage.scan.ChunkScan.ScanSegment;
 import org.skyshard.storage.scan.ScanDemand;
@@ -19,50 +21,59 @@ import org.skyshard.worker.schedule.ScheduledChunkRead;
 /** The files, buffers and attached scans of a {@link ScheduledChunkRead}. Its methods perform the chunk read's steps, in the schedule's order. */
 final class ChunkReadRun {
     final List<AttachedScan> attachedScans = new ArrayList<>();
-    /** Element i belongs to scan thread i, in all chunk reads of the convoy. */
-    final @Nullable SharedScan[] sharedScans;
+    /** For each attached scan, those of its release in the convoy. Element i belongs to scan thread i, in all chunk reads. */
+    final List<@Nullable SharedScan[]> sharedScans = new ArrayList<>();
 
     volatile @Nullable SkyshardException failure;
     /** Whether a slice has begun, so that the attached scans' states may include part of the chunk. */
     volatile boolean executed;
 
-    private final int chunk;
+    /** See {@link ChunkNumbers}. */
+    private final int chunkNumber;
+
     private final List<ScanDemand> demands = new ArrayList<>();
     private final Map<Integer, ScanSegment> segments = new ConcurrentHashMap<>();
     private @Nullable RoaringBitmap selectedRows;
     private @Nullable ChunkScan scan;
 
-    /** Requires the scheduler's lock. */
-    ChunkReadRun(ScheduledChunkRead chunkRead, @Nullable SharedScan[] sharedScans) {
-        this.sharedScans = sharedScans;
-        chunk = chunkRead.chunk;
+    /** Requires the scheduler's lock. {@code sharedScansByHash} receives a manifest hash. */
+    ChunkReadRun(ScheduledChunkRead chunkRead, Function<String, @Nullable SharedScan[]> sharedScansByHash) {
+        chunkNumber = chunkRead.chunk;
         for (ScanRequest request : chunkRead.attachedScans) {
             TaskPart part = (TaskPart) request;
             ScanTask task = part.task;
             demands.add(part.demand);
+            sharedScans.add(sharedScansByHash.apply(task.getManifestHash()));
+            int threadCount = sharedScans.getLast().length;
             attachedScans.add(
                     part.kind == TaskPart.Kind.PREFILTER
-                            ? new PrefilterRun(task, Objects.requireNonNull(task.late), sharedScans.length)
-                            : task.beginChunk(chunk, sharedScans.length));
+                            ? new PrefilterRun(task, Objects.requireNonNull(task.late), threadCount)
+                            : task.beginChunk(task.numbers.getId(chunkNumber), threadCount));
             if (part.kind == TaskPart.Kind.SELECTED_ROWS) {
-                selectedRows = Objects.requireNonNull(task.late).takeRows(chunk);
+                selectedRows = Objects.requireNonNull(task.late).takeRows(chunkNumber);
             }
         }
     }
 
     /** Returns the estimated size of each segment. */
     long[] openScan() {
-        ReleaseReader reader = attachedScans
-                .getFirst()
-                .getTask()
-                .reader
-                .addCatalogs(Lists.transform(
-                        attachedScans,
-                        attachedScan -> attachedScan.getTask().reader.manifest()));
+        ScanTask first = attachedScans.getFirst().getTask();
         scan = selectedRows == null
-                ? reader.openScan(chunk, demands)
-                : reader.openRows(chunk, demands.getFirst(), selectedRows);
+                ? first.reader
+                        .store()
+                        .openScan(
+                                IntStream.range(0, demands.size())
+                                        .mapToObj(this::describeDemand)
+                                        .toList(),
+                                first.reader.sizes())
+                : first.reader.openRows(first.numbers.getId(chunkNumber), demands.getFirst(), selectedRows);
         return scan.getSegmentBytes();
+    }
+
+    private ChunkDemand describeDemand(int index) {
+        ScanTask task = attachedScans.get(index).getTask();
+        return new ChunkDemand(
+                task.reader.manifest(), task.numbers.getId(chunkNumber), task.reader.sliceTable(), demands.get(index));
     }
 
     ScanSegment planSegment(int index) {
@@ -95,7 +106,7 @@ final class ChunkReadRun {
     void closeScan() {
         for (AttachedScan attachedScan : attachedScans) {
             if (attachedScan instanceof PrefilterRun prefilter) {
-                prefilter.finishSlices(chunk, failure == null);
+                prefilter.finishSlices(prefilter.getTask().numbers.getId(chunkNumber), failure == null);
             }
         }
         if (scan != null) {

@@ -1,6 +1,7 @@
 package org.skyshard.worker.convoy;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.MapMaker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,7 +44,12 @@ public final class ConvoyScheduler implements AutoCloseable {
 
     private static final int REMEMBERED_REQUEST_COUNT = 64;
 
+    /** Only the scans of one release share expressions, since a table's name may mean other rows in another. */
+    private record VersionKey(ConvoyKey convoy, String manifestHash) {}
+
     private final ScanStore store;
+    private final Map<String, ChunkNumbers.Lineage> lineages =
+            new MapMaker().weakValues().makeMap();
     private final ConvoySettings settings;
     private final ConvoyCounters counters;
     private final StepDispatcher dispatcher;
@@ -59,7 +65,7 @@ public final class ConvoyScheduler implements AutoCloseable {
     private final Queue<PrioritizeRequest> prioritizeRequests = EvictingQueue.create(REMEMBERED_REQUEST_COUNT);
 
     private final Map<ScheduledChunkRead, ChunkReadRun> runs = new HashMap<>();
-    private final Map<ConvoyKey, @Nullable SharedScan[]> sharedScans = new HashMap<>();
+    private final Map<VersionKey, @Nullable SharedScan[]> sharedScans = new HashMap<>();
 
     private final List<ScanTask> drainedTasks = new ArrayList<>();
     private boolean draining;
@@ -85,7 +91,14 @@ public final class ConvoyScheduler implements AutoCloseable {
                 settings.limits().getScanSizes(),
                 manifest,
                 running.getStage().getSliceTable());
-        ScanTask task = new ScanTask(running, fragment, reader, schedule.getConvoys(), expensive, settings.sharing());
+        ScanTask task = new ScanTask(
+                running,
+                fragment,
+                reader,
+                lineages.computeIfAbsent(manifest.getLineage(), _ -> new ChunkNumbers.Lineage()),
+                schedule.getConvoys(),
+                expensive,
+                settings.sharing());
         running.reportBacklog(backlog::getNanos);
         dispatcher.runLocked(() -> {
             tasks.add(task);
@@ -115,19 +128,25 @@ public final class ConvoyScheduler implements AutoCloseable {
     public int yieldChunks(YieldRequest request) {
         RoaringBitmap yielded = new RoaringBitmap();
         dispatcher.runLocked(() -> {
-            RoaringBitmap candidates = UnitSets.decode(request.getChunks());
-            RoaringBitmap selected = request.getForced()
+            List<ScanTask> releaseTasks = tasks.stream()
+                    .filter(task -> task.getManifestHash().equals(request.getManifestHash()))
+                    .toList();
+            RoaringBitmap candidateIds = UnitSets.decode(request.getChunks());
+            RoaringBitmap candidates = new RoaringBitmap();
+            releaseTasks.forEach(task ->
+                    candidates.or(task.numbers.getNumbers(RoaringBitmap.and(candidateIds, task.running.getUnits()))));
+            RoaringBitmap selected = request.getForced() || releaseTasks.isEmpty()
                     ? candidates
                     : schedule.getConvoys()
                             .selectYieldedChunks(
-                                    request.getManifestHash(), candidates, request.getSuccessorBacklogNanos());
+                                    releaseTasks.getFirst().reader.manifest().getLineage(),
+                                    candidates,
+                                    request.getSuccessorBacklogNanos());
             boolean lasting = !request.getForced()
                     && schedule.isEarlyInPass()
                     && Backlogs.isLasting(schedule.estimateBacklogNanos(), request.getSuccessorBacklogNanos());
-            for (ScanTask task : List.copyOf(tasks)) {
-                RoaringBitmap chunks = task.reader.manifest().getHash().equals(request.getManifestHash())
-                        ? task.removeChunks(selected)
-                        : new RoaringBitmap();
+            for (ScanTask task : releaseTasks) {
+                RoaringBitmap chunks = task.numbers.getIds(task.removeChunks(selected));
                 if (!chunks.isEmpty()) {
                     yielded.or(chunks);
                     task.referenceCount.incrementAndGet();
@@ -155,7 +174,7 @@ public final class ConvoyScheduler implements AutoCloseable {
     }
 
     private void drainTask(ScanTask task) {
-        var _ = task.removeChunks(task.running.getUnits());
+        var _ = task.removeChunks(task.getChunkNumbers());
         task.referenceCount.incrementAndGet();
         drainedTasks.add(task);
         detachIfFullyScheduled(task);
@@ -191,7 +210,11 @@ public final class ConvoyScheduler implements AutoCloseable {
     }
 
     private void updateBacklog() {
-        sharedScans.keySet().removeIf(key -> !schedule.getConvoys().hasConvoy(key));
+        sharedScans
+                .keySet()
+                .removeIf(key -> !schedule.getConvoys().hasConvoy(key.convoy())
+                        || tasks.stream()
+                                .noneMatch(task -> task.getManifestHash().equals(key.manifestHash())));
         backlog.update(schedule.estimateBacklogNanos());
     }
 
@@ -212,8 +235,9 @@ public final class ConvoyScheduler implements AutoCloseable {
     }
 
     private Work createOpenWork(ScheduledChunkRead chunkRead) {
-        ChunkReadRun run =
-                new ChunkReadRun(chunkRead, sharedScans.computeIfAbsent(chunkRead.getKey(), this::findOrCreateScans));
+        ChunkReadRun run = new ChunkReadRun(
+                chunkRead,
+                hash -> sharedScans.computeIfAbsent(new VersionKey(chunkRead.getKey(), hash), this::findOrCreateScans));
         runs.put(chunkRead, run);
         for (ScanRequest attachedScan : chunkRead.getPrioritizedLeaders()) {
             dispatcher.runAfterRelease(((TaskPart) attachedScan).task.running::reportPrioritized);
@@ -226,10 +250,11 @@ public final class ConvoyScheduler implements AutoCloseable {
     }
 
     /** A scan retains a batch of every column that it has decoded, so the convoys of single tasks use the same ones in turn. */
-    private @Nullable SharedScan[] findOrCreateScans(ConvoyKey key) {
-        ConvoyKey mergedKey = key.mergeUnsharedTiers();
-        for (Map.Entry<ConvoyKey, @Nullable SharedScan[]> entry : sharedScans.entrySet()) {
-            if (entry.getKey().mergeUnsharedTiers().equals(mergedKey)) {
+    private @Nullable SharedScan[] findOrCreateScans(VersionKey key) {
+        ConvoyKey mergedKey = key.convoy().mergeUnsharedTiers();
+        for (Map.Entry<VersionKey, @Nullable SharedScan[]> entry : sharedScans.entrySet()) {
+            if (entry.getKey().convoy().mergeUnsharedTiers().equals(mergedKey)
+                    && entry.getKey().manifestHash().equals(key.manifestHash())) {
                 return entry.getValue();
             }
         }
@@ -282,7 +307,10 @@ public final class ConvoyScheduler implements AutoCloseable {
             if (failure != null) {
                 for (AttachedScan attachedScan : run.attachedScans) {
                     attachedScan.getTask().referenceCount.incrementAndGet();
-                    completer.failChunk(attachedScan.getTask(), chunkRead.chunk, failure);
+                    completer.failChunk(
+                            attachedScan.getTask(),
+                            attachedScan.getTask().numbers.getId(chunkRead.chunk),
+                            failure);
                 }
             }
             return () -> finishChunkRead(chunkRead, run);
@@ -308,7 +336,7 @@ public final class ConvoyScheduler implements AutoCloseable {
         schedule.finishClose(chunkRead);
         for (AttachedScan attachedScan : run.attachedScans) {
             switch (attachedScan) {
-                case OpenPartial partial -> finishChunk(partial, chunkRead.chunk, run);
+                case OpenPartial partial -> finishChunk(partial, partial.task.numbers.getId(chunkRead.chunk), run);
                 case PrefilterRun prefilter -> {
                     prefilter.scheduleChunk(chunkRead.chunk, run.failure == null);
                     detachIfFullyScheduled(prefilter.getTask());

@@ -14,10 +14,6 @@ import org.skyshard.storage.scan.ScanStore;
 
 /** Opens scans of the chunks of one release's partitioned table and its children. Thread-safe. */
 record ReleaseReader(ScanStore store, ScanSizes sizes, ReleaseManifest manifest, String sliceTable) {
-    /** Returns a reader that also has the value-added tables of other scans' manifests. */
-    ReleaseReader addCatalogs(List<ReleaseManifest> manifests) {
-        return new ReleaseReader(store, sizes, manifest.addCatalogs(manifests), sliceTable);
-    }
 
     List<ColumnCost> getColumnCosts(ScanDemand demand, RoaringBitmap chunks) {
         return store.getColumnCosts(manifest, demand, chunks);

@@ -26,6 +26,9 @@ final class ScanTask {
     final Stage stage;
     final ReleaseReader reader;
     final int chunkCount;
+    /** The schedule and {@link #late} know chunks by these numbers; partials and readers by their IDs. */
+    final ChunkNumbers numbers;
+
     final TaskPart allRows;
     final @Nullable LateMaterialization late;
     /** One for the pending chunks, one for each open partial and one for each unsent notice. Zero ends the task. */
@@ -44,6 +47,7 @@ final class ScanTask {
             RunningTask running,
             Fragment fragment,
             ReleaseReader reader,
+            ChunkNumbers.Lineage lineage,
             Convoys convoys,
             boolean expensive,
             boolean sharing) {
@@ -54,6 +58,7 @@ final class ScanTask {
         this.expensive = expensive;
         this.sharing = sharing;
         stage = running.getStage();
+        numbers = new ChunkNumbers(lineage, reader.manifest()::getChunk, running.getUnits());
         chunkCount = running.getUnits().getCardinality();
         ScanDemand demand = ScanDemands.createDemand(stage);
         List<ColumnCost> columns = reader.getColumnCosts(demand, running.getUnits());
@@ -65,14 +70,22 @@ final class ScanTask {
 
     ConvoyKey createKey(ScanDemand demand, List<ColumnCost> columns, boolean shared) {
         return new ConvoyKey(
-                reader.manifest().getHash(),
-                reader.sliceTable(),
+                reader.manifest().getLineage(),
+                reader.manifest().getSchema().getSimpleName(reader.sliceTable()),
                 !demand.sliceColumns().keySet().stream().allMatch(reader.sliceTable()::equals),
                 columns.size() >= MINIMUM_WIDE_COLUMN_COUNT,
                 expensive,
                 expensive ? running.getRequest().getUser() : "",
                 shared && sharing ? 0 : UNSHARED_TIER.decrementAndGet() | Integer.MIN_VALUE,
                 false);
+    }
+
+    RoaringBitmap getChunkNumbers() {
+        return numbers.getNumbers(running.getUnits());
+    }
+
+    String getManifestHash() {
+        return reader.manifest().getHash();
     }
 
     List<TaskPart> listParts() {
@@ -82,13 +95,13 @@ final class ScanTask {
     /** Makes the task's chunks pending. */
     void requestChunks() {
         if (late == null) {
-            convoys.addChunks(allRows, running.getUnits());
+            convoys.addChunks(allRows, getChunkNumbers());
         } else {
-            late.addChunks(running.getUnits(), wide);
+            late.addChunks(getChunkNumbers(), wide);
         }
     }
 
-    /** Removes those of the chunks that are in no open chunk read and not finished, and returns them. */
+    /** Removes those of the chunk numbers that are in no open chunk read and not finished, and returns them. */
     RoaringBitmap removeChunks(RoaringBitmap chunks) {
         RoaringBitmap removed = new RoaringBitmap();
         listParts().forEach(part -> removed.or(convoys.removeChunks(part, chunks)));

@@ -2,6 +2,7 @@ package org.skyshard.worker.convoy;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.task.SliceTimer;
 import org.skyshard.executor.Fragments;
@@ -38,13 +39,14 @@ final class SliceRunner {
                 .mapToLong(FragmentInstance::getExecutionNanos)
                 .toArray();
         if (!instances.isEmpty()) {
-            SharedScan previous = run.sharedScans[threadIndex];
+            @Nullable SharedScan[] sharedScans = run.sharedScans.get(attachedScanIndexes.getFirst());
+            SharedScan previous = sharedScans[threadIndex];
             SharedScan scan = previous == null ? Fragments.createSharedScan() : previous;
             // A scan that throws is not used again.
-            run.sharedScans[threadIndex] = null;
+            sharedScans[threadIndex] = null;
             run.executed = true;
-            SliceTimer.runSlice(() -> scan.execute(data.data(), slice.slice(), instances));
-            run.sharedScans[threadIndex] = scan;
+            SliceTimer.runSlice(() -> scan.execute(slice.data(), slice.slice(), instances));
+            sharedScans[threadIndex] = scan;
         }
         for (int i = 0; i < instances.size(); i++) {
             AttachedScan attachedScan = run.attachedScans.get(attachedScanIndexes.get(i));

@@ -3,6 +3,8 @@ package org.skyshard.worker.schedule;
 /**
  * Requests with equal keys may share chunk reads.
  *
+ * @param lineage equal for the releases that may share files
+ * @param sliceTable without the name of its catalog
  * @param readsChildren separates the short passes over a partitioned table from those over its much larger children
  * @param wide separates the requests for hundreds of columns, whose decoding alone would delay the others
  * @param expensive selects the second set of scan threads, for slices that are too long to share threads with others
@@ -11,7 +13,7 @@ package org.skyshard.worker.schedule;
  * @param cachedColumns separates the requests that hardly need the disk, which run while the others wait for it
  */
 public record ConvoyKey(
-        String manifestHash,
+        String lineage,
         String sliceTable,
         boolean readsChildren,
         boolean wide,
@@ -20,8 +22,8 @@ public record ConvoyKey(
         int tier,
         boolean cachedColumns) {
     public ConvoyKey(
-            String manifestHash, String sliceTable, boolean readsChildren, boolean wide, boolean expensive, int tier) {
-        this(manifestHash, sliceTable, readsChildren, wide, expensive, "", tier, false);
+            String lineage, String sliceTable, boolean readsChildren, boolean wide, boolean expensive, int tier) {
+        this(lineage, sliceTable, readsChildren, wide, expensive, "", tier, false);
     }
 
     /** Returns one key for all requests that share nothing and differ in no other way. */
@@ -34,10 +36,10 @@ public record ConvoyKey(
     }
 
     ConvoyKey withTier(int newTier) {
-        return new ConvoyKey(manifestHash, sliceTable, readsChildren, wide, expensive, user, newTier, cachedColumns);
+        return new ConvoyKey(lineage, sliceTable, readsChildren, wide, expensive, user, newTier, cachedColumns);
     }
 
     ConvoyKey withCachedColumns(boolean cached) {
-        return new ConvoyKey(manifestHash, sliceTable, readsChildren, wide, expensive, user, tier, cached);
+        return new ConvoyKey(lineage, sliceTable, readsChildren, wide, expensive, user, tier, cached);
     }
 }

@@ -66,12 +66,11 @@ public final class Convoys {
         return convoys.containsKey(key);
     }
 
-    /** Returns the pending candidates of a release that a worker with the given backlog should take over. */
-    public RoaringBitmap selectYieldedChunks(
-            String manifestHash, RoaringBitmap candidates, long successorBacklogNanos) {
+    /** Returns the pending candidates of a lineage that a worker with the given backlog should take over. */
+    public RoaringBitmap selectYieldedChunks(String lineage, RoaringBitmap candidates, long successorBacklogNanos) {
         RoaringBitmap chunks = new RoaringBitmap();
         for (Convoy convoy : convoys.values()) {
-            if (convoy.key.manifestHash().equals(manifestHash)) {
+            if (convoy.key.lineage().equals(lineage)) {
                 double backlogNanos = Math.max(
                         convoy.estimateProcessorBacklogNanos(clock.getAsLong()), convoy.estimateDiskBacklogNanos(disk));
                 chunks.or(convoy.selectYieldedChunks(candidates, Math.round(backlogNanos), successorBacklogNanos));
