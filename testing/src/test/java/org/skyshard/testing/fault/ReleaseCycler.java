@@ -103,6 +103,7 @@ final class ReleaseCycler {
                                     exportDirectories.get(variant),
                                     name,
                                     generations.getName(generation - 1),
+                                    generation,
                                     generation == 1),
                             settings.createLoadOptions()),
                     _ -> {});

@@ -109,8 +109,8 @@ class ReleaseCrashTest {
     private static final List<List<List<String>>> rowsByVariant = new ArrayList<>();
     private static int generation;
 
-    /** The releases whose files the current one lists, including itself. */
-    private static int expectedDirectoryCount = 1;
+    /** The releases whose files the current one may list, including itself. */
+    private static int maximumDirectoryCount = 1;
 
     @BeforeAll
     static void startCluster() throws IOException {
@@ -159,7 +159,7 @@ class ReleaseCrashTest {
     @MethodSource("listCrashes")
     void showsOneWholeReleaseAndFinishesAfterACrash(Step step, boolean committed, Victim victim, boolean isDerived)
             throws Exception {
-        if (isDerived && expectedDirectoryCount == 1) {
+        if (isDerived && maximumDirectoryCount == 1) {
             generation++;
             replaceRelease(0, createDerivedRequest(true));
         }
@@ -195,6 +195,12 @@ class ReleaseCrashTest {
             await().atMost(TIMEOUT).until(() -> findState(releases, generation - 1) == null);
             assertThat(releases.verifyRelease(getName(generation))).isEmpty();
         }
+        if (isDerived) {
+            try (TapClient client = new TapClient(cluster.getUrl(1))) {
+                assertThat(client.fetchRows(DerivedManifest.QUERY).getLast())
+                        .containsExactly("" + generation, "0", "0");
+            }
+        }
         checkAnswers(answers);
         awaitDeletionOfOldFiles();
     }
@@ -226,9 +232,9 @@ class ReleaseCrashTest {
             Path releaseRoot = cluster.getNode(workerId).getDataDirectory().resolve("files/releases");
             await().atMost(TIMEOUT)
                     .untilAsserted(() -> assertThat(releaseRoot.toFile().listFiles())
-                            .filteredOn(release -> expectedDirectoryCount == 1
+                            .filteredOn(release -> maximumDirectoryCount == 1
                                     || !Arrays.equals(release.list(), new String[] {".placements"}))
-                            .hasSize(expectedDirectoryCount));
+                            .hasSizeBetween(1, maximumDirectoryCount));
         }
     }
 
@@ -364,18 +370,19 @@ class ReleaseCrashTest {
     }
 
     private static LoadRequest createDerivedRequest(boolean addsSharedTable) {
-        expectedDirectoryCount = 2;
+        maximumDirectoryCount++;
         return new LoadRequest(
                 DerivedManifest.writeManifest(
                         directory.resolve("export-" + generation % 2),
                         getName(generation),
                         getName(generation - 1),
+                        generation,
                         addsSharedTable),
                 OPTIONS);
     }
 
     private static LoadRequest createLoadRequest() throws IOException {
-        expectedDirectoryCount = 1;
+        maximumDirectoryCount = 1;
         Path exportDirectory = directory.resolve("export-" + generation % 2);
         String manifest = Files.readString(exportDirectory.resolve("release.yaml"))
                 .replaceFirst("release: .*", "release: " + getName(generation));
