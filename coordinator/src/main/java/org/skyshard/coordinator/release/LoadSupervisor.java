@@ -50,8 +50,10 @@ final class LoadSupervisor implements AutoCloseable {
     private final BackgroundTask reconciliation =
             new BackgroundTask("load-supervisor", Duration.ofSeconds(1), this::reconcileLoads);
 
-    /** The latest load of each release on this coordinator. */
+    /** The latest load of each release on this coordinator, until it has ended. */
     private final Map<String, LoadJob> jobs = new ConcurrentHashMap<>();
+    /** What remains of an ended job, which would keep its file list and its base's manifest in memory. */
+    private final Map<String, LoadStatus> endedStatuses = new ConcurrentHashMap<>();
 
     /** The releases whose load was resumed here without a command, so that no client waits for it. */
     private final Set<String> unattendedNames = ConcurrentHashMap.newKeySet();
@@ -109,11 +111,12 @@ final class LoadSupervisor implements AutoCloseable {
 
     LoadStatus getStatus(String name) {
         LoadJob job = jobs.get(name);
-        if (job == null) {
+        LoadStatus status = job == null ? endedStatuses.get(name) : job.getStatus();
+        if (status == null) {
             throw new SkyshardException(
                     ErrorCode.NOT_FOUND, "this coordinator has not loaded release " + name + " since it started");
         }
-        return job.getStatus();
+        return status;
     }
 
     private void replaceJob(String name, LoadJob job) {
@@ -124,6 +127,12 @@ final class LoadSupervisor implements AutoCloseable {
     }
 
     private synchronized void reconcileLoads() {
+        jobs.forEach((name, job) -> {
+            if (job.getStatus().state() != LoadStatus.State.RUNNING) {
+                endedStatuses.put(name, job.getStatus());
+                jobs.remove(name);
+            }
+        });
         List<String> liveOwners = membership.getCoordinators().stream()
                 .map(NodeInfo::getProcessName)
                 .toList();
