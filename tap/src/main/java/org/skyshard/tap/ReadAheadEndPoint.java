@@ -2,49 +2,66 @@ package org.skyshard.tap;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.util.Objects;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.thread.Scheduler;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.concurrent.PollingScheduler;
 
 /**
- * A connection whose selector thread reads a short request itself. The socket is then no longer readable, and can stay registered. Jetty's
- * own end point unregisters it for each request, and wakes the selector after the response to register it again.
+ * A connection whose requests start on the {@link PollingScheduler}; Jetty's selector serves only its blocked writes. The polling
+ * carrier reads a short request itself. The socket is then no longer readable, and stays registered without a system call.
  */
 final class ReadAheadEndPoint extends SocketChannelEndPoint {
-    private static final int READ_AHEAD_BYTES = 2048;
+    /** Shared by all connections, since their listeners never run concurrently. */
+    private static final ByteBuffer READ_AHEAD_BUFFER = BufferUtil.allocateDirect(4096);
 
     private final Object lock = new Object();
 
     // Guarded by lock.
     private ByteBuffer unreadBytes = BufferUtil.EMPTY_BUFFER;
-    private boolean staysRegistered;
+    private @Nullable SelectionKey readKey;
+    private boolean polled;
+    private boolean awaitsBytes;
 
     ReadAheadEndPoint(SocketChannel channel, ManagedSelector selector, SelectionKey key, Scheduler scheduler) {
         super(channel, selector, key, scheduler);
     }
 
-    @Override
-    public Runnable onSelected() {
-        synchronized (lock) {
-            Runnable task = super.onSelected();
-            // If a write is pending, the event may be only for that, and the task would then not read.
-            staysRegistered =
-                    !isWriteInterested() && !unreadBytes.hasRemaining() && isFillInterested() && tryDrainSocket();
-            if (staysRegistered) {
-                super.needsFillInterest();
+    private void handleReadable() {
+        try {
+            boolean notifiesConnection;
+            synchronized (lock) {
+                notifiesConnection = awaitsBytes;
+                awaitsBytes = false;
+                polled = notifiesConnection && tryDrainSocket();
+                if (!polled) {
+                    PollingScheduler.CARRIERS.setReadInterest(Objects.requireNonNull(readKey), false);
+                }
             }
-            return task;
+            if (notifiesConnection) {
+                PollingScheduler.startThread(getFillInterest()::fillable);
+            }
+        } catch (OutOfMemoryError e) {
+            close(e);
         }
     }
 
     private boolean tryDrainSocket() {
         try {
-            unreadBytes = BufferUtil.allocate(READ_AHEAD_BYTES);
-            int byteCount = super.fill(unreadBytes);
-            return byteCount > 0 && byteCount < READ_AHEAD_BYTES;
+            int byteCount = getChannel().read(READ_AHEAD_BUFFER.clear());
+            if (byteCount <= 0) {
+                return false;
+            }
+            notIdle();
+            unreadBytes =
+                    ByteBuffer.allocate(byteCount).put(READ_AHEAD_BUFFER.flip()).flip();
+            return byteCount < READ_AHEAD_BUFFER.capacity();
         } catch (IOException _) {
             // The connection's own read reports it.
             return false;
@@ -53,19 +70,41 @@ final class ReadAheadEndPoint extends SocketChannelEndPoint {
 
     @Override
     protected void needsFillInterest() {
-        synchronized (lock) {
-            if (unreadBytes.hasRemaining()) {
-                Thread.startVirtualThread(getFillInterest()::fillable);
-            } else if (!staysRegistered) {
-                super.needsFillInterest();
+        try {
+            synchronized (lock) {
+                if (unreadBytes.hasRemaining()) {
+                    PollingScheduler.startThread(getFillInterest()::fillable);
+                    return;
+                }
+                if (readKey == null) {
+                    readKey = PollingScheduler.CARRIERS.registerChannel(getChannel(), this::handleReadable);
+                } else if (!polled) {
+                    PollingScheduler.CARRIERS.setReadInterest(readKey, true);
+                }
+                polled = true;
+                awaitsBytes = true;
             }
+        } catch (ClosedChannelException e) {
+            getFillInterest().onFail(e);
         }
     }
 
+    /** While the socket is polled, new bytes are reported to {@link #handleReadable}, so a read would be wasted. */
     @Override
     public int fill(ByteBuffer buffer) throws IOException {
         synchronized (lock) {
-            return unreadBytes.hasRemaining() ? BufferUtil.append(buffer, unreadBytes) : super.fill(buffer);
+            if (unreadBytes.hasRemaining()) {
+                return BufferUtil.append(buffer, unreadBytes);
+            } else if (polled && isOpen()) {
+                return 0;
+            }
         }
+        return super.fill(buffer);
+    }
+
+    @Override
+    public void doClose() {
+        super.doClose();
+        PollingScheduler.CARRIERS.updateSelector();
     }
 }

@@ -41,6 +41,7 @@ public final class JvmOptions {
         long heapMegabytes = heapBytes >> 20;
         List<String> options = Lists.newArrayList(
                 "--add-modules=jdk.incubator.vector",
+                "--add-opens=java.base/java.lang=ALL-UNNAMED",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Xmx" + heapMegabytes + "m",

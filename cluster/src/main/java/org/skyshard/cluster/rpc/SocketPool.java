@@ -12,12 +12,12 @@ import io.grpc.stub.AbstractStub;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
-import java.net.Proxy;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -29,11 +29,12 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.concurrent.PollingScheduler;
 import org.skyshard.cluster.rpc.FrameSocket.Frame;
 import org.skyshard.cluster.security.NodeCredentials;
 
 /**
- * The {@link FrameSocket}s to one node. A call on one wakes three threads, and a gRPC call six or more. A call never waits for a socket: if none
+ * The {@link FrameSocket}s to one node. A call on one wakes one thread on each node, and a gRPC call six or more. A call never waits for a socket: if none
  * is idle it uses gRPC, which batches the messages of a burst, and another socket is opened. See journal/lookup-path.md. Thread-safe.
  */
 public final class SocketPool implements ClientInterceptor {
@@ -44,7 +45,7 @@ public final class SocketPool implements ClientInterceptor {
 
     private static final int MAXIMUM_SOCKETS_PER_NODE = 32;
 
-    /** Shared by the pools of a process, since each socket has a thread. */
+    /** Shared by the pools of a process, since each socket has a thread on its server. */
     private static final Semaphore SOCKET_PERMITS = new Semaphore(1024);
 
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
@@ -103,14 +104,15 @@ public final class SocketPool implements ClientInterceptor {
     }
 
     private boolean tryConnect() {
-        Socket transport = new Socket(Proxy.NO_PROXY);
+        Socket transport = null;
         try {
+            transport = PolledSocketImpl.createSocket();
             Connection connection = new Connection(openSocket(transport));
             connections.add(connection);
-            Thread.ofPlatform().daemon().name("rpc-socket-reader").start(connection::readFrames);
+            PollingScheduler.startThread(connection::readFrames);
             return true;
         } catch (IOException | RuntimeException _) {
-            FrameSocket.closeSocket(transport);
+            Optional.ofNullable(transport).ifPresent(FrameSocket::closeSocket);
             SOCKET_PERMITS.release();
             return false;
         }

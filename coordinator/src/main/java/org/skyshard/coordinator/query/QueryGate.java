@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.concurrent.PollingScheduler;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.AdmissionQueue;
 
@@ -96,7 +97,7 @@ final class QueryGate {
                         QUEUE_CAPACITY_PER_SLOT * slotCount),
                 QUEUE_TIMEOUT,
                 COLD_QUERY_COUNT,
-                () -> scheduler.getQueuedVirtualThreadCount() > 0,
+                () -> PollingScheduler.CARRIERS.hasBacklog(),
                 Thread::yield,
                 () -> Math.max(MINIMUM_CONCURRENCY, MINIMUM_CONCURRENCY_PER_WORKER * workerCount.getAsInt()),
                 loads::areMostWorkersSaturated,

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
+import org.skyshard.cluster.concurrent.PollingScheduler;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
@@ -250,6 +251,7 @@ public final class QueryRunner {
         }
 
         private QueryOutput executeScan() throws InterruptedException {
+            PollingScheduler.moveToDefaultScheduler();
             scanCount.increment();
             long sequence = scanSequence.incrementAndGet();
             try {

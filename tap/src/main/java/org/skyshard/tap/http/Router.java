@@ -18,6 +18,7 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.URIUtil;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.concurrent.PollingScheduler;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapHeaders;
@@ -28,11 +29,14 @@ import org.slf4j.LoggerFactory;
 /** Dispatches each request to the first matching route, after checking its access. Add all routes before the start. */
 public final class Router extends Handler.Abstract {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+    private static final int MAXIMUM_LOOKUP_BODY_BYTES = 16 << 10;
+
     private static final HttpFields COMMON_HEADERS = HttpFields.from(
             new PreEncodedHttpField(HttpHeader.SERVER, "Skyshard"),
             new PreEncodedHttpField("X-Content-Type-Options", "nosniff"));
 
-    private record Route(String method, String[] segments, Access access, RouteHandler handler) {}
+    private record Route(
+            String method, String[] segments, Access access, RouteHandler handler, boolean servesLookups) {}
 
     private final List<Route> routes = new ArrayList<>();
     private final Authenticator authenticator;
@@ -53,7 +57,12 @@ public final class Router extends Handler.Abstract {
 
     /** Adds a route for a pattern such as {@code /admin/releases/{name}/publish}. A GET route also answers HEAD. */
     public void addRoute(String method, String pattern, Access access, RouteHandler handler) {
-        routes.add(new Route(method, pattern.split("/"), access, handler));
+        routes.add(new Route(method, pattern.split("/"), access, handler, false));
+    }
+
+    /** Adds a route for users whose handler stays on the {@link PollingScheduler}, which it must leave before any long work. */
+    public void addLookupRoute(String method, String pattern, RouteHandler handler) {
+        routes.addFirst(new Route(method, pattern.split("/"), Access.USER, handler, true));
     }
 
     @Override
@@ -87,6 +96,9 @@ public final class Router extends Handler.Abstract {
         for (Route route : routes) {
             Map<String, String> pathParameters = matchSegments(route.segments(), segments);
             if (pathParameters != null && route.method().equals(method)) {
+                if (!route.servesLookups() || request.getLength() > MAXIMUM_LOOKUP_BODY_BYTES) {
+                    PollingScheduler.moveToDefaultScheduler();
+                }
                 call.setPathParameters(pathParameters);
                 checkAccess(call, route.access());
                 route.handler().handleCall(call);

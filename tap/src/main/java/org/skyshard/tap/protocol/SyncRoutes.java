@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import org.skyshard.cluster.concurrent.PollingScheduler;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapHeaders;
@@ -17,7 +18,6 @@ import org.skyshard.coordinator.api.RedirectException;
 import org.skyshard.coordinator.api.RetryBudget;
 import org.skyshard.coordinator.query.TableChanges;
 import org.skyshard.exchange.memory.MemoryPool;
-import org.skyshard.tap.http.Access;
 import org.skyshard.tap.http.DisconnectMonitor;
 import org.skyshard.tap.http.HttpCall;
 import org.skyshard.tap.http.QueryTextBudget;
@@ -27,6 +27,9 @@ import org.skyshard.tap.monitoring.QueryEvent;
 
 /** {@code /tap/sync}. The response begins only once the result is complete. */
 public final class SyncRoutes implements Routes {
+    /** About half a millisecond of encoding in the slowest format. */
+    private static final long MAXIMUM_LOOKUP_VALUE_COUNT = 8 << 10;
+
     private final RefusalSender refusalSender =
             new RefusalSender(Runtime.getRuntime().availableProcessors());
     private final QueryTextBudget textBudget;
@@ -47,8 +50,8 @@ public final class SyncRoutes implements Routes {
 
     @Override
     public void addRoutes(Router router) {
-        router.addRoute("POST", "/tap/sync", Access.USER, this::handleQuery);
-        router.addRoute("GET", "/tap/sync", Access.USER, this::handleQuery);
+        router.addLookupRoute("POST", "/tap/sync", this::handleQuery);
+        router.addLookupRoute("GET", "/tap/sync", this::handleQuery);
     }
 
     private void handleQuery(HttpCall call) throws IOException {
@@ -126,6 +129,9 @@ public final class SyncRoutes implements Routes {
                             : queryService.executeQuery(request));
             request.trace().endPhase(QueryTrace.Phase.EXECUTION);
             try (QueryResult result = ZeroLimitResult.applyLimit(source, query.rowLimit())) {
+                if (result.getRowCount() * result.getColumns().size() > MAXIMUM_LOOKUP_VALUE_COUNT) {
+                    PollingScheduler.moveToDefaultScheduler();
+                }
                 event.setResult(result, context.resultSender().sendResult(call, result, query.format()));
                 request.trace().endPhase(QueryTrace.Phase.DELIVERY);
                 return;
