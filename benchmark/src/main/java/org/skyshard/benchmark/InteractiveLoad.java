@@ -29,6 +29,9 @@ final class InteractiveLoad {
     /** Starting a request can take 30 microseconds, so a backlog at higher rates needs several threads. */
     private static final int RATE_PER_DISPATCHER = 10_000;
 
+    /** The queries per second that this JVM can send before it has compiled its code. */
+    private static final int INITIAL_RATE = 5000;
+
     private static final int SENDER_COUNT = 256;
     private static final int RETAINED_ANSWER_COUNT = 1000;
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
@@ -56,6 +59,7 @@ final class InteractiveLoad {
     private final Map<Thread, PendingQuery> pendingQueries = new ConcurrentHashMap<>();
     private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_COUNT);
     private final long startNanos;
+    private final long rampNanos;
     private final List<Timing> timings = new ArrayList<>();
     private final List<Answer> answers = new ArrayList<>();
     private final Random reservoirRandom = new Random(0);
@@ -65,8 +69,14 @@ final class InteractiveLoad {
 
     private volatile boolean stopping;
 
-    /** Starts the traffic. */
-    InteractiveLoad(Coordinators coordinators, InteractiveGenerator generator, double rate, Problems problems) {
+    /** Starts the traffic. A {@code rate} above {@link #INITIAL_RATE} is reached within {@code rampDuration}. */
+    InteractiveLoad(
+            Coordinators coordinators,
+            InteractiveGenerator generator,
+            double rate,
+            Duration rampDuration,
+            Problems problems) {
+        this.rampNanos = rampDuration.toNanos();
         this.coordinators = coordinators;
         this.problems = problems;
         this.generator = generator;
@@ -131,7 +141,9 @@ final class InteractiveLoad {
 
     private ScheduledQuery takeNextQuery() {
         synchronized (generator) {
-            long nanos = lastScheduledNanos + generator.drawIntervalNanos(rate);
+            double rampFraction = (double) (lastScheduledNanos - startNanos + 1) / (double) (rampNanos + 1);
+            double currentRate = Math.min(rate, INITIAL_RATE + rampFraction * rate);
+            long nanos = lastScheduledNanos + generator.drawIntervalNanos(currentRate);
             lastScheduledNanos = nanos;
             return new ScheduledQuery(generator.generateQuery(), nanos);
         }

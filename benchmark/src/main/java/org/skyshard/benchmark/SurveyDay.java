@@ -70,6 +70,7 @@ public final class SurveyDay {
                 "measuring",
                 options.scanCount(),
                 options.minimumDuration(),
+                Duration.ZERO,
                 sample,
                 options.seed(),
                 files.getResultDirectory());
@@ -111,13 +112,14 @@ public final class SurveyDay {
                 ? Duration.ZERO
                 : Comparators.max(MIN_WARMUP_DURATION, Comparators.min(options.minimumDuration(), MAX_WARMUP_DURATION));
         int scanCount = options.scanCount() == 0 ? 0 : options.warmupScanCount();
-        runPhase("warm-up", scanCount, duration, sample, ~options.seed(), files.getTemporaryDirectory());
+        runPhase("warm-up", scanCount, duration, duration, sample, ~options.seed(), files.getTemporaryDirectory());
     }
 
     private Phase runPhase(
             String name,
             int scanCount,
             Duration minimumDuration,
+            Duration rampDuration,
             @Nullable ObjectSample sample,
             long seed,
             Path results)
@@ -139,6 +141,7 @@ public final class SurveyDay {
                                 options.maximumRadius(),
                                 seed),
                         options.rate(),
+                        rampDuration,
                         problems);
         long startNanos = System.nanoTime();
         RegionalScans regional = variants.isWide() && !scans.isEmpty()
