@@ -16,12 +16,14 @@ import java.nio.channels.SocketChannel;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.PollingScheduler;
 
 /**
  * A blocking client socket whose bytes the {@link PollingScheduler}'s carriers receive, so that a reader on that scheduler resumes without
- * a thread wake-up. TLS can be layered over it. Received bytes are queued without a limit, so the socket needs a constant reader.
+ * a thread wake-up. TLS can be layered over it. Received bytes are queued without a limit, so the socket always needs a reader, or {@link #startReaderWhenReadable}.
  */
 final class PolledSocketImpl extends SocketImpl {
     private static final ByteBuffer END_OF_STREAM = ByteBuffer.allocate(0);
@@ -33,13 +35,29 @@ final class PolledSocketImpl extends SocketImpl {
     private final SocketChannel channel = SocketChannel.open();
     private final BlockingQueue<ByteBuffer> receivedBuffers = new LinkedTransferQueue<>();
     private final Input input = new Input();
+    private final AtomicReference<@Nullable Runnable> unstartedReader = new AtomicReference<>();
     private volatile int readTimeoutMillis;
 
-    private PolledSocketImpl() throws IOException {}
+    PolledSocketImpl() throws IOException {}
 
-    /** Returns an unconnected socket. */
-    static Socket createSocket() throws IOException {
-        return new Socket(new PolledSocketImpl()) {};
+    /** Returns the unconnected socket. Call this once. */
+    Socket createSocket() throws SocketException {
+        return new Socket(this) {};
+    }
+
+    /** Runs {@code reader} once, on a new thread, when a read would not block. Starting a thread costs less than resuming an old one. */
+    void startReaderWhenReadable(Runnable reader) {
+        unstartedReader.set(reader);
+        if (input.buffer.hasRemaining() || !receivedBuffers.isEmpty()) {
+            startReader();
+        }
+    }
+
+    private void startReader() {
+        Runnable reader = unstartedReader.getAndSet(null);
+        if (reader != null) {
+            PollingScheduler.startThread(reader);
+        }
     }
 
     @Override
@@ -70,6 +88,7 @@ final class PolledSocketImpl extends SocketImpl {
                 receivedBuffers.add(ByteBuffer.allocate(byteCount)
                         .put(RECEIVE_BUFFER.flip())
                         .flip());
+                startReader();
             } else if (byteCount < 0) {
                 close();
             }
@@ -91,7 +110,7 @@ final class PolledSocketImpl extends SocketImpl {
                 write(new byte[] {(byte) value});
             }
 
-            /** A request fits the send buffer, so a retry is rare. */
+            // A request fits the send buffer, so a retry is rare.
             @Override
             public void write(byte[] bytes, int offset, int length) throws IOException {
                 ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, length);
@@ -111,6 +130,7 @@ final class PolledSocketImpl extends SocketImpl {
     protected void close() {
         FrameSocket.closeSocket(channel.socket());
         receivedBuffers.add(END_OF_STREAM);
+        startReader();
         PollingScheduler.CARRIERS.updateSelector();
     }
 

@@ -8,9 +8,28 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.channels.SocketChannel;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** A listening socket that passes each connection, by its first byte, to gRPC or to the server of {@link FrameSocket}s. */
 final class SharedPortChannel extends NioServerSocketChannel {
+    private static final int MAXIMUM_PLATFORM_HANDSHAKE_COUNT = 8;
+
+    /**
+     * Once a virtual thread has used a socket, each blocking read of it takes three system calls instead of one. So only a backlog of
+     * handshakes uses virtual threads.
+     */
+    private static final Executor HANDSHAKES = new ThreadPoolExecutor(
+            0,
+            MAXIMUM_PLATFORM_HANDSHAKE_COUNT,
+            1,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().daemon().name("rpc-accept").factory(),
+            (handshake, _) -> Thread.ofVirtual().name("rpc-accept").start(handshake));
+
     private final SocketCallServer socketServer;
 
     SharedPortChannel(SocketCallServer socketServer) {
@@ -21,7 +40,7 @@ final class SharedPortChannel extends NioServerSocketChannel {
     protected int doReadMessages(List<Object> acceptedChannels) throws IOException {
         SocketChannel connection = javaChannel().accept();
         if (connection != null) {
-            Thread.ofVirtual().name("rpc-accept").start(() -> dispatchConnection(connection));
+            HANDSHAKES.execute(() -> dispatchConnection(connection));
         }
         return 0;
     }

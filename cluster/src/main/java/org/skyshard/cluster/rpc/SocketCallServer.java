@@ -100,6 +100,8 @@ final class SocketCallServer implements AutoCloseable {
         private volatile @Nullable SocketServerCall<?, ?> lastCall;
         private volatile long takeoverNanos = System.nanoTime();
         private @Nullable BlockResponder blockResponder;
+        private ByteString lastMethodName = ByteString.EMPTY;
+        private @Nullable ServerMethodDefinition<?, ?> lastMethod;
 
         Connection(FrameSocket socket) {
             this.socket = socket;
@@ -119,7 +121,7 @@ final class SocketCallServer implements AutoCloseable {
                     } else if (frame.kind() == FrameSocket.Kind.READ) {
                         serveBlocks(frame.payload());
                     } else {
-                        hasSuccessor = !serveCall(findMethod(frame.payload().toStringUtf8()));
+                        hasSuccessor = !serveCall(findMethod(frame.payload()));
                     }
                 }
             } catch (IOException _) {
@@ -144,11 +146,14 @@ final class SocketCallServer implements AutoCloseable {
             blockResponder.answerRequest(service, request);
         }
 
-        private ServerMethodDefinition<?, ?> findMethod(String name) throws ProtocolException {
-            ServerMethodDefinition<?, ?> method = registry.lookupMethod(name);
+        private ServerMethodDefinition<?, ?> findMethod(ByteString name) throws ProtocolException {
+            ServerMethodDefinition<?, ?> method =
+                    name.equals(lastMethodName) ? lastMethod : registry.lookupMethod(name.toStringUtf8());
             if (method == null) {
-                throw new ProtocolException("unknown method " + name);
+                throw new ProtocolException("unknown method " + name.toStringUtf8());
             }
+            lastMethodName = name;
+            lastMethod = method;
             return method;
         }
 

@@ -29,7 +29,6 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
-import org.skyshard.cluster.concurrent.PollingScheduler;
 import org.skyshard.cluster.rpc.FrameSocket.Frame;
 import org.skyshard.cluster.security.NodeCredentials;
 
@@ -104,15 +103,15 @@ public final class SocketPool implements ClientInterceptor {
     }
 
     private boolean tryConnect() {
-        Socket transport = null;
+        PolledSocketImpl transport = null;
         try {
-            transport = PolledSocketImpl.createSocket();
-            Connection connection = new Connection(openSocket(transport));
+            transport = new PolledSocketImpl();
+            Connection connection = new Connection(transport, openSocket(transport.createSocket()));
             connections.add(connection);
-            PollingScheduler.startThread(connection::readFrames);
+            connection.returnToPool();
             return true;
         } catch (IOException | RuntimeException _) {
-            Optional.ofNullable(transport).ifPresent(FrameSocket::closeSocket);
+            Optional.ofNullable(transport).ifPresent(PolledSocketImpl::close);
             SOCKET_PERMITS.release();
             return false;
         }
@@ -162,35 +161,48 @@ public final class SocketPool implements ClientInterceptor {
     }
 
     private final class Connection {
+        final PolledSocketImpl transport;
         final FrameSocket socket;
         volatile @Nullable SocketClientCall<?, ?> call;
         volatile long idleNanos = System.nanoTime();
 
-        Connection(FrameSocket socket) {
+        Connection(PolledSocketImpl transport, FrameSocket socket) {
+            this.transport = transport;
             this.socket = socket;
         }
 
-        void readFrames() {
-            try (socket) {
-                while (!closed) {
-                    idleNanos = System.nanoTime();
-                    idleConnections.addFirst(this);
-                    for (boolean ended = false; !ended; ) {
-                        Frame frame = socket.readFrame();
-                        ended = Objects.requireNonNull(call).handleFrame(frame);
-                    }
-                    call = null;
+        void returnToPool() {
+            idleNanos = System.nanoTime();
+            idleConnections.addFirst(this);
+            transport.startReaderWhenReadable(this::readResponse);
+            if (closed) {
+                socket.close();
+            }
+        }
+
+        private void readResponse() {
+            try {
+                for (boolean ended = false; !ended; ) {
+                    Frame frame = socket.readFrame();
+                    ended = Objects.requireNonNull(call).handleFrame(frame);
                 }
+                call = null;
             } catch (IOException | RuntimeException | Error e) {
-                // A call that starts later fails when it writes.
-                idleConnections.remove(this);
-                SocketClientCall<?, ?> failedCall = call;
-                if (failedCall != null) {
-                    failedCall.failCall(e);
-                }
-            } finally {
-                connections.remove(this);
-                SOCKET_PERMITS.release();
+                discardConnection(e);
+                return;
+            }
+            returnToPool();
+        }
+
+        private void discardConnection(Throwable cause) {
+            socket.close();
+            connections.remove(this);
+            SOCKET_PERMITS.release();
+            // A call that starts later fails when it writes.
+            idleConnections.remove(this);
+            SocketClientCall<?, ?> failedCall = call;
+            if (failedCall != null) {
+                failedCall.failCall(cause);
             }
         }
     }

@@ -1,6 +1,5 @@
 package org.skyshard.coordinator.query;
 
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Queue;
@@ -12,7 +11,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
-import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.PollingScheduler;
 import org.skyshard.common.SkyshardException;
@@ -75,20 +73,7 @@ final class QueryGate {
     private int occupyingExecutionCount;
 
     QueryGate(int coreCount, IntSupplier workerCount, LookupLoads loads, LongAdder refusalCount) {
-        this(
-                ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class),
-                Math.max(8, 2 * coreCount),
-                workerCount,
-                loads,
-                refusalCount);
-    }
-
-    private QueryGate(
-            VirtualThreadSchedulerMXBean scheduler,
-            int slotCount,
-            IntSupplier workerCount,
-            LookupLoads loads,
-            LongAdder refusalCount) {
+        int slotCount = Math.max(8, 2 * coreCount);
         this(
                 slotCount,
                 Math.clamp(
@@ -97,7 +82,7 @@ final class QueryGate {
                         QUEUE_CAPACITY_PER_SLOT * slotCount),
                 QUEUE_TIMEOUT,
                 COLD_QUERY_COUNT,
-                () -> PollingScheduler.CARRIERS.hasBacklog(),
+                PollingScheduler.CARRIERS::hasBacklog,
                 Thread::yield,
                 () -> Math.max(MINIMUM_CONCURRENCY, MINIMUM_CONCURRENCY_PER_WORKER * workerCount.getAsInt()),
                 loads::areMostWorkersSaturated,

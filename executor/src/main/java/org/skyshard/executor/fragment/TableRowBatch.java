@@ -1,5 +1,6 @@
 package org.skyshard.executor.fragment;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -9,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.chunk.CodeMasks;
 import org.skyshard.common.chunk.ColumnReader;
@@ -106,11 +106,13 @@ public final class TableRowBatch implements RowBatch {
 
     /** Returns the table's indexes of the array columns that {@code scan} reads. */
     public static List<Integer> findArrayColumns(PlanNode scan) {
-        return IntStream.range(0, scan.getScan().getColumnsCount())
-                .filter(index ->
-                        PlanTypes.toDataType(scan.getOutputTypes(index)).isArray())
-                .mapToObj(scan.getScan()::getColumns)
-                .toList();
+        List<Integer> columns = new ArrayList<>(0);
+        for (int index = 0; index < scan.getScan().getColumnsCount(); index++) {
+            if (PlanTypes.toDataType(scan.getOutputTypes(index)).isArray()) {
+                columns.add(scan.getScan().getColumns(index));
+            }
+        }
+        return columns;
     }
 
     /** Returns the row count of a range from {@code rangeFirstRow}: {@code maximumRowCount}, or less if its arrays are long. */

@@ -1,5 +1,6 @@
 package org.skyshard.executor.output;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,7 @@ public final class OutputPartitioner implements Operator {
         writesStates =
                 stage.getRoot().hasAggregate() && stage.getRoot().getAggregate().getMode() == Aggregate.Mode.PARTIAL;
         types = PlanTypes.getOutputTypes(stage.getRoot());
-        this.sink = types.stream().anyMatch(DataType::isArray) ? limitBatchBytes(sink, types) : sink;
+        this.sink = Iterables.any(types, DataType::isArray) ? limitBatchBytes(sink, types) : sink;
         pendingRows = new BatchBuilder(types);
         pendingMemory = new MemoryReservation(context.getMemory());
         groupSize = Math.max(1, stage.getOutput().getGroupSize());

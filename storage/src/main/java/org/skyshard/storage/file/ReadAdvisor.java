@@ -1,6 +1,7 @@
 package org.skyshard.storage.file;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
 /**
@@ -18,9 +19,13 @@ public final class ReadAdvisor {
     /** A busy machine has many slow cached reads, so trials would otherwise follow each other without a gap. */
     static final long TRIAL_GAP_NANOS = Duration.ofMillis(900).toNanos();
 
+    /** A trial also ends after this many reads without a miss, so that its cost does not grow with the rate of lookups. */
+    static final int TRIAL_READ_COUNT = 128;
+
     static final long ACTIVE_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final LongSupplier clock;
+    private final AtomicInteger remainingTrialReadCount = new AtomicInteger();
     private volatile long activeUntilNanos;
 
     /** @param clock returns monotonic nanoseconds */
@@ -36,11 +41,15 @@ public final class ReadAdvisor {
     public void recordRead(long nanos) {
         if (nanos >= SLOW_READ_NANOS && clock.getAsLong() - activeUntilNanos >= TRIAL_GAP_NANOS) {
             activeUntilNanos = clock.getAsLong() + TRIAL_NANOS;
+            remainingTrialReadCount.set(TRIAL_READ_COUNT);
+        } else if (remainingTrialReadCount.get() > 0 && remainingTrialReadCount.decrementAndGet() == 0 && isActive()) {
+            activeUntilNanos = clock.getAsLong();
         }
     }
 
     /** Reports a range that the page cache lacks. */
     void recordMiss() {
+        remainingTrialReadCount.set(0);
         activeUntilNanos = clock.getAsLong() + ACTIVE_NANOS;
     }
 }

@@ -9,6 +9,22 @@ class ReadAdvisorTest {
     private final ReadAdvisor advisor = new ReadAdvisor(() -> nanos);
 
     @Test
+    void manyCachedReadsEndATrialUnlessItHadAMiss() {
+        for (boolean hasMiss : new boolean[] {false, true}) {
+            nanos += ReadAdvisor.TRIAL_GAP_NANOS;
+            advisor.recordRead(ReadAdvisor.SLOW_READ_NANOS);
+            if (hasMiss) {
+                advisor.recordMiss();
+            }
+            for (int index = 0; index < ReadAdvisor.TRIAL_READ_COUNT; index++) {
+                assertThat(advisor.isActive()).isTrue();
+                advisor.recordRead(0);
+            }
+            assertThat(advisor.isActive()).isEqualTo(hasMiss);
+        }
+    }
+
+    @Test
     void waitsBetweenTrialsWithoutAMiss() {
         advisor.recordRead(ReadAdvisor.SLOW_READ_NANOS);
         nanos += ReadAdvisor.TRIAL_NANOS + ReadAdvisor.TRIAL_GAP_NANOS - 1;

@@ -94,6 +94,10 @@ public final class UploadReader implements AutoCloseable {
     }
 
     private static List<Upload> parseUploads(RequestParameters parameters) {
+        if (parameters.getValues("UPLOAD").isEmpty()
+                && parameters.getValues(UploadOptions.PARAMETER_NAME).isEmpty()) {
+            return List.of();
+        }
         Map<String, String> locationsByName = new LinkedHashMap<>();
         Set<String> names = new HashSet<>();
         for (String upload : String.join(";", parameters.getValues("UPLOAD")).split(";")) {
