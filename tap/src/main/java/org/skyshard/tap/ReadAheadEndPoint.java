@@ -2,15 +2,12 @@ package org.skyshard.tap;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
-import java.util.Objects;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.thread.Scheduler;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.PollingScheduler;
 
 /**
@@ -25,7 +22,6 @@ final class ReadAheadEndPoint extends SocketChannelEndPoint {
 
     // Guarded by lock.
     private ByteBuffer unreadBytes = BufferUtil.EMPTY_BUFFER;
-    private @Nullable SelectionKey readKey;
     private boolean polled;
     private boolean awaitsBytes;
 
@@ -33,19 +29,17 @@ final class ReadAheadEndPoint extends SocketChannelEndPoint {
         super(channel, selector, key, scheduler);
     }
 
-    private void handleReadable() {
+    private void handleReadable(SelectionKey key) {
         try {
-            boolean notifiesConnection;
             synchronized (lock) {
-                notifiesConnection = awaitsBytes;
-                awaitsBytes = false;
-                polled = notifiesConnection && tryDrainSocket();
+                polled = awaitsBytes && tryDrainSocket();
                 if (!polled) {
-                    PollingScheduler.CARRIERS.setReadInterest(Objects.requireNonNull(readKey), false);
+                    key.interestOps(0);
                 }
-            }
-            if (notifiesConnection) {
-                PollingScheduler.startThread(getFillInterest()::fillable);
+                if (awaitsBytes) {
+                    awaitsBytes = false;
+                    PollingScheduler.startThread(getFillInterest()::fillable);
+                }
             }
         } catch (OutOfMemoryError e) {
             close(e);
@@ -70,22 +64,16 @@ final class ReadAheadEndPoint extends SocketChannelEndPoint {
 
     @Override
     protected void needsFillInterest() {
-        try {
-            synchronized (lock) {
-                if (unreadBytes.hasRemaining()) {
-                    PollingScheduler.startThread(getFillInterest()::fillable);
-                    return;
-                }
-                if (readKey == null) {
-                    readKey = PollingScheduler.CARRIERS.registerChannel(getChannel(), this::handleReadable);
-                } else if (!polled) {
-                    PollingScheduler.CARRIERS.setReadInterest(readKey, true);
-                }
-                polled = true;
-                awaitsBytes = true;
+        synchronized (lock) {
+            if (unreadBytes.hasRemaining()) {
+                PollingScheduler.startThread(getFillInterest()::fillable);
+                return;
             }
-        } catch (ClosedChannelException e) {
-            getFillInterest().onFail(e);
+            if (!polled) {
+                PollingScheduler.CARRIERS.registerChannel(getChannel(), this::handleReadable);
+            }
+            polled = true;
+            awaitsBytes = true;
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
  * A pool whose threads also poll sockets, so that the thread that receives a message runs its task without waking another. It uses as
@@ -78,22 +79,19 @@ public final class PollingExecutor implements Executor {
     }
 
     /**
-     * Runs {@code listener} whenever the non-blocking {@code channel} is readable, until the channel is closed. The listener must not
-     * block, and must either read or call {@link #setReadInterest}. Calls can be spurious, but never concurrent.
+     * Runs {@code listener} whenever the non-blocking {@code channel} is readable, until it clears the interest set of its key or the channel is closed. It
+     * must not block. Calls can be spurious, but no two listeners run concurrently.
      */
-    public SelectionKey registerChannel(SelectableChannel channel, Runnable listener) throws ClosedChannelException {
-        SelectionKey key = channel.register(selector, SelectionKey.OP_READ, listener);
-        updateSelector();
-        return key;
-    }
-
-    public void setReadInterest(SelectionKey key, boolean interested) {
-        try {
-            key.interestOps(interested ? SelectionKey.OP_READ : 0);
-            updateSelector();
-        } catch (CancelledKeyException _) {
-            // Whoever closed the channel notifies its reader.
-        }
+    public void registerChannel(SelectableChannel channel, Consumer<SelectionKey> listener) {
+        // A virtual thread that waited for the selector's monitors would stall the polling thread behind it.
+        execute(() -> {
+            try {
+                channel.register(selector, SelectionKey.OP_READ, listener);
+                updateSelector();
+            } catch (ClosedChannelException | CancelledKeyException _) {
+                // Whoever closed the channel notifies its reader.
+            }
+        });
     }
 
     /** Call this after closing a registered channel, whose descriptor only a poll releases. */
@@ -153,13 +151,22 @@ public final class PollingExecutor implements Executor {
                 CoarseTimer.requestTicks();
             }
             for (SelectionKey key : readyKeys) {
-                ((Runnable) key.attachment()).run();
+                notifyListener(key);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {
             readyKeys.clear();
             selectorLock.set(false);
+        }
+    }
+
+    @SuppressWarnings("unchecked")
+    private static void notifyListener(SelectionKey key) {
+        try {
+            ((Consumer<SelectionKey>) key.attachment()).accept(key);
+        } catch (CancelledKeyException _) {
+            // The channel is closed.
         }
     }
 

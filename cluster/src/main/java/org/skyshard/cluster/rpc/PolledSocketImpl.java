@@ -68,7 +68,7 @@ final class PolledSocketImpl extends SocketImpl {
         channel.socket().connect(remoteAddress, timeoutMillis);
         address = channel.socket().getInetAddress();
         port = channel.socket().getPort();
-        var _ = PollingScheduler.CARRIERS.registerChannel(channel.configureBlocking(false), this::receiveBytes);
+        PollingScheduler.CARRIERS.registerChannel(channel.configureBlocking(false), _ -> receiveBytes());
     }
 
     @Override

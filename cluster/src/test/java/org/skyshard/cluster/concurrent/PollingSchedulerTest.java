@@ -47,7 +47,7 @@ class PollingSchedulerTest {
         Pipe pipe = Pipe.open();
         try (Pipe.SourceChannel source = pipe.source();
                 Pipe.SinkChannel sink = pipe.sink()) {
-            var _ = executor.registerChannel(source.configureBlocking(false), () -> readable.complete(true));
+            executor.registerChannel(source.configureBlocking(false), _ -> readable.complete(true));
             Future<Boolean> task =
                     CompletableFuture.supplyAsync(() -> started.complete(true) && readable.join(), executor);
             assertThat(started).succeedsWithin(TIMEOUT);
@@ -73,9 +73,8 @@ class PollingSchedulerTest {
         List<Future<Boolean>> threads = Stream.generate(() -> startThread(() -> {
                     for (int round = 0; round < 300; round++) {
                         try (SocketChannel channel = SocketChannel.open()) {
-                            var _ = PollingScheduler.CARRIERS.registerChannel(
-                                    channel.configureBlocking(false), () -> {});
-                            Thread.yield();
+                            PollingScheduler.CARRIERS.registerChannel(channel.configureBlocking(false), _ -> {});
+                            Thread.sleep(0);
                         }
                     }
                     return true;
