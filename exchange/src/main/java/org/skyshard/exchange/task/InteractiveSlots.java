@@ -3,6 +3,8 @@ package org.skyshard.exchange.task;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -27,6 +29,10 @@ final class InteractiveSlots implements AutoCloseable {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final ScopedValue<Execution> CURRENT = ScopedValue.newInstance();
 
+    /** The tasks that a thread has admitted under the lock of {@link #slots}. Waking their threads there would prolong and preempt its holder. */
+    private static final ThreadLocal<Queue<InteractiveThreads.Work>> ADMITTED_WORK =
+            ThreadLocal.withInitial(() -> new ArrayDeque<>(2));
+
     private final int coreCount;
     private final Duration queueTimeout;
     private final AdmissionQueue slots;
@@ -45,20 +51,37 @@ final class InteractiveSlots implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + queueTimeout.toNanos();
         slots.enqueue(
                 user,
-                ticket -> threads.submitWork(() -> {
-                    try (ticket) {
+                ticket -> ADMITTED_WORK.get().add(() -> {
+                    boolean hasNormalPriority = false;
+                    try {
                         if (System.nanoTime() - deadlineNanos > 0) {
                             refusal.accept(new SkyshardException(
                                     ErrorCode.RESOURCE_EXHAUSTED,
                                     "the cluster is overloaded: an interactive task was queued for over "
                                             + queueTimeout.toMillis() + " ms; send the query again later"));
-                            return true;
+                            hasNormalPriority = true;
+                        } else {
+                            Execution execution = new Execution(ticket);
+                            execution.runWork(work);
+                            hasNormalPriority = !execution.costly;
                         }
-                        Execution execution = new Execution(ticket);
-                        execution.runWork(work);
-                        return !execution.costly;
+                        return hasNormalPriority;
+                    } finally {
+                        ticket.close();
+                        submitAdmittedWork(hasNormalPriority);
                     }
                 }));
+        submitAdmittedWork(false);
+    }
+
+    /** @param isThreadFree true if the calling thread has finished its task, and may run another */
+    private void submitAdmittedWork(boolean isThreadFree) {
+        Queue<InteractiveThreads.Work> admitted = ADMITTED_WORK.get();
+        for (InteractiveThreads.Work work = admitted.poll(); work != null; work = admitted.poll()) {
+            if (!isThreadFree || !InteractiveThreads.tryRunNext(work)) {
+                threads.submitWork(work);
+            }
+        }
     }
 
     /** Accounts for the processor time of the calling thread's task, and returns true if it must be demoted. */
@@ -69,7 +92,7 @@ final class InteractiveSlots implements AutoCloseable {
     /** Gives the slot of the calling thread's task to the next one. */
     static void releaseSlot() {
         if (CURRENT.isBound()) {
-            CURRENT.get().ticket.close();
+            CURRENT.get().releaseSlot();
         }
     }
 
@@ -114,13 +137,18 @@ final class InteractiveSlots implements AutoCloseable {
             }
         }
 
+        void releaseSlot() {
+            ticket.close();
+            submitAdmittedWork(false);
+        }
+
         boolean hasOverrun() {
             long cpuNanos = System.nanoTime() - startNanos < SLOT_CPU_NANOS ? 0 : getCpuNanos() - startCpuNanos;
             if (cpuNanos > SLOT_CPU_NANOS && !costly) {
                 costly = true;
                 costlyTaskCount.incrementAndGet();
 
-                ticket.close();
+                releaseSlot();
                 ExecutionThreads.lowerPriority();
             }
             return cpuNanos > MINIMUM_DEMOTION_CPU_NANOS

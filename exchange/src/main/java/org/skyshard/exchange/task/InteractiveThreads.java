@@ -6,6 +6,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.EssentialThreadError;
 import org.skyshard.cluster.concurrent.InlineWork;
 
@@ -16,6 +18,7 @@ import org.skyshard.cluster.concurrent.InlineWork;
  */
 final class InteractiveThreads implements AutoCloseable {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+    private static final ScopedValue<AtomicReference<@Nullable Work>> NEXT_WORK = ScopedValue.newInstance();
 
     interface Work {
         /** Returns false if the thread must end, because its priority was lowered. */
@@ -43,12 +46,19 @@ final class InteractiveThreads implements AutoCloseable {
         }
     }
 
+    /** Returns true if the calling thread belongs to a pool, and will run {@code work} after its current one. */
+    static boolean tryRunNext(Work work) {
+        return NEXT_WORK.isBound() && NEXT_WORK.get().compareAndSet(null, work);
+    }
+
     private void startThreads() {
         try {
             while (true) {
                 Work work = unassignedWork.take();
                 if (!idleThreads.offer(work)) {
-                    factory.newThread(() -> runLoop(work)).start();
+                    factory.newThread(() -> ScopedValue.where(NEXT_WORK, new AtomicReference<@Nullable Work>())
+                                    .run(() -> runLoop(work)))
+                            .start();
                 }
             }
         } catch (InterruptedException _) {
@@ -60,7 +70,8 @@ final class InteractiveThreads implements AutoCloseable {
         try {
             Work work = firstWork;
             while (work != null && work.runWork() && !closed) {
-                work = idleThreads.poll(IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+                Work next = NEXT_WORK.get().getAndSet(null);
+                work = next != null ? next : idleThreads.poll(IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
             }
         } catch (InterruptedException _) {
             // The pool is closed.
