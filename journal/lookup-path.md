@@ -50,7 +50,7 @@ That misses the goals of 350 µs and 2.5 times less.
 - **A second scheduler for lookups.** `QueryExecution` is about 9% of the coordinator, and `RunningTask` with its slots and scopes about 7% of a worker. A bypass would repeat hedging, demotion and the ledger outside the simulation,
   for perhaps half of that.
 
-The largest remaining items are the sockets' reader threads (13% of the coordinator), and parsing and compiling each stage on the worker (about 20%).
+The largest remaining items are the sockets' reader threads (13% of the coordinator), and parsing and compiling each stage on the worker (about 20%). [polling-scheduler.md](polling-scheduler.md) continues from there.
 
 ## Loaded replicas
 Unanswered requests pile up at a paused, dead or overloaded worker before any hedge fires. New lookups avoid a worker with 8 of them, if that is over three times the mean of the others.
