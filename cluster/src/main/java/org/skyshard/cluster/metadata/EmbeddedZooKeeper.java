@@ -405,8 +405,6 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         properties.setProperty("fastleader.maxNotificationInterval", "1000");
         properties.setProperty("electionPortBindRetry", "0");
         properties.setProperty("nio.numSelectorThreads", "1");
-        properties.setProperty("nio.numWorkerThreads", "4");
-        properties.setProperty("commitProcessor.numWorkerThreads", "4");
         for (MemberAddress address : member.members()) {
             properties.setProperty("server." + (address.index() + 1), address.formatQuorumAddress());
         }

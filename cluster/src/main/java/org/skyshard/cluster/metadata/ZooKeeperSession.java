@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -14,6 +17,8 @@ import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.state.ConnectionState;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.data.Stat;
@@ -37,6 +42,15 @@ final class ZooKeeperSession implements AutoCloseable {
     private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_REQUEST_THREADS = 64;
 
+    /** An entry has less than 1 MB, so a reply stays below {@link ZooKeeperProperties#MAX_RECORD_BYTES}. */
+    private static final int MAX_BATCH_READ_COUNT = 32;
+
+    /** A member keeps its last 500 transactions in memory. */
+    private static final int MAX_BATCH_WRITE_BYTES = 32 << 10;
+
+    /** Outlasts the round trips in which one request creates a parent that the others of its batch also need. */
+    private static final int MAX_BATCH_ATTEMPT_COUNT = 5;
+
     static {
         ZooKeeperProperties.setSystemProperties();
     }
@@ -46,11 +60,20 @@ final class ZooKeeperSession implements AutoCloseable {
         T send(ZooKeeper client) throws KeeperException, InterruptedException;
     }
 
+    @FunctionalInterface
+    interface Attempt<T> {
+        T sendRequest() throws KeeperException, InterruptedException;
+    }
+
     private final String addresses;
     private final MemberSelector selector;
     private final CuratorFramework curator;
     private final ForkJoinPool requestThreads =
             new ForkJoinPool(MAX_REQUEST_THREADS, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+    private final RequestBatcher readBatcher =
+            new RequestBatcher(MAX_BATCH_READ_COUNT, requestThreads, this::sendBatch);
+    private final RequestBatcher writeBatcher =
+            new RequestBatcher(MAX_BATCH_WRITE_BYTES, requestThreads, this::sendBatch);
     private final AtomicLong storeId = new AtomicLong(StoreIdentity.UNUSED);
 
     /** A client object has one session, which only one store knows. */
@@ -103,15 +126,66 @@ final class ZooKeeperSession implements AutoCloseable {
 
     /** Sends a request at most once. A {@link SkyshardException} of this method means that it was not sent. */
     <T> T sendOnce(Request<T> request) throws KeeperException, InterruptedException {
-        if (!Concurrency.waitUntil(() -> closed || curator.getZookeeperClient().isConnected(), CONNECTION_TIMEOUT)
-                || closed) {
-            throw createUnavailableException(null);
-        }
+        awaitConnection();
         if (!Thread.currentThread().isVirtual()) {
             return request.send(getVerifiedClient());
         }
         FutureTask<T> task = new FutureTask<>(() -> request.send(getVerifiedClient()));
         requestThreads.execute(task);
+        return awaitReply(task);
+    }
+
+    /** Like {@link #sendOnce} for a transaction of {@code byteCount} bytes, which may share a request with concurrent ones. */
+    List<OpResult> sendTransaction(List<Op> operations, int byteCount) throws KeeperException, InterruptedException {
+        return sendInBatch(writeBatcher, operations, byteCount);
+    }
+
+    /** Like {@link #sendIdempotent} for a read, which may share a request with concurrent ones. Returns nothing for a missing entry. */
+    Optional<OpResult> sendRead(Op operation) {
+        return retryRequest(() -> {
+            OpResult result = sendInBatch(readBatcher, List.of(operation), 1).getFirst();
+            if (!(result instanceof OpResult.ErrorResult error)) {
+                return Optional.of(result);
+            }
+            if (error.getErr() == KeeperException.Code.NONODE.intValue()) {
+                return Optional.empty();
+            }
+            throw KeeperException.create(KeeperException.Code.get(error.getErr()), operation.getPath());
+        });
+    }
+
+    /** A platform thread sends its own request, so that it stays interruptible. */
+    private List<OpResult> sendInBatch(RequestBatcher batcher, List<Op> operations, int weight)
+            throws KeeperException, InterruptedException {
+        boolean usesBatch = Thread.currentThread().isVirtual();
+        for (int attempt = 0; usesBatch && attempt < MAX_BATCH_ATTEMPT_COUNT; attempt++) {
+            awaitConnection();
+            switch (awaitReply(batcher.submitRequest(operations, weight))) {
+                case RequestBatcher.Results(List<OpResult> results) -> {
+                    return results;
+                }
+                case RequestBatcher.Rollback(boolean isCause) -> usesBatch = !isCause;
+            }
+        }
+        return sendOnce(client -> client.multi(operations));
+    }
+
+    /** The batches that were queued when the connection was lost must not each wait for an attempt to reconnect. */
+    private List<OpResult> sendBatch(List<Op> operations) throws KeeperException, InterruptedException {
+        if (closed || !curator.getZookeeperClient().isConnected()) {
+            throw new KeeperException.ConnectionLossException();
+        }
+        return getVerifiedClient().multi(operations);
+    }
+
+    private void awaitConnection() {
+        if (!Concurrency.waitUntil(() -> closed || curator.getZookeeperClient().isConnected(), CONNECTION_TIMEOUT)
+                || closed) {
+            throw createUnavailableException(null);
+        }
+    }
+
+    private static <T> T awaitReply(Future<T> task) throws KeeperException {
         try {
             // After an interruption the request could otherwise be sent later than the caller's next one.
             return requireNonNull(Uninterruptibles.getUninterruptibly(task));
@@ -125,10 +199,15 @@ final class ZooKeeperSession implements AutoCloseable {
 
     /** Sends a request that may be repeated, retrying for a few seconds. */
     <T> T sendIdempotent(Request<T> request) {
+        return retryRequest(() -> sendOnce(request));
+    }
+
+    /** Repeats {@code attempt} for a few seconds, while it fails for a transient reason. */
+    <T> T retryRequest(Attempt<T> attempt) {
         long deadlineNanos = System.nanoTime() + CONNECTION_TIMEOUT.toNanos();
         while (true) {
             try {
-                return sendOnce(request);
+                return attempt.sendRequest();
             } catch (InterruptedException interruption) {
                 throw Concurrency.restoreInterrupt(interruption);
             } catch (KeeperException failure) {

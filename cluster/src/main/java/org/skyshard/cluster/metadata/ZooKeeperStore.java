@@ -75,15 +75,13 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
 
     @Override
     public Optional<VersionedValue> getValue(String path) {
-        return session.sendIdempotent(client -> {
-            try {
-                Stat stat = new Stat();
-                byte[] data = client.getData(path, false, stat);
-                return Optional.of(new VersionedValue(data == null ? NO_DATA : data, stat.getVersion()));
-            } catch (KeeperException.NoNodeException _) {
-                return Optional.empty();
-            }
-        });
+        return session.sendRead(Op.getData(path)).map(result -> convertValue((OpResult.GetDataResult) result));
+    }
+
+    private static VersionedValue convertValue(OpResult.GetDataResult result) {
+        return new VersionedValue(
+                result.getData() == null ? NO_DATA : result.getData(),
+                result.getStat().getVersion());
     }
 
     @Override
@@ -122,11 +120,7 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
         Map<String, VersionedValue> values = new LinkedHashMap<>();
         for (int index = 0; index < paths.size(); index++) {
             if (results.get(index) instanceof OpResult.GetDataResult result) {
-                values.put(
-                        paths.get(index),
-                        new VersionedValue(
-                                result.getData() == null ? NO_DATA : result.getData(),
-                                result.getStat().getVersion()));
+                values.put(paths.get(index), convertValue(result));
             }
         }
         return values;
@@ -134,13 +128,13 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
 
     @Override
     public void commit(List<MetadataOperation> operations) {
-        checkCommitSize(operations);
+        int byteCount = checkCommitSize(operations);
         List<Op> transaction =
                 operations.stream().map(ZooKeeperStore::convertOperation).toList();
         int lastMissingParentIndex = -1;
         while (!transaction.isEmpty()) {
             try {
-                session.sendOnce(client -> client.multi(transaction));
+                var _ = session.sendTransaction(transaction, byteCount);
                 return;
             } catch (InterruptedException interruption) {
                 Thread.currentThread().interrupt();
@@ -184,14 +178,16 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
 
     @Override
     public void awaitWriteBarrier() {
-        session.sendIdempotent(client -> {
+        session.retryRequest(() -> {
             try {
-                client.setData(BARRIER_PATH, NO_DATA, MetadataOperation.ANY_VERSION);
+                return session.sendTransaction(
+                        List.of(Op.setData(BARRIER_PATH, NO_DATA, MetadataOperation.ANY_VERSION)),
+                        OPERATION_OVERHEAD_BYTES);
             } catch (KeeperException.NoNodeException _) {
                 // If another client wins this race, the request is retried.
-                client.create(BARRIER_PATH, NO_DATA, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+                return session.sendOnce(client ->
+                        client.create(BARRIER_PATH, NO_DATA, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT));
             }
-            return BARRIER_PATH;
         });
     }
 
@@ -311,6 +307,10 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
                 ancestors.add(path.substring(0, end));
             }
         }
+        if (!ancestors.isEmpty()) {
+            // A rejected creation would cost a quorum write.
+            ancestors.removeAll(readValues(List.copyOf(ancestors)).keySet());
+        }
         for (String ancestor : ancestors) {
             session.sendIdempotent(client -> {
                 try {
@@ -339,7 +339,8 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
                 "the outcome of a metadata commit is unknown: " + failure.code(), failure);
     }
 
-    private static void checkCommitSize(List<MetadataOperation> operations) {
+    /** Returns the size of the commit in bytes. */
+    private static int checkCommitSize(List<MetadataOperation> operations) {
         long totalBytes = 0;
         for (MetadataOperation operation : operations) {
             PathUtils.validatePath(operation.path());
@@ -356,6 +357,7 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
                     ErrorCode.LIMIT_EXCEEDED,
                     "metadata commit of " + totalBytes + " bytes exceeds the limit of " + MAX_COMMIT_BYTES);
         }
+        return (int) totalBytes;
     }
 
     private static Op convertOperation(MetadataOperation operation) {

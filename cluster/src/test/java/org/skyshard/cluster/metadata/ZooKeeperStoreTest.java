@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.InProcessCluster;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -58,6 +60,52 @@ class ZooKeeperStoreTest {
         assertThat(store.getValue("/absent")).isEmpty();
         assertThatThrownBy(() -> store.commit(new Create("/large", new byte[1 << 20])))
                 .hasMessageContaining("exceeds the limit");
+    }
+
+    /** Virtual threads share requests, so a conflict or a missing parent of one commit rolls back the others. */
+    @Test
+    void isolatesConcurrentCommits() {
+        MetadataStore store = cluster.startNode("coordinator-0").getMetadataStore();
+        IntStream.range(0, 8).forEach(index -> store.commit(new Create("/counters/" + index, DATA)));
+        int incrementCount =
+                Concurrency.mapInParallel(
+                                IntStream.range(0, 40).boxed().toList(), seed -> runRandomCommits(store, seed))
+                        .stream()
+                        .mapToInt(Integer::intValue)
+                        .sum();
+        assertThat(IntStream.range(0, 8)
+                        .map(index -> store.getValue("/counters/" + index)
+                                .orElseThrow()
+                                .version())
+                        .sum())
+                .isPositive()
+                .isEqualTo(incrementCount);
+    }
+
+    /** Returns the number of successful updates of a counter. */
+    private static int runRandomCommits(MetadataStore store, int seed) {
+        assertThat(Thread.currentThread().isVirtual()).isTrue();
+        Random random = new Random(seed);
+        int incrementCount = 0;
+        for (int round = 0; round < 10; round++) {
+            String path = "/rounds/" + round + "/" + seed;
+            byte[] data = {(byte) round, (byte) seed};
+            store.commit(new Create(path, data));
+            assertThat(store.getValue(path).orElseThrow().data()).isEqualTo(data);
+            String counterPath = "/counters/" + random.nextInt(8);
+            int version = store.getValue(counterPath).orElseThrow().version();
+            try {
+                store.commit(new Delete(path, 0), new Update(counterPath, DATA, version));
+                assertThat(store.getValue(path)).isEmpty();
+                incrementCount++;
+            } catch (CommitConflictException conflict) {
+                assertThat(conflict.getOperationIndex()).isEqualTo(1);
+                assertThat(store.getValue(counterPath).orElseThrow().version()).isGreaterThan(version);
+                store.awaitWriteBarrier();
+                assertThat(store.getValue(path)).isPresent();
+            }
+        }
+        return incrementCount;
     }
 
     /** The transaction that ends this session has 3 MB; ZooKeeper reads 2 MB by default. */
