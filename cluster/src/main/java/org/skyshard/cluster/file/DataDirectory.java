@@ -24,6 +24,7 @@ public final class DataDirectory {
     private static final String TEMPORARY_NAME_PATTERN = "[1-9][0-9]*|probe";
 
     final Path root;
+    final ResultDirectoryPool resultPool;
 
     /** Once this directory is durable, the files of jobs need no sync of the root. */
     private final Path jobsDirectory;
@@ -40,6 +41,7 @@ public final class DataDirectory {
         root = path.resolve("files");
         jobsDirectory = root.resolve(JOBS_DIRECTORY);
         temporaryDirectory = path.resolve("tmp");
+        resultPool = new ResultDirectoryPool(this, jobsDirectory);
     }
 
     public Path getPath() {
@@ -56,6 +58,7 @@ public final class DataDirectory {
             }
             Files.createDirectories(temporaryDirectory);
             deleteTemporaryEntries(TEMPORARY_PREFIX + "(" + TEMPORARY_NAME_PATTERN + ")");
+            resultPool.deletePool();
             LocalFileStore.syncPath(path);
             LocalFileStore.syncPath(path.resolve(".."));
             return this;

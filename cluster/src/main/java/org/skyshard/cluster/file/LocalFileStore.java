@@ -7,7 +7,6 @@ import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
@@ -126,9 +125,15 @@ public final class LocalFileStore implements FileStore {
         return directories.size();
     }
 
-    /** Prefers a healthy disk, where the replacement of a failed disk's file is. */
     @Override
     public Path resolvePath(String name) {
+        Path path = findPath(name);
+        directories.forEach(directory -> directory.resultPool.excludeFromReuse(path));
+        return path;
+    }
+
+    /** Prefers a healthy disk, where the replacement of a failed disk's file is. */
+    private Path findPath(String name) {
         if (directories.size() > 1) {
             for (DataDirectory directory : Iterables.concat(
                     listCurrentDirectory(name), listHealthyDirectories(), listResponsiveDirectories())) {
@@ -156,7 +161,7 @@ public final class LocalFileStore implements FileStore {
 
     @Override
     public boolean containsFile(String name) {
-        return Files.isRegularFile(resolvePath(name));
+        return Files.isRegularFile(findPath(name));
     }
 
     @Override
@@ -193,15 +198,8 @@ public final class LocalFileStore implements FileStore {
         if (containsFile(name) || !disk.isPresent()) {
             return writeFile(name, data);
         }
-        Path path = resolvePath(disk, name);
         try {
-            disk.createParents(path);
-            try (FileChannel channel =
-                    FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-                Channels.newOutputStream(channel).write(data);
-                channel.force(true);
-            }
-            disk.syncAncestors(path);
+            disk.resultPool.writeFile(resolvePath(disk, name), data);
             return FileInfo.describeBytes(name, data);
         } catch (FileAlreadyExistsException | NoSuchFileException _) {
             // Another attempt has created the file, or the collector has deleted an empty directory.
@@ -300,7 +298,7 @@ public final class LocalFileStore implements FileStore {
     @Override
     public FileInfo computeFileInfo(String name) {
         try {
-            return readFileInfo(name, resolvePath(name), IoClass.RESULT, _ -> {});
+            return readFileInfo(name, findPath(name), IoClass.RESULT, _ -> {});
         } catch (IOException failure) {
             throw convertFailure(name, failure);
         }
@@ -340,7 +338,7 @@ public final class LocalFileStore implements FileStore {
 
     /** Returns whether a disk has a copy of {@code name} that {@code isExpected} accepts, and makes it the one that is read. */
     private boolean selectCopy(String name, Predicate<Path> isExpected) {
-        Path preferredPath = resolvePath(name);
+        Path preferredPath = findPath(name);
         if (isExpected.test(preferredPath)) {
             return true;
         }
@@ -360,7 +358,7 @@ public final class LocalFileStore implements FileStore {
         for (FileInfo file : files) {
             writeListener.accept(file.name());
             syncContents(file);
-            paths.addAll(listAncestors(resolvePath(file.name())));
+            paths.addAll(listAncestors(findPath(file.name())));
         }
         for (Path path : paths) {
             try {
@@ -377,7 +375,7 @@ public final class LocalFileStore implements FileStore {
                 rewriteFile(file);
                 failedSyncNames.remove(file.name());
             } else {
-                Path path = resolvePath(file.name());
+                Path path = findPath(file.name());
                 var _ = LoadCalls.executeCall(IoClass.LOAD, path, () -> {
                     syncPath(path);
                     return path;
@@ -391,7 +389,7 @@ public final class LocalFileStore implements FileStore {
 
     private void rewriteFile(FileInfo file) throws IOException {
         try (CheckedInputStream input = new CheckedInputStream(
-                        DiskFiles.newInputStream(resolvePath(file.name()), IoClass.LOAD), new CRC32C());
+                        DiskFiles.newInputStream(findPath(file.name()), IoClass.LOAD), new CRC32C());
                 PendingFile copy = createFile(file.name(), IoClass.LOAD)) {
             long sizeBytes = input.transferTo(copy);
             file.checkContent(new FileInfo(
@@ -450,7 +448,7 @@ public final class LocalFileStore implements FileStore {
             throw new SkyshardException(ErrorCode.INVALID_INPUT, "prefix '" + prefix + "' names the whole file store");
         }
         try {
-            visitCopies(prefix, LocalFileStore::deleteTree);
+            visitCopies(prefix, path -> findDirectory(path).resultPool.deleteTree(path));
         } catch (IOException failure) {
             throw convertFailure(prefix, failure);
         }
