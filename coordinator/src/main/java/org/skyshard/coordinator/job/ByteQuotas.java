@@ -60,7 +60,9 @@ final class ByteQuotas {
         private volatile OtherUsage otherUsage = new OtherUsage(0, 0);
         private OptionalLong excessStartNanos = OptionalLong.empty();
         private Future<?> refresh = CompletableFuture.completedFuture(0);
-        private long refreshDeadlineNanos = System.nanoTime();
+
+        /** A shorter job exchanges its size only in {@link #checkResult}. */
+        private long refreshDeadlineNanos = System.nanoTime() + POLL_INTERVAL.toNanos();
 
         /** A non-null {@code tableQuota} checks the output's bytes instead of the quota on results. */
         JobUsage(JobLease lease, String user, long rowLimit, @Nullable LongConsumer tableQuota) {

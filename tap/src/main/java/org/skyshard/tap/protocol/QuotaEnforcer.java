@@ -4,7 +4,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Striped;
 import java.util.OptionalLong;
-import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,7 +28,8 @@ public final class QuotaEnforcer implements JobPolicy {
     private final BiFunction<String, UserRole, UserRole> roleLimits;
     private final JobService jobService;
     private final Multiset<String> syncQueryUsers = ConcurrentHashMultiset.create();
-    private final Striped<Lock> userLocks = Striped.lazyWeakLock(1024);
+    private final Multiset<String> submittingUsers = ConcurrentHashMultiset.create();
+    private final Striped<ReadWriteLock> userLocks = Striped.lazyWeakReadWriteLock(1024);
 
     public QuotaEnforcer(
             Function<String, Quota> quotas, BiFunction<String, UserRole, UserRole> roleLimits, JobService jobService) {
@@ -83,28 +84,46 @@ public final class QuotaEnforcer implements JobPolicy {
                 && quota.maxStoredBytes() == null) {
             return creator.get();
         }
-        Lock lock = userLocks.get(user);
-        lock.lock();
+        ReadWriteLock lock = userLocks.get(user);
+        lock.readLock().lock();
+        // The totals may miss the submissions that are in progress now. Each later one counts this one instead.
+        int concurrentCount = submittingUsers.add(user, 1);
         try {
             StoredJobTotals totals = jobService.sumJobs(user);
-            checkUsage(
-                    user,
-                    "max_active_jobs",
-                    totals.unfinishedJobCount(),
-                    quota.maxActiveJobs(),
-                    "wait for a job, or abort one");
-            checkUsage(
-                    user,
-                    "max_stored_jobs",
-                    totals.jobCount() - (dropsTable ? 1 : 0),
-                    quota.maxStoredJobs(),
-                    "delete a job");
-            if (!dropsTable) {
-                checkStoredResults(user, quota, totals);
+            checkSubmission(user, quota, totals, dropsTable);
+            if (!hasReached(totals.unfinishedJobCount() + concurrentCount, quota.maxActiveJobs())
+                    && !hasReached(totals.jobCount() + concurrentCount, quota.maxStoredJobs())) {
+                return creator.get();
             }
+        } finally {
+            submittingUsers.remove(user);
+            lock.readLock().unlock();
+        }
+        // Near a limit, only totals without concurrent submissions can decide.
+        lock.writeLock().lock();
+        try {
+            checkSubmission(user, quota, jobService.sumJobs(user), dropsTable);
             return creator.get();
         } finally {
-            lock.unlock();
+            lock.writeLock().unlock();
+        }
+    }
+
+    private static void checkSubmission(String user, Quota quota, StoredJobTotals totals, boolean dropsTable) {
+        checkUsage(
+                user,
+                "max_active_jobs",
+                totals.unfinishedJobCount(),
+                quota.maxActiveJobs(),
+                "wait for a job, or abort one");
+        checkUsage(
+                user,
+                "max_stored_jobs",
+                totals.jobCount() - (dropsTable ? 1 : 0),
+                quota.maxStoredJobs(),
+                "delete a job");
+        if (!dropsTable) {
+            checkStoredResults(user, quota, totals);
         }
     }
 
@@ -129,9 +148,13 @@ public final class QuotaEnforcer implements JobPolicy {
     }
 
     private static void checkUsage(String user, String name, long usage, @Nullable Number limit, String remedy) {
-        if (limit != null && usage >= limit.longValue()) {
+        if (hasReached(usage, limit)) {
             throw createError(user, name, limit, remedy);
         }
+    }
+
+    private static boolean hasReached(long usage, @Nullable Number limit) {
+        return limit != null && usage >= limit.longValue();
     }
 
     private static SkyshardException createError(String user, String name, Number limit, String remedy) {

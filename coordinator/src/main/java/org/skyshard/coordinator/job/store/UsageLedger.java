@@ -1,5 +1,7 @@
 package org.skyshard.coordinator.job.store;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,6 +45,10 @@ public final class UsageLedger {
     private final JobStore store;
     private final BooleanSupplier hasOutdatedCoordinator;
     private final Map<String, CompletableFuture<UserUsage>> recountsByUser = new ConcurrentHashMap<>();
+    private final LoadingCache<String, SharedRead<UserUsage>> readsByUser = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .weakValues()
+            .build(user -> new SharedRead<>(() -> fetchUsage(user)));
 
     /** While {@code hasOutdatedCoordinator} is true, the stored totals are incomplete, and each answer reads the user's records. */
     public UsageLedger(MetadataStore metadata, JobStore store, BooleanSupplier hasOutdatedCoordinator) {
@@ -59,6 +65,10 @@ public final class UsageLedger {
 
     /** Includes every change that was acknowledged before this call. */
     public UserUsage readUsage(String user) {
+        return readsByUser.get(user).readValue();
+    }
+
+    private UserUsage fetchUsage(String user) {
         store.awaitWriteBarrier();
         Snapshot snapshot = readSnapshot(user);
         if (snapshot.base().getCountTime() == 0 || hasOutdatedCoordinator.getAsBoolean()) {
