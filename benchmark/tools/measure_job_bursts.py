@@ -9,6 +9,7 @@ import re
 import shutil
 import statistics
 import time
+import uuid
 from collections import Counter
 from pathlib import Path
 from urllib.parse import urlencode, urlsplit
@@ -27,8 +28,9 @@ class Connection:
         self.writer = writer
 
     async def send_request(self, method: str, path: str, form: str = "") -> tuple[dict[str, str], bytes]:
+        key_header = f"Idempotency-Key: {uuid.uuid4()}\r\n" if form else ""
         self.writer.write(f"{method} {path} HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: application/x-www-form-urlencoded\r\n"
-                          f"Content-Length: {len(form)}\r\n\r\n{form}".encode())
+                          f"{key_header}Content-Length: {len(form)}\r\n\r\n{form}".encode())
         status_line, *header_lines = (await self.reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
         headers = {name.lower(): value for name, value in (line.split(": ", 1) for line in header_lines)}
         body = await self.reader.readexactly(int(headers.get("content-length", 0)))

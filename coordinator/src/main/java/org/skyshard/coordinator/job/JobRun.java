@@ -318,7 +318,8 @@ final class JobRun implements Runnable {
     /** Frees the partial files of a final job; those of an active one pass to its next owner. */
     private void endLeases() {
         try {
-            JobRecord record = storage.store().findRecord(lease.key().getId()).orElse(JobRecord.getDefaultInstance());
+            JobRecord record =
+                    storage.store().findCachedRecord(lease.key().getId()).orElse(JobRecord.getDefaultInstance());
             if (!JobStore.isActive(record)) {
                 execution.leases().release(lease.key());
             } else {

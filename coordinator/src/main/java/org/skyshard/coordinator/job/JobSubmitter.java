@@ -54,7 +54,11 @@ record JobSubmitter(
         builder.setKeyHash(keyHash)
                 .setRequestDigest(digest)
                 .setRetainsOutcome(TableChanges.findChange(submission.getSql()).isPresent());
-        JobRecord record = findOrCreateJob(keyHash, creator);
+        boolean needsFiles =
+                JobFiles.needsRequestFiles(Payload.getDefaultInstance(), submission.parameters(), submission.uploads());
+        // The commit detects a repeated request, so an earlier read only saves writing its files again.
+        JobRecord record = findOrCreateJob(
+                keyHash, needsFiles ? () -> store.findKeyRecord(keyHash).orElseGet(creator) : creator);
         if (!record.getRequestDigest().equals(digest)) {
             throw new SkyshardException(
                     ErrorCode.CONFLICT,
@@ -67,7 +71,7 @@ record JobSubmitter(
     private JobRecord findOrCreateJob(String keyHash, Supplier<JobRecord> creator) {
         while (true) {
             try {
-                return store.findKeyRecord(keyHash).orElseGet(creator);
+                return creator.get();
             } catch (SkyshardException failure) {
                 if (failure.getCode() == ErrorCode.UNAVAILABLE || failure.getCode() == ErrorCode.CANCELLED) {
                     throw failure;

@@ -9,9 +9,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.metadata.UnknownCommitOutcomeException;
 import org.skyshard.cluster.metadata.VersionedValue;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -30,6 +34,7 @@ public final class IdempotencyKeys {
     private static final Duration OUTCOME_RETENTION = Duration.ofHours(1);
 
     private static final int HASH_BYTES = 16;
+    private static final int DIRECTORY_COUNT = 256;
 
     /** A commit was refused because another record has its key. */
     public static final class KeyConflictException extends SkyshardException {
@@ -45,6 +50,7 @@ public final class IdempotencyKeys {
 
     private final MetadataStore metadata;
     private final Function<String, Optional<JobRecord>> recordsById;
+    private final AtomicBoolean needsDirectories = new AtomicBoolean(true);
 
     IdempotencyKeys(MetadataStore metadata, Function<String, Optional<JobRecord>> recordsById) {
         this.metadata = metadata;
@@ -85,13 +91,16 @@ public final class IdempotencyKeys {
         return findEntry(keyHash).flatMap(KeyEntry::record);
     }
 
-    /** Returns the operations that accompany a change of a record. Throws KeyConflictException if it sets the key of another record. */
-    List<MetadataOperation> createOperations(JobRecord before, JobRecord after) {
+    /**
+     * Returns the operations that accompany a change of a record. A key is almost always new, so only {@code isRetry} reads its entry,
+     * and throws KeyConflictException if it is the key of another record.
+     */
+    List<MetadataOperation> createOperations(JobRecord before, JobRecord after, boolean isRetry) {
         if (holdsKey(before) == holdsKey(after)) {
             return List.of();
         }
         if (holdsKey(after)) {
-            return List.of(createInsertion(after));
+            return List.of(createInsertion(after, isRetry));
         }
         String path = getPath(before.getKeyHash());
         if (!after.getRetainsOutcome()) {
@@ -103,10 +112,27 @@ public final class IdempotencyKeys {
                 new MetadataOperation.Update(path, outcome.getIdBytes().toByteArray(), MetadataOperation.ANY_VERSION));
     }
 
-    private MetadataOperation createInsertion(JobRecord record) {
+    /** Creates all directories in one commit. Each would otherwise fail a commit, and roll back the others of its batch. */
+    private void createDirectories() {
+        List<String> existingNames = metadata.listChildren(ROOT);
+        try {
+            metadata.commit(IntStream.range(0, DIRECTORY_COUNT)
+                    .mapToObj(index -> HexFormat.of().toHexDigits((byte) index))
+                    .filter(name -> !existingNames.contains(name))
+                    .<MetadataOperation>map(name -> new MetadataOperation.Create(ROOT + "/" + name, new byte[0]))
+                    .toList());
+        } catch (CommitConflictException | UnknownCommitOutcomeException _) {
+            // The commit of a key creates a directory that is still missing.
+        }
+    }
+
+    private MetadataOperation createInsertion(JobRecord record, boolean isRetry) {
+        if (needsDirectories.getAndSet(false)) {
+            createDirectories();
+        }
         String path = getPath(record.getKeyHash());
         byte[] data = record.getIdBytes().toByteArray();
-        KeyEntry entry = findEntry(record.getKeyHash()).orElse(null);
+        KeyEntry entry = isRetry ? findEntry(record.getKeyHash()).orElse(null) : null;
         if (entry == null) {
             return new MetadataOperation.Create(path, data);
         }

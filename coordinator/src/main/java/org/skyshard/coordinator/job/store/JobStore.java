@@ -116,7 +116,8 @@ public final class JobStore {
         }
         quotas.recordGrowth(record.getUser(), record.getSerializedSize() + MetadataStore.ENTRY_OVERHEAD_BYTES);
         for (int attempt = 1; ; attempt++) {
-            List<MetadataOperation> operations = getDerivedOperations(JobRecord.getDefaultInstance(), record, 0, false);
+            List<MetadataOperation> operations =
+                    getDerivedOperations(JobRecord.getDefaultInstance(), record, 0, attempt > 1);
             operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), record.toByteArray()));
             try {
                 commitRecord(new VersionedRecord(record, 0), operations);
@@ -153,6 +154,11 @@ public final class JobStore {
     /** May miss the latest changes made through other coordinators. Includes tombstones. */
     public Optional<JobRecord> findRecord(String id) {
         return findVersionedRecord(id).map(VersionedRecord::record);
+    }
+
+    /** Like {@link #findRecord}, but needs no request soon after this process has committed the record. */
+    public Optional<JobRecord> findCachedRecord(String id) {
+        return findRecentRecord(id).map(VersionedRecord::record);
     }
 
     /** Like {@link #findRecord} for each of {@code ids}, with one request. */
@@ -353,7 +359,7 @@ public final class JobStore {
     /** A pin almost always exists, so only a retry spends a read on checking that. */
     private List<MetadataOperation> getDerivedOperations(
             JobRecord before, JobRecord after, int newVersion, boolean isRetry) {
-        List<MetadataOperation> operations = new ArrayList<>(keys.createOperations(before, after));
+        List<MetadataOperation> operations = new ArrayList<>(keys.createOperations(before, after, isRetry));
         String id = after.getId();
         String ownerBefore = isActive(before) ? before.getOwner() : "";
         String ownerAfter = isActive(after) ? after.getOwner() : "";
