@@ -26,7 +26,7 @@ public final class NodeSettings {
             ofChoices("all", "trace", "debug", "info", "warn", "error", "off");
 
     public static final Setting<Integer> ADMISSION_SCAN_SLOTS = defineSetting(
-            "admission.scan_slots", ofIntegers(1), COORDINATOR, "360", "Scans that run at once in the cluster.");
+            "admission.scan_slots", ofIntegers(1), COORDINATOR, "600", "Scans that run at once in the cluster.");
     public static final Setting<Integer> ADMISSION_USER_SCAN_SLOTS = defineSetting(
             "admission.user_scan_slots",
             ofIntegers(1),
