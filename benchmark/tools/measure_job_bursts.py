@@ -60,18 +60,23 @@ async def run_job(connection: Connection, factor: int) -> tuple[str, list[float]
     return path, [*times, time.monotonic()]
 
 
-def read_cpu_seconds(roles_by_pid: dict[int, str]) -> Counter[str]:
-    seconds: Counter[str] = Counter()
+def read_cpu_millis(roles_by_pid: dict[int, str]) -> Counter[str]:
+    millis: Counter[str] = Counter()
     for pid, role in roles_by_pid.items():
         fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-        seconds[role] += (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-    return seconds
+        millis[role] += 1000 * (int(fields[11]) + int(fields[12])) // os.sysconf("SC_CLK_TCK")
+    return millis
+
+
+def describe_step(bursts: list[list[float]]) -> str:
+    """Return the times of a burst's first, median and last job, each as the median of all bursts."""
+    return "/".join(f"{statistics.median(sorted(millis)[index] for millis in bursts):.1f}" for index in (0, len(bursts[0]) // 2, -1))
 
 
 async def measure_bursts(arguments: argparse.Namespace, burst_count: int, roles_by_pid: dict[int, str]) -> str:
     """Return the median timeline of a burst, and the processor time of a job, which includes its deletion."""
     connections = [Connection(*await asyncio.open_connection("127.0.0.1", arguments.port)) for _ in range(arguments.jobs)]
-    initial_cpu_seconds = read_cpu_seconds(roles_by_pid)
+    initial_cpu_millis = read_cpu_millis(roles_by_pid)
     millis_by_step: dict[str, list[list[float]]] = {step: [] for step in STEPS}
     for burst_index in range(burst_count):
         start_time = time.monotonic()
@@ -80,13 +85,12 @@ async def measure_bursts(arguments: argparse.Namespace, burst_count: int, roles_
         for step_index, step in enumerate(STEPS):
             millis_by_step[step].append([1000 * (times[step_index] - start_time) for _, times in jobs])
         await asyncio.gather(*(connection.send_request("DELETE", path) for connection, (path, _) in zip(connections, jobs, strict=True)))
-    cpu_seconds = read_cpu_seconds(roles_by_pid) - initial_cpu_seconds
+    cpu_millis = read_cpu_millis(roles_by_pid) - initial_cpu_millis
     for connection in connections:
         connection.writer.close()
-    timeline = (step + " " + "/".join(f"{statistics.median(map(select, bursts)):.1f}" for select in (min, statistics.median, max))
-                for step, bursts in millis_by_step.items())
-    costs = (f"{role} {1000 * seconds / burst_count / arguments.jobs:.2f}"
-             for role, seconds in [*sorted(cpu_seconds.items()), ("total", cpu_seconds.total())])
+    timeline = (f"{step} {describe_step(bursts)}" for step, bursts in millis_by_step.items())
+    costs = (f"{role} {millis / burst_count / arguments.jobs:.2f}"
+             for role, millis in [*sorted(cpu_millis.items()), ("total", cpu_millis.total())])
     return f"ms until the first/median/last job is {', '.join(timeline)}\nprocessor ms for each job: {', '.join(costs)}"
 
 
