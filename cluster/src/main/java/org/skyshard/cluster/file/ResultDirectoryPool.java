@@ -18,7 +18,6 @@ import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +40,7 @@ final class ResultDirectoryPool {
     private final DataDirectory disk;
     private final Path jobsDirectory;
     private final Path poolDirectory;
+    private final RenameBatcher renames;
     private final AtomicLong treeCount = new AtomicLong();
 
     /** The empty file of each pooled tree. */
@@ -58,6 +58,7 @@ final class ResultDirectoryPool {
         this.disk = disk;
         this.jobsDirectory = jobsDirectory;
         this.poolDirectory = disk.getPath().resolve(DIRECTORY_NAME);
+        this.renames = new RenameBatcher(disk);
     }
 
     /** Deletes the pool of an earlier process. */
@@ -65,57 +66,60 @@ final class ResultDirectoryPool {
         LocalFileStore.deleteTree(poolDirectory);
     }
 
-    /** Creates {@code file} in place, and syncs it and its ancestors. A failure can leave it incomplete. */
+    /** Creates {@code file}, and syncs it and its ancestors. A failure can leave it incomplete. */
     void writeFile(Path file, byte[] data) throws IOException {
         TrackedFile unwritten = new TrackedFile(file, false);
         boolean isTracked = isJobFile(file) && filesByJobDirectory.putIfAbsent(getTreeRoot(file), unwritten) == null;
-        FileChannel reusedChannel = isTracked ? tryReuseTree(file) : null;
-        try (FileChannel channel = reusedChannel == null ? createFile(file) : reusedChannel) {
-            Channels.newOutputStream(channel).write(data);
-            channel.force(true);
-        }
-        disk.syncAncestors(file);
-        if (reusedChannel != null) {
-            // Without a journal, the tree could otherwise reappear in the pool, which the next process deletes.
-            LocalFileStore.syncPath(poolDirectory);
+        if (!isTracked || !tryReuseTree(file, data)) {
+            disk.createParents(file);
+            writeAndSync(file, data, StandardOpenOption.CREATE_NEW);
+            disk.syncAncestors(file);
         }
         if (isTracked) {
             filesByJobDirectory.replace(getTreeRoot(file), unwritten, new TrackedFile(file, true));
         }
     }
 
-    private FileChannel createFile(Path file) throws IOException {
-        disk.createParents(file);
-        return FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    private static void writeAndSync(Path file, byte[] data, StandardOpenOption option) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, option, StandardOpenOption.WRITE)) {
+            Channels.newOutputStream(channel).write(data);
+            channel.force(true);
+        }
     }
 
-    /**
-     * Renames a pooled tree so that its file is {@code file}. The channel is opened before the last rename, after which a repeated
-     * request may replace the file. Returns null if the pool is empty or the job has a directory.
-     */
-    private @Nullable FileChannel tryReuseTree(Path file) throws IOException {
+    /** Completes a pooled tree, and makes it the job's directory. Returns false if no tree is usable or the job has a directory. */
+    private boolean tryReuseTree(Path file, byte[] data) throws IOException {
         Path pooledFile = Files.exists(getTreeRoot(file)) ? null : pooledFiles.poll();
         if (pooledFile == null) {
-            return null;
+            return false;
         }
         Path tree = getTreeRoot(pooledFile);
-        Path renamedFile = tree.resolve(getTreeRoot(file).relativize(file));
-        FileChannel channel = null;
-        try {
-            renamePath(pooledFile, pooledFile.resolveSibling(file.getFileName()));
-            renamePath(requireNonNull(pooledFile.getParent()), requireNonNull(renamedFile.getParent()));
-            channel = FileChannel.open(renamedFile, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE);
-            // After a restart, the collector visits the newest directories first.
-            Files.setLastModifiedTime(tree, FileTime.from(Instant.now()));
-            renamePath(tree, getTreeRoot(file));
-            return channel;
-        } catch (IOException failure) {
-            LOG.debug("cannot reuse {} for {}: {}", tree, file, failure.toString());
-            if (channel != null) {
-                channel.close();
-            }
+        boolean isReused =
+                tryReplaceFile(pooledFile, tree.resolve(getTreeRoot(file).relativize(file)), data)
+                        && renames.tryRenameDurably(tree, getTreeRoot(file));
+        if (!isReused) {
             LocalFileStore.deleteTree(tree);
-            return null;
+        }
+        return isReused;
+    }
+
+    private static boolean tryReplaceFile(Path pooledFile, Path renamedFile, byte[] data) {
+        Path pooledDirectory = requireNonNull(pooledFile.getParent());
+        Path kindDirectory = requireNonNull(renamedFile.getParent());
+        try {
+            if (!kindDirectory.equals(pooledDirectory)) {
+                Files.move(pooledDirectory, kindDirectory, StandardCopyOption.ATOMIC_MOVE);
+                LocalFileStore.syncPath(getTreeRoot(renamedFile));
+            }
+            Files.move(kindDirectory.resolve(pooledFile.getFileName()), renamedFile, StandardCopyOption.ATOMIC_MOVE);
+            writeAndSync(renamedFile, data, StandardOpenOption.TRUNCATE_EXISTING);
+            LocalFileStore.syncPath(kindDirectory);
+            // After a restart, the collector visits the newest directories first.
+            Files.setLastModifiedTime(getTreeRoot(renamedFile), FileTime.from(Instant.now()));
+            return true;
+        } catch (IOException failure) {
+            LOG.debug("cannot reuse {}: {}", pooledFile, failure.toString());
+            return false;
         }
     }
 
@@ -149,7 +153,10 @@ final class ResultDirectoryPool {
             if (!Files.isDirectory(poolDirectory)) {
                 Files.createDirectory(poolDirectory);
             }
-            renamePath(jobDirectory, tree);
+            // Linux runs one rename between directories at a time, and its other callers spin.
+            synchronized (this) {
+                Files.move(jobDirectory, tree, StandardCopyOption.ATOMIC_MOVE);
+            }
             // A reader that opened the file before the rename has removed the entry.
             if (filesByJobDirectory.remove(jobDirectory, file)) {
                 Files.write(pooledFile, new byte[0], StandardOpenOption.TRUNCATE_EXISTING);
@@ -170,11 +177,5 @@ final class ResultDirectoryPool {
 
     private static Path getTreeRoot(Path file) {
         return requireNonNull(requireNonNull(file.getParent()).getParent());
-    }
-
-    private static void renamePath(Path source, Path destination) throws IOException {
-        if (!source.equals(destination)) {
-            Files.move(source, destination, StandardCopyOption.ATOMIC_MOVE);
-        }
     }
 }
