@@ -221,18 +221,12 @@ final class JobSweeper {
             }
             listedShare = share;
         }
-        for (String id : List.copyOf(changedIds)) {
-            // Removed first, so that a change during the read is seen by the next sweep.
-            changedIds.remove(id);
-            try {
-                if (share.containsJob(id) && !loadJob(id)) {
-                    var _ = listOrDeleteDirectory(JobIds.getDirectoryPath(id));
-                }
-            } catch (SkyshardException e) {
-                changedIds.add(id);
-                throw e;
-            }
-        }
+        List.copyOf(changedIds).stream()
+                .gather(Gatherers.mapConcurrent(CONCURRENT_JOB_COUNT, id -> reloadJob(share, id)))
+                .flatMap(Optional::stream)
+                .distinct()
+                .toList()
+                .forEach(this::listOrDeleteDirectory);
         List<String> paths =
                 unloadedDirectories.stream().limit(LOADED_DIRECTORIES_PER_SWEEP).toList();
         paths.stream()
@@ -241,6 +235,18 @@ final class JobSweeper {
                     return directory;
                 }))
                 .forEachOrdered(_ -> unloadedDirectories.remove());
+    }
+
+    /** Returns the job's directory if the job belongs to {@code share} and has no readable record. */
+    private Optional<String> reloadJob(Share share, String id) {
+        // Removed first, so that a change during the read is seen by the next sweep.
+        changedIds.remove(id);
+        try {
+            return share.containsJob(id) && !loadJob(id) ? Optional.of(JobIds.getDirectoryPath(id)) : Optional.empty();
+        } catch (SkyshardException e) {
+            changedIds.add(id);
+            throw e;
+        }
     }
 
     /** Returns the paths of a directory's records, and deletes the directory if it has none. */
