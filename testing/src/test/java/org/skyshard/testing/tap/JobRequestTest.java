@@ -17,10 +17,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,6 +78,7 @@ class JobRequestTest {
                         "demoted",
                         "user",
                         "one_job",
+                        "ten_jobs",
                         "few_rows",
                         "few_bytes",
                         "lost_request",
@@ -87,6 +93,7 @@ class JobRequestTest {
         return Files.writeString(directory.resolve("http.yaml"), """
                         user_quotas:
                           one_job: {max_stored_jobs: 1}
+                          ten_jobs: {max_active_jobs: 10}
                           few_rows: {max_stored_rows: 1}
                           few_bytes: {max_stored_bytes: 100000}
                           at_quota: {max_stored_rows: 1, max_stored_jobs: 1}
@@ -162,6 +169,19 @@ class JobRequestTest {
         cluster.restartNodes();
         CLIENTS.values().forEach(TapClient::close);
         CLIENTS.clear();
+    }
+
+    @Test
+    void admitsExactlyTheQuotaOfSimultaneousSubmissions() throws Exception {
+        Callable<HttpResponse<String>> submission = () -> sendForm("ten_jobs", "", "QUERY=SELECT 1");
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            assertThat(threads.invokeAll(Collections.nCopies(40, submission)))
+                    .map(Future::resultNow)
+                    .filteredOn(response -> response.statusCode() != 303)
+                    .hasSize(30)
+                    .allMatch(response -> response.body().contains("max_active_jobs=10"));
+        }
+        assertThat(signIn("ten_jobs").listJobs(40)).hasSize(10);
     }
 
     @Test
