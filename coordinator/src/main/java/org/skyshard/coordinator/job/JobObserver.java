@@ -2,7 +2,6 @@ package org.skyshard.coordinator.job;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +44,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     /** Null for a query. */
     private final @Nullable TableChangeRun tableChange;
 
-    /** The commit that creates the record. */
-    private final CompletableFuture<JobRecord> creation;
+    private final JobCreation creation;
 
     /** The pins that the record had when the query was planned. */
     private final PinnedVersions earlierPins;
@@ -63,7 +61,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
             PreparedQuery query,
             Checkpointer checkpointer,
             ProgressTracker tracker,
-            CompletableFuture<JobRecord> creation,
+            JobCreation creation,
             PinnedVersions earlierPins,
             QueryMemory memory,
             SlotReservation reservation) {
@@ -100,8 +98,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         tracker.setTicket(ticket);
         boolean hasMemory = memory.tryBeginScan(query.plan());
         if (!hasMemory || !ticket.isAdmitted()) {
-            awaitCreation();
-            lease.updateRecord(this::recordRelease);
+            updateRecord(this::recordRelease);
         }
         if (!hasMemory) {
             throw new QueryMemory.DeferralException();
@@ -112,8 +109,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     public void handleAdmitted() {
         // An interactive job needs no slot.
         reservation.close();
-        awaitCreation();
-        started = lease.updateRecord(record -> {
+        started = updateRecord(record -> {
             recordRelease(record);
             if (started.getId().isEmpty()) {
                 // This closes the sequences of earlier attempts, whose parts the workers then delete.
@@ -180,7 +176,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     @Override
     public void handleResult(QueryOutput output, ExecutionProgress progress) throws InterruptedException {
         tracker.recordProgress(progress);
-        awaitCreation();
+        creation.awaitRecord();
         usage.checkResult(output.estimateByteCount());
         JobResult stored = resultWriter
                 .writeParts(
@@ -216,12 +212,8 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         }
     }
 
-    private void awaitCreation() {
-        try {
-            creation.join();
-        } catch (CompletionException e) {
-            throw SkyshardException.classify(e);
-        }
+    private JobRecord updateRecord(Consumer<JobRecord.Builder> change) {
+        return creation.tryIncludeChange(change).orElseGet(() -> lease.updateRecord(change));
     }
 
     @Override

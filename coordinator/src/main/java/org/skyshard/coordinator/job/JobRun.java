@@ -4,7 +4,6 @@ import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
@@ -50,8 +49,7 @@ final class JobRun implements Runnable {
     private final JobLease lease;
     private final JobRecord initialRecord;
 
-    /** Completes when the record exists, and otherwise fails with CANCELLED. */
-    private final CompletableFuture<JobRecord> creation;
+    private final JobCreation creation;
     /** Until then, workers that are missing may still be starting with this coordinator. */
     private final long startupDeadlineNanos;
 
@@ -67,7 +65,7 @@ final class JobRun implements Runnable {
             ExecutionServices execution,
             OutputServices outputServices,
             JobRecord record,
-            CompletableFuture<JobRecord> creation,
+            JobCreation creation,
             long startupDeadlineNanos) {
         this.initialRecord = record;
         this.creation = creation;
@@ -132,7 +130,7 @@ final class JobRun implements Runnable {
             // An interrupt precedes the shutdown of this coordinator's threads, whose errors are not the job's.
             if (failure.getCode() == ErrorCode.CANCELLED
                     || Thread.currentThread().isInterrupted()
-                    || !creation.handle((_, cause) -> cause == null).join()) {
+                    || !creation.awaitOutcome()) {
                 throw new JobLease.LostException(lease.key());
             }
             boolean exhaustedHeap = Throwables.getRootCause(failure) instanceof OutOfMemoryError;
@@ -190,6 +188,7 @@ final class JobRun implements Runnable {
     private void executeWithMemory(JobRecord recentRecord, QueryMemory memory) throws InterruptedException {
         boolean waits = !memory.getTicket().isAdmitted();
         if (waits) {
+            creation.releaseCommit();
             tracker.setTicket(memory.getTicket());
         }
         memory.awaitAdmission();
