@@ -1,0 +1,48 @@
+# Bursts of short jobs
+
+## Problem
+In a list of 80 deep scans, most cores were idle during the submissions and while the results were stored ([deep-convoys.md](deep-convoys.md)).
+`measure_job_bursts.py` isolates that part with 80 simultaneous scans of 2,000 objects. On 9581ffdf the last was submitted after 59 ms, but the first completed only after 141 ms and the last after 310.
+
+| nodes | ms for each job | largest shares of the samples |
+| --- | --- | --- |
+| workers | 21 | `mkdir` 28%, creating the file 15%, `fsync` 7%, deleting 6%, compilation 20%, scanning 7% |
+| coordinators | 12 | ZooKeeper's client thread 10%, waking and parking pool threads about 20%, compilation 19%, planning 4% |
+| metadata members | 7 | nearly all in passing single requests between threads and sockets |
+
+Two guesses were wrong. The syncs were a small part of storing a result. And the [usage total](usage-totals.md) has no contention in the store: only a quota's lock in the coordinator serialized submissions.
+
+## Changes
+| change | reason |
+| --- | --- |
+| Requests that arrive during a ZooKeeper round trip become one `multi` (`RequestBatcher`). | A request's threads cost more than its work. A burst now sends about 50 batches for 800 reads, commits and barriers. |
+| The members' worker pools are off. | [An earlier change](scan-fixed-cost.md) meant that, but an entry of the configuration overrode its system properties. The profile showed the pools. |
+| A deleted small result's three inodes are renamed into a pool and reused (`ResultDirectoryPool`). | ext4 without a journal searches past every recently deleted inode, under the lock of `jobs/`. |
+| Concurrent reuses share one thread for their renames, and the syncs of both directories (`RenameBatcher`). | Two syncs for each result instead of five. A write in a burst fell from 18.1 to 7.7 ms. |
+| A submission waits up to 10 ms for its plan, and one commit creates the job, pins its sources and starts it (`JobCreation`). | 72% of a burst's jobs save a write and a WAIT request. After a conflict, the plain record is created as before. |
+| A new idempotency key is not read first, and the keys' 256 directories are created at once. | Two reads preceded each commit, and a missing directory would roll back a batch. |
+| Under a quota, submissions count each other instead of taking turns, and share their reads (`SharedRead`). | Each held its user's lock for a barrier, four reads and the commit. This was not timed. |
+
+A rejected batch applies nothing. Its cause is sent again alone, unless it came first, since it may have conflicted with an operation that was rolled back. The others join the next batch.
+A batch whose outcome is unknown is never resent. Batches have at most 32 kB, because a member keeps its last 500 transactions in memory.
+
+A reused inode must have no open descriptor, or a slow reader of a deleted job would get another user's rows. Only a file that this process wrote, and never opened for a reader, is reused. That is the
+usual case for short jobs, whose first download comes from the coordinator's buffer.
+
+These are single runs of 4 workers with 2 cores each, on a shared machine at loads of 30 to 65. Later rows had also compiled for longer, so they show only the order of the gains.
+
+| build | bursts before | ms until the last download | coordinators | members | workers |
+| --- | --- | --- | --- | --- | --- |
+| 9581ffdf | 40 | 316 | 11.8 | 7.2 | 21.1 |
+| batches, no worker pools, reused inodes | 70 | 104 | 6.1 | 2.0 | 9.1 |
+| and keys, which the client now sends | 110 | 91 | 5.0 | 1.5 | 7.2 |
+| and shared syncs, one commit | 230 | 78 | 4.8 | 1.6 | 5.2 |
+
+The mean job of the last row takes 22 ms to be planned and created, 14 to scan, 12 to store its result, 7 to commit it, and 8 to be downloaded, mostly for the download's barrier.
+
+## Rejected
+- **A log of small results on each worker.** It needs one shared sync and no inode, and would save at most the 2.5 ms that files still cost. But repair, scrubbing, draining, collection and the
+  operators' procedures all address `files/jobs/ID`, and the log would need compaction and an index. The pool changes no stored format. It does nothing while no job is deleted, but then no inode is recently deleted either.
+- **Starting tasks before the commit.** An attempt could then read sources that the record has not pinned.
+
+The pool was measured only on ext4, and no test cuts the power during its renames.
