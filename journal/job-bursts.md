@@ -40,6 +40,20 @@ These are single runs of 4 workers with 2 cores each, on a shared machine at loa
 
 The mean job of the last row takes 22 ms to be planned and created, 14 to scan, 12 to store its result, 7 to commit it, and 8 to be downloaded, mostly for the download's barrier.
 
+## Result
+Three alternating runs on 32 idle cores against 987a29ea, with `measure_job_bursts.py --bursts 10 30 31 -- --set=scan.warm_up=false`. The goal of a third was not reached.
+
+| | before | after |
+| --- | --- | --- |
+| bursts 1 to 10, ms until the last download | 372, 328, 306 | 255, 263, 271 |
+| bursts 41 to 71, the same | 253, 221, 223 | 100, 96, 102 |
+| their processor ms for each job | 51.3, 40.6, 44.1 | 23.4, 24.0, 23.9 |
+| the peak day on 200,000 objects, thousand scans per hour | cut off by a time limit, 341, 484 | 495, 469, 519 |
+| its worst p99 without the warm-up, ms | cut off, 634, 815 | 498, 869, 589 |
+
+Compilation was still 30% of the samples at that age. The peak day's rows include `admission.scan_slots` of 600 instead of 360, with which all 400 scans run instead of 270.
+Running 400 through one of two coordinators would need 1,067 slots. That was rejected, since workers of 1.5 GB already slow down with 360 large states ([durable-progress.md](durable-progress.md)).
+
 ## Rejected
 - **A log of small results on each worker.** It needs one shared sync and no inode, and would save at most the 2.5 ms that files still cost. But repair, scrubbing, draining, collection and the
   operators' procedures all address `files/jobs/ID`, and the log would need compaction and an index. The pool changes no stored format. It does nothing while no job is deleted, but then no inode is recently deleted either.

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -173,7 +172,7 @@ final class MatchOwner implements SchedulerEnvironment {
                 query,
                 new Checkpointer(STORAGE, null, null, lease),
                 null,
-                CompletableFuture.completedFuture(record),
+                JobCreation.createCompleted(record),
                 JobStore.getPins(record),
                 null,
                 new SlotReservation(null))) {
