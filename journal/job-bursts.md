@@ -19,7 +19,6 @@ Two guesses were wrong. The syncs were a small part of storing a result. And the
 | The members' worker pools are off. | [An earlier change](scan-fixed-cost.md) meant that, but an entry of the configuration overrode its system properties. The profile showed the pools. |
 | A deleted small result's three inodes are renamed into a pool and reused (`ResultDirectoryPool`). | ext4 without a journal searches past every recently deleted inode, under the lock of `jobs/`. |
 | Concurrent reuses share one thread for their renames, and the syncs of both directories (`RenameBatcher`). | Two syncs for each result instead of five. A write in a burst fell from 18.1 to 7.7 ms. |
-| A submission waits up to 10 ms for its plan, and one commit creates the job, pins its sources and starts it (`JobCreation`). | 72% of a burst's jobs save a write and a WAIT request. After a conflict, the plain record is created as before. |
 | A new idempotency key is not read first, and the keys' 256 directories are created at once. | Two reads preceded each commit, and a missing directory would roll back a batch. |
 | Under a quota, submissions count each other instead of taking turns, and share their reads (`SharedRead`). | Each held its user's lock for a barrier, four reads and the commit. This was not timed. |
 
@@ -36,12 +35,13 @@ These are single runs of 4 workers with 2 cores each, on a shared machine at loa
 | 9581ffdf | 40 | 316 | 11.8 | 7.2 | 21.1 |
 | batches, no worker pools, reused inodes | 70 | 104 | 6.1 | 2.0 | 9.1 |
 | and keys, which the client now sends | 110 | 91 | 5.0 | 1.5 | 7.2 |
-| and shared syncs, one commit | 230 | 78 | 4.8 | 1.6 | 5.2 |
+| and shared syncs, and one commit for the start (since reverted) | 230 | 78 | 4.8 | 1.6 | 5.2 |
 
 The mean job of the last row takes 22 ms to be planned and created, 14 to scan, 12 to store its result, 7 to commit it, and 8 to be downloaded, mostly for the download's barrier.
 
 ## Result
 Three alternating runs on 32 idle cores against 987a29ea, with `measure_job_bursts.py --bursts 10 30 31 -- --set=scan.warm_up=false`. The goal of a third was not reached.
+The second column includes the reverted commit for the start; the build without it has not been measured.
 
 | | before | after |
 | --- | --- | --- |
@@ -57,6 +57,8 @@ Running 400 through one of two coordinators would need 1,067 slots. That was rej
 ## Rejected
 - **A log of small results on each worker.** It needs one shared sync and no inode, and would save at most the 2.5 ms that files still cost. But repair, scrubbing, draining, collection and the
   operators' procedures all address `files/jobs/ID`, and the log would need compaction and an index. The pool changes no stored format. It does nothing while no job is deleted, but then no inode is recently deleted either.
+- **One commit that creates and starts a job** (the commit "Create and start a job in one commit", reverted). A submission waited up to 10 ms for its plan, and 72% of a burst's jobs saved a write and a WAIT request.
+  The mean wait for the start only fell from 18.6 to 17.4 ms, and the submission rose from 16 to 22. `JobCommitTest` also could no longer aim a fault at either commit, since their number depended on timing.
 - **Starting tasks before the commit.** An attempt could then read sources that the record has not pinned.
 
 The pool was measured only on ext4, and no test cuts the power during its renames.

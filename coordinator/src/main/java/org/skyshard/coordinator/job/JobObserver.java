@@ -2,6 +2,7 @@ package org.skyshard.coordinator.job;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,8 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     /** Null for a query. */
     private final @Nullable TableChangeRun tableChange;
 
-    private final JobCreation creation;
+    /** The commit that creates the record. */
+    private final CompletableFuture<JobRecord> creation;
 
     /** The pins that the record had when the query was planned. */
     private final PinnedVersions earlierPins;
@@ -61,7 +63,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
             PreparedQuery query,
             Checkpointer checkpointer,
             ProgressTracker tracker,
-            JobCreation creation,
+            CompletableFuture<JobRecord> creation,
             PinnedVersions earlierPins,
             QueryMemory memory,
             SlotReservation reservation) {
@@ -98,7 +100,8 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         tracker.setTicket(ticket);
         boolean hasMemory = memory.tryBeginScan(query.plan());
         if (!hasMemory || !ticket.isAdmitted()) {
-            updateRecord(this::recordRelease);
+            awaitCreation();
+            lease.updateRecord(this::recordRelease);
         }
         if (!hasMemory) {
             throw new QueryMemory.DeferralException();
@@ -109,7 +112,8 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     public void handleAdmitted() {
         // An interactive job needs no slot.
         reservation.close();
-        started = updateRecord(record -> {
+        awaitCreation();
+        started = lease.updateRecord(record -> {
             recordRelease(record);
             if (started.getId().isEmpty()) {
                 // This closes the sequences of earlier attempts, whose parts the workers then delete.
@@ -176,7 +180,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
     @Override
     public void handleResult(QueryOutput output, ExecutionProgress progress) throws InterruptedException {
         tracker.recordProgress(progress);
-        creation.awaitRecord();
+        awaitCreation();
         usage.checkResult(output.estimateByteCount());
         JobResult stored = resultWriter
                 .writeParts(
@@ -212,8 +216,12 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         }
     }
 
-    private JobRecord updateRecord(Consumer<JobRecord.Builder> change) {
-        return creation.tryIncludeChange(change).orElseGet(() -> lease.updateRecord(change));
+    private void awaitCreation() {
+        try {
+            creation.join();
+        } catch (CompletionException e) {
+            throw SkyshardException.classify(e);
+        }
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
@@ -49,7 +50,8 @@ final class JobRun implements Runnable {
     private final JobLease lease;
     private final JobRecord initialRecord;
 
-    private final JobCreation creation;
+    /** Completes when the record exists, and otherwise fails with CANCELLED. */
+    private final CompletableFuture<JobRecord> creation;
     /** Until then, workers that are missing may still be starting with this coordinator. */
     private final long startupDeadlineNanos;
 
@@ -65,7 +67,7 @@ final class JobRun implements Runnable {
             ExecutionServices execution,
             OutputServices outputServices,
             JobRecord record,
-            JobCreation creation,
+            CompletableFuture<JobRecord> creation,
             long startupDeadlineNanos) {
         this.initialRecord = record;
         this.creation = creation;
@@ -130,7 +132,7 @@ final class JobRun implements Runnable {
             // An interrupt precedes the shutdown of this coordinator's threads, whose errors are not the job's.
             if (failure.getCode() == ErrorCode.CANCELLED
                     || Thread.currentThread().isInterrupted()
-                    || !creation.awaitOutcome()) {
+                    || !creation.handle((_, cause) -> cause == null).join()) {
                 throw new JobLease.LostException(lease.key());
             }
             boolean exhaustedHeap = Throwables.getRootCause(failure) instanceof OutOfMemoryError;
@@ -188,7 +190,6 @@ final class JobRun implements Runnable {
     private void executeWithMemory(JobRecord recentRecord, QueryMemory memory) throws InterruptedException {
         boolean waits = !memory.getTicket().isAdmitted();
         if (waits) {
-            creation.releaseCommit();
             tracker.setTicket(memory.getTicket());
         }
         memory.awaitAdmission();

@@ -3,8 +3,8 @@ package org.skyshard.coordinator.job;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -121,20 +121,12 @@ record JobSubmitter(
                     .setLastWriteSequence(WriteSequences.SUBMISSION)
                     .build();
             fileGuard.checkHolders(request, record.getRequest(), workers);
-            UnaryOperator<JobRecord> commit = proposed -> {
-                JobRecord stored = record;
-                if (needsFiles) {
-                    placeholder.replaceRecord(record);
-                } else {
-                    stored = store.createRecord(record, proposed);
-                }
-                fileGuard.checkHolders(request, record.getRequest(), workers);
-                return stored;
-            };
+            Consumer<JobRecord> commit = needsFiles ? placeholder::replaceRecord : store::createRecord;
+            commit = commit.andThen(_ -> fileGuard.checkHolders(request, record.getRequest(), workers));
             if (start) {
                 supervisor.createAndStartJob(record, commit);
             } else {
-                var _ = commit.apply(record);
+                commit.accept(record);
             }
             return record;
         } catch (RuntimeException failure) {

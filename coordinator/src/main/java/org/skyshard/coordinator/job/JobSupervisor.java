@@ -9,8 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.UnaryOperator;
+import java.util.function.Consumer;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
@@ -18,6 +19,8 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobLease;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.protocol.JobProgressServiceGrpc;
@@ -38,9 +41,6 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
 
     /** The start and the end of every job request a reconciliation, which lists all active jobs. */
     private static final Duration MINIMUM_INTERVAL = Duration.ofMillis(100);
-
-    /** How long a submission waits for its plan, so that one commit both creates and starts the job. */
-    private static final Duration PLANNING_TIMEOUT = Duration.ofMillis(10);
 
     private record RunningJob(JobRun run, Thread thread) {}
 
@@ -90,22 +90,24 @@ final class JobSupervisor extends JobProgressServiceGrpc.JobProgressServiceImplB
 
     /** Runs a job that has just become active here, without waiting for the watch. */
     void startJob(JobRecord record) {
-        startRun(record, JobCreation.createCompleted(record));
+        startRun(record, CompletableFuture.completedFuture(record));
     }
 
     /** Returns once {@code commit} has stored the record. The query is meanwhile planned, but it starts no task before that. */
-    void createAndStartJob(JobRecord record, UnaryOperator<JobRecord> commit) {
-        JobCreation creation = new JobCreation(record);
+    void createAndStartJob(JobRecord record, Consumer<JobRecord> commit) {
+        CompletableFuture<JobRecord> creation = new CompletableFuture<>();
         try {
             startRun(record, creation);
-            creation.commitRecord(PLANNING_TIMEOUT, commit);
+            commit.accept(record);
+            creation.complete(record);
         } catch (RuntimeException | Error e) {
-            creation.reportFailure(e);
+            creation.completeExceptionally(
+                    new SkyshardException(ErrorCode.CANCELLED, "job " + record.getId() + " was not created", e));
             throw e;
         }
     }
 
-    private void startRun(JobRecord record, JobCreation creation) {
+    private void startRun(JobRecord record, CompletableFuture<JobRecord> creation) {
         runningJobs.computeIfAbsent(record.getId(), id -> {
             // Only a job from before this process started can have workers that are still starting.
             JobRun run = new JobRun(

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -172,7 +173,7 @@ final class MatchOwner implements SchedulerEnvironment {
                 query,
                 new Checkpointer(STORAGE, null, null, lease),
                 null,
-                JobCreation.createCompleted(record),
+                CompletableFuture.completedFuture(record),
                 JobStore.getPins(record),
                 null,
                 new SlotReservation(null))) {

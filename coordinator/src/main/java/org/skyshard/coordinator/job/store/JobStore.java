@@ -111,30 +111,21 @@ public final class JobStore {
 
     /** Returns once a quorum has the record. Fails with LIMIT_EXCEEDED without a quota, unless the job drops a table. */
     public void createRecord(JobRecord record) {
-        var _ = createRecord(record, record);
-    }
-
-    /**
-     * Like {@link #createRecord(JobRecord)}, but the first attempt stores {@code successor}, a later state of the job, whose pins may
-     * conflict. Returns {@code successor} if that attempt is acknowledged, and otherwise {@code record}.
-     */
-    public JobRecord createRecord(JobRecord record, JobRecord successor) {
         if (!JobIds.isValid(record.getDroppedJobId())) {
             quotas.checkQuota(record.getUser());
         }
         quotas.recordGrowth(record.getUser(), record.getSerializedSize() + MetadataStore.ENTRY_OVERHEAD_BYTES);
         for (int attempt = 1; ; attempt++) {
-            JobRecord stored = attempt == 1 ? successor : record;
             List<MetadataOperation> operations =
-                    getDerivedOperations(JobRecord.getDefaultInstance(), stored, 0, attempt > 1);
-            operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), stored.toByteArray()));
+                    getDerivedOperations(JobRecord.getDefaultInstance(), record, 0, attempt > 1);
+            operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), record.toByteArray()));
             try {
-                commitRecord(new VersionedRecord(stored, 0), operations);
-                return stored;
+                commitRecord(new VersionedRecord(record, 0), operations);
+                return;
             } catch (UnknownCommitOutcomeException | CommitConflictException e) {
                 metadata.awaitWriteBarrier();
                 if (findRecord(record.getId()).isPresent()) {
-                    return record;
+                    return;
                 }
                 if (attempt == MAXIMUM_ATTEMPT_COUNT) {
                     throw e;
