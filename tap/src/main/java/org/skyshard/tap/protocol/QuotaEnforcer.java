@@ -148,7 +148,7 @@ public final class QuotaEnforcer implements JobPolicy {
     }
 
     private static void checkUsage(String user, String name, long usage, @Nullable Number limit, String remedy) {
-        if (hasReached(usage, limit)) {
+        if (limit != null && hasReached(usage, limit)) {
             throw createError(user, name, limit, remedy);
         }
     }
