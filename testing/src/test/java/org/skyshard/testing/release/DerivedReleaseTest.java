@@ -50,7 +50,7 @@ class DerivedReleaseTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 1, 1, 3, Map.of());
+        cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 1, 1, 3, Map.of("release.lease", "3s"));
         client = new TapClient(cluster.getUrl(0));
         releases = new ReleaseClient(client);
     }
@@ -155,6 +155,38 @@ class DerivedReleaseTest {
         assertThat(client.fetchRows(query.formatted("added")))
                 .hasSizeGreaterThan(2)
                 .isEqualTo(client.fetchRows(query.formatted("with_child")));
+    }
+
+    @Test
+    void keepsTheVersionsOfABackupThroughLaterLoadsAndDrops() throws IOException {
+        Map<String, String> files = new TreeMap<>(Map.of("object", writeRows("object"), "flag", writeRows("flag")));
+        loadFiles("release", "saved_0", files);
+        files.put("flag", writeRows("flag"));
+        loadManifest(
+                "release: saved_1\nbase: saved_0\ntables: " + formatTable("flag", "mode: replace", files.get("flag")));
+        String backup = directory.resolve("metadata.zip").toString();
+        ProcessCluster.runCommand("metadata", "backup", backup, "--dir=" + cluster.getDirectory())
+                .getSuccessfulOutput();
+        String laterManifest = "release: saved_2\nbase: saved_1\ntables: {name: flag, mode: drop}";
+        loadManifest(laterManifest);
+        releases.dropRelease("saved_0");
+
+        cluster.killAllNodes();
+        cluster.wipeNode("metadata-0");
+        ProcessCluster.runCommand(
+                        "metadata",
+                        "restore",
+                        "--member-dir=" + cluster.getNode("metadata-0").getDataDirectory(),
+                        backup)
+                .getSuccessfulOutput();
+        cluster.restartNodes();
+        releases.dropRelease("saved_0");
+
+        assertEqualsOneLoad("saved_1", files);
+        loadManifest(laterManifest);
+        releases.dropRelease("saved_1");
+        files.remove("flag");
+        assertEqualsOneLoad("saved_2", files);
     }
 
     @Test
