@@ -14,7 +14,7 @@ public final class JvmOptions {
 
     private static final int MIN_ZGC_HEAP_MEGABYTES = 4096;
     private static final long MIN_HEAP_BYTES = 64 << 20;
-    private static final long FIXED_NATIVE_BYTES = 256 << 20;
+    static final long FIXED_NATIVE_BYTES = 256 << 20;
 
     private JvmOptions() {}
 

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes the JIT compiler compile a worker's or coordinator's code by running a {@link SampleCluster} in the background. The node serves
  * meanwhile. The warm-up starts once the node has a release, pauses while the node has other work, and ends early when users' scans have
- * taken over. See journal/sample-cluster.md.
+ * taken over or the heap needs the child process's memory. See journal/sample-cluster.md.
  */
 final class NodeWarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeWarmUp.class);
@@ -108,10 +108,19 @@ final class NodeWarmUp implements AutoCloseable {
     }
 
     private void runRounds() throws IOException {
+        if (!hasMemoryForChild()) {
+            // A load has grown the heap, and the node is idle now.
+            IdleHeapReleaser.releaseHeap();
+        }
+        if (!hasMemoryForChild()) {
+            LOG.info("the warm-up is skipped, because its child process does not fit into --memory");
+            return;
+        }
         Stopwatch stopwatch = Stopwatch.createStarted();
         Duration endTime = MAX_DURATION;
         int roundCount = 0;
-        BooleanSupplier isCancelled = () -> !isNeeded() || stopwatch.elapsed().compareTo(TIMEOUT) > 0;
+        BooleanSupplier isCancelled =
+                () -> !isNeeded() || !hasMemoryForChild() || stopwatch.elapsed().compareTo(TIMEOUT) > 0;
         StoredRowReader.freezeBufferMemory();
         ParquetFormat.freezeDecoderSettings();
         LOG.info("the warm-up starts a temporary cluster, whose node also writes to this log");
@@ -171,6 +180,11 @@ final class NodeWarmUp implements AutoCloseable {
         return peerCounters.get().stream()
                 .mapToLong(snapshot -> sumValues(snapshot, "scan_bytes_read", "scan_queries", "interactive_queries"))
                 .sum();
+    }
+
+    private static boolean hasMemoryForChild() {
+        Runtime runtime = Runtime.getRuntime();
+        return SampleCluster.fitsChildProcess(runtime.maxMemory(), runtime.totalMemory());
     }
 
     private long sumCounters(String... names) {

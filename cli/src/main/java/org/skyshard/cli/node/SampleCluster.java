@@ -51,7 +51,7 @@ final class SampleCluster implements AutoCloseable {
     private static final String CREDENTIALS_DIRECTORY = "credentials";
     private static final String LOG_FILE = "child.log";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-    private static final long NODE_MEMORY_BYTES = 512 << 20;
+    private static final long NODE_MEMORY_BYTES = 384 << 20;
     /** More threads would only contend for the counters of profiled code, and take cores from the compiler. */
     private static final int MAX_CORE_COUNT = 4;
 
@@ -91,6 +91,11 @@ final class SampleCluster implements AutoCloseable {
             close();
             throw failure;
         }
+    }
+
+    /** Returns true if the child process fits into the part of this node's maximum heap that the JVM has not committed. */
+    static boolean fitsChildProcess(long maximumHeapBytes, long committedHeapBytes) {
+        return maximumHeapBytes - committedHeapBytes >= NODE_MEMORY_BYTES + JvmOptions.FIXED_NATIVE_BYTES;
     }
 
     /** Runs one round of the {@link SampleWorkload}, and returns the row count of its results. */

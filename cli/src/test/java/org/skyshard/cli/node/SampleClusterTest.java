@@ -48,6 +48,13 @@ class SampleClusterTest {
         assertThat(directory).isEmptyDirectory();
     }
 
+    @Test
+    void childProcessFitsOnlyIntoUncommittedHeap() {
+        long heapBytes = 1 << 30;
+        assertThat(SampleCluster.fitsChildProcess(heapBytes, heapBytes / 3)).isTrue();
+        assertThat(SampleCluster.fitsChildProcess(heapBytes, heapBytes / 2)).isFalse();
+    }
+
     private static List<ProcessHandle> listChildProcesses() {
         return ProcessHandle.current()
                 .children()
