@@ -1,18 +1,18 @@
 package org.skyshard.benchmark;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
@@ -29,17 +29,12 @@ final class InteractiveLoad {
     /** Starting a request can take 30 microseconds, so a backlog at higher rates needs several threads. */
     private static final int RATE_PER_DISPATCHER = 10_000;
 
-    /** The queries per second that this JVM can send before it has compiled its code. */
-    private static final int INITIAL_RATE = 5000;
-
     private static final int SENDER_COUNT = 256;
     private static final int RETAINED_ANSWER_COUNT = 1000;
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
 
     /** The latency of a failed query is infinite. */
     record Timing(QueryGroup group, double scheduledSeconds, double latencyMillis) {}
-
-    private record ScheduledQuery(InteractiveQuery query, long nanos) {}
 
     private record PendingQuery(InteractiveQuery query, double scheduledSeconds) {}
 
@@ -50,8 +45,7 @@ final class InteractiveLoad {
 
     private final Coordinators coordinators;
     private final Problems problems;
-    private final InteractiveGenerator generator;
-    private final double rate;
+    private final QuerySchedule schedule;
     private final ExecutorService virtualThreads = Executors.newVirtualThreadPerTaskExecutor();
     private final ExecutorService platformThreads = Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().daemon().name("interactive-request").factory());
@@ -59,28 +53,21 @@ final class InteractiveLoad {
     private final Map<Thread, PendingQuery> pendingQueries = new ConcurrentHashMap<>();
     private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_COUNT);
     private final long startNanos;
-    private final long rampNanos;
-    private final List<Timing> timings = new ArrayList<>();
-    private final List<Answer> answers = new ArrayList<>();
-    private final Random reservoirRandom = new Random(0);
-
-    /** Written under the generator's lock. */
-    private volatile long lastScheduledNanos;
-
+    private final Queue<Timing> timings = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger answerCount = new AtomicInteger();
+    private final Map<Integer, Answer> answersBySlot = new ConcurrentHashMap<>();
     private volatile boolean stopping;
 
-    /** Starts the traffic. A {@code rate} above {@link #INITIAL_RATE} is reached within {@code rampDuration}. */
+    /** Starts the traffic. */
     InteractiveLoad(
             Coordinators coordinators,
             InteractiveGenerator generator,
             double rate,
             Duration rampDuration,
             Problems problems) {
-        this.rampNanos = rampDuration.toNanos();
+        this.schedule = new QuerySchedule(generator, rate, rampDuration);
         this.coordinators = coordinators;
         this.problems = problems;
-        this.generator = generator;
-        this.rate = rate;
         // Starting a thread waits until it has run, which on a busy machine would delay the schedule.
         CompletableFuture<Boolean> start = new CompletableFuture<>();
         for (int index = 0; index <= SENDER_COUNT + (int) rate / RATE_PER_DISPATCHER; index++) {
@@ -92,7 +79,6 @@ final class InteractiveLoad {
             });
         }
         startNanos = System.nanoTime();
-        lastScheduledNanos = startNanos;
         start.complete(true);
     }
 
@@ -114,15 +100,15 @@ final class InteractiveLoad {
                             new SkyshardException(
                                     ErrorCode.CANCELLED,
                                     "no response within " + DRAIN_TIMEOUT.toSeconds() + " s of the end of the run")));
-            return new Outcome(timings, answers);
+            return new Outcome(List.copyOf(timings), List.copyOf(answersBySlot.values()));
         }
     }
 
     private void sendQueries() {
         while (!stopping) {
-            ScheduledQuery next = takeNextQuery();
-            if (sleepUntil(next.nanos())) {
-                sendQuery(next.query(), next.nanos());
+            QuerySchedule.Entry next = schedule.takeEntry();
+            if (sleepUntil(startNanos + next.offsetNanos())) {
+                sendQuery(next.query(), startNanos + next.offsetNanos());
             }
         }
     }
@@ -130,22 +116,16 @@ final class InteractiveLoad {
     /** A response wakes one platform thread, but a virtual one only through two pollers. So those send only while all senders are busy. */
     private void dispatchBacklog() {
         while (!stopping) {
-            if (sleepUntil(lastScheduledNanos) && lastScheduledNanos - System.nanoTime() <= 0) {
-                ScheduledQuery next = takeNextQuery();
-                if (sleepUntil(next.nanos())) {
-                    virtualThreads.execute(() -> sendQuery(next.query(), next.nanos()));
-                }
+            QuerySchedule.Entry first = schedule.peekEntry();
+            long delayNanos = first == null ? 0 : startNanos + first.offsetNanos() - System.nanoTime();
+            if (delayNanos > 0) {
+                LockSupport.parkNanos(delayNanos);
+                continue;
             }
-        }
-    }
-
-    private ScheduledQuery takeNextQuery() {
-        synchronized (generator) {
-            double rampFraction = (double) (lastScheduledNanos - startNanos + 1) / (double) (rampNanos + 1);
-            double currentRate = Math.min(rate, INITIAL_RATE + rampFraction * rate);
-            long nanos = lastScheduledNanos + generator.drawIntervalNanos(currentRate);
-            lastScheduledNanos = nanos;
-            return new ScheduledQuery(generator.generateQuery(), nanos);
+            QuerySchedule.Entry next = schedule.takeEntry();
+            if (sleepUntil(startNanos + next.offsetNanos())) {
+                virtualThreads.execute(() -> sendQuery(next.query(), startNanos + next.offsetNanos()));
+            }
         }
     }
 
@@ -177,9 +157,16 @@ final class InteractiveLoad {
         }
     }
 
-    private synchronized void recordAnswer(Timing timing, Answer answer) {
+    private void recordAnswer(Timing timing, Answer answer) {
         if (pendingQueries.remove(Thread.currentThread()) != null) {
-            recordTiming(timing, answer);
+            timings.add(timing);
+            int index = answerCount.getAndIncrement();
+            int slot = index < RETAINED_ANSWER_COUNT
+                    ? index
+                    : ThreadLocalRandom.current().nextInt(index + 1);
+            if (slot < RETAINED_ANSWER_COUNT) {
+                answersBySlot.put(slot, answer);
+            }
         }
     }
 
@@ -187,10 +174,8 @@ final class InteractiveLoad {
         PendingQuery pending = pendingQueries.remove(thread);
         if (pending != null) {
             problems.recordFailure(failure, pending.query().sql());
-            recordTiming(
-                    new Timing(
-                            pending.query().template().group(), pending.scheduledSeconds(), Double.POSITIVE_INFINITY),
-                    null);
+            timings.add(new Timing(
+                    pending.query().template().group(), pending.scheduledSeconds(), Double.POSITIVE_INFINITY));
         }
     }
 
@@ -202,16 +187,6 @@ final class InteractiveLoad {
             return coordinators.sendRequest(Duration.ZERO, client -> client.fetchRows(sql));
         } finally {
             pendingPermits.release();
-        }
-    }
-
-    private synchronized void recordTiming(Timing timing, @Nullable Answer answer) {
-        timings.add(timing);
-        int slot = reservoirRandom.nextInt(timings.size());
-        if (answer != null && answers.size() < RETAINED_ANSWER_COUNT) {
-            answers.add(answer);
-        } else if (answer != null && slot < RETAINED_ANSWER_COUNT) {
-            answers.set(slot, answer);
         }
     }
 }
