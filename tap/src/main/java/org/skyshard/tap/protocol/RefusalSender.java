@@ -1,10 +1,10 @@
 package org.skyshard.tap.protocol;
 
-import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jetty.http.HttpStatus;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.client.TapHeaders;
@@ -20,22 +20,29 @@ import org.skyshard.tap.monitoring.QueryEvent;
  */
 final class RefusalSender {
     private static final int REFUSALS_PER_CORE_SECOND = 1000;
+    private static final long SECOND_NANOS = 1_000_000_000;
 
     private static final Duration EXCESS_DELAY = Duration.ofMillis(100);
 
     private final OverloadException overload = new OverloadException();
     private final byte[] document =
             VoTableDocument.formatError(overload.getMessage()).getBytes(StandardCharsets.UTF_8);
-    private final RateLimiter rateLimiter;
+    private final long intervalNanos;
+
+    /** A token bucket without a lock, on which thousands of virtual threads would queue. */
+    private final AtomicLong nextTokenNanos = new AtomicLong(System.nanoTime());
 
     RefusalSender(int coreCount) {
-        rateLimiter = RateLimiter.create((double) REFUSALS_PER_CORE_SECOND * coreCount);
+        intervalNanos = SECOND_NANOS / REFUSALS_PER_CORE_SECOND / coreCount;
     }
 
     void sendRefusal(HttpCall call, QueryEvent event) throws IOException {
         event.setFailure(overload);
         call.discardBody();
-        if (!rateLimiter.tryAcquire()) {
+        long nanos = System.nanoTime();
+        long tokenNanos = nextTokenNanos.getAndUpdate(
+                next -> next > nanos ? next : Math.max(next, nanos - SECOND_NANOS) + intervalNanos);
+        if (tokenNanos > nanos) {
             Concurrency.sleepFor(EXCESS_DELAY);
         }
         call.setStatus(HttpStatus.SERVICE_UNAVAILABLE_503);
