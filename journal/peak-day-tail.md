@@ -58,7 +58,7 @@ One machine, 1 million objects, and two successive runs on a new cluster for eac
 
 The host took 3 to 4% of the processor time in the first row, and under 1% in the others. Coordinators and the client were not changed separately. The coordinators' processor time was the same with both collectors.
 
-Coordinators with 4 cores and 4 GB of heap or more use ZGC. Smaller ones keep G1, since ZGC has no compressed pointers and collects on spare cores. Workers keep G1: a hedge avoids a paused one, and ZGC cost them 16 to 19% more processor time.
+Coordinators with 4 cores and 4 GB of heap or more then used ZGC, until [the last section](#the-client-and-the-sessions). Smaller ones keep G1, since ZGC has no compressed pointers and collects on spare cores. Workers keep G1: a hedge avoids a paused one, and ZGC cost them 16 to 19% more processor time.
 `HeapWatchdog` counts ZGC's major cycles only while the old generation fills 80% of the heap.
 
 In the second row, the slowest 2% of the queries in a coordinator's log took 23 and 44 ms on average, far less than the client's p99. That sample omits the run's first second or two. The rest of the tail is therefore
@@ -90,3 +90,32 @@ Without a fault, the slowest lookups came in the first seconds, when a new clien
 Single rows without scans were worse than with G1 and the old gate on the first machine. They cost 891 µs against 793 at 5,000 per second. At 35,000 per second the median was 628 ms against 47, and 34,722 failed against 19,347, which had all been in the client's warm-up.
 The queue had moved from the gate to the calls to workers: the slowest 2% had round trips of 1,167 ms, of which 27 ms were on the worker. The machine, ZGC and the added slots were not separated.
 The gate sees only the carriers, so it may need to count the calls in flight too.
+
+## The client and the sessions
+A patched client logged when each query was due, sent and answered, and those were joined with the query log. With 1 million objects and 800 scans, the slowest 2% had spent 267 to 559 ms **before the client sent them**, and 2 to 22 ms on a coordinator.
+One client thread generated and dispatched all queries, and fell behind whenever it got less than its needed share of a core. Linux shares the cores equally between sessions, and nine nodes had nine. So even `SCHED_IDLE` scans
+competed as equals with the client and the coordinators, whose carriers waited 4.5 times as long as they ran. Successive runs on one cluster get warmer, so compare equal positions:
+
+| old client | thousand scans per hour | worst p99, ms |
+| --- | --- | --- |
+| a session for each node; runs 1 and 3 | 254, 298 | 566, 290 |
+| the client without its optimizing compiler; run 2 | 269 | 403 |
+| the workers' sessions at nice 7; run 4 | 260 | 173 |
+| nodes and client in one session; runs 1 and 3 | 235, 315 | 278, 90 |
+| the same with G1 on coordinators; runs 1 and 2 | 275, 296 | 99, 109 |
+| **the nodes in one session and the client in another**; run 4 | 324 | 30 |
+
+The workers' pauses were a wrong lead. They reached 510 ms, but hedges hid them: the last row had one of 227 ms. In one session, `SCHED_IDLE` threads take longer to reach a safepoint (up to 378 ms against 88).
+
+`cluster start` now starts its nodes in one session; a node that a later command starts gets another. Each of the client's senders takes its next query itself. With both, on another machine, with 1,200 scans in runs 1 and 2 of a new cluster:
+
+| coordinators, scan threads | thousand scans per hour | worst p99, ms | worst 10 s with a coordinator killed, ms |
+| --- | --- | --- | --- |
+| ZGC, `SCHED_IDLE` | 202, 284 | 205 (the host took 7% just before), 26 | 2,626 |
+| **G1, `SCHED_IDLE`** | 245, 291 | 38, 68 | 140 |
+| G1, nice 12 | 295, 349 | 50, 48 | not run |
+
+No query failed. Coordinators therefore use G1 again: their carriers ran 88 s against 115 with ZGC, which had also lost [on separate machines](scaling.md). The cause of the 2,626 ms is unknown.
+Nice 12 looks better still, but was measured on one cluster only, without faults and before the [polling scheduler](polling-scheduler.md).
+
+The senders first shared the generator through a monitor, which limited the client to about 20,000 queries per second. They now take queries from a buffer without a lock.

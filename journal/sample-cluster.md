@@ -35,7 +35,11 @@ All 60 rounds cost a node and its child 190 to 250 processor seconds, of which t
 - The sample node replaced the process-wide pools of `ParquetFormat` and `StoredRowReader` with its small ones. They are now frozen before it starts.
 - The files are not in the data directory, where tools that search for `releases/*/object` would take them for the user's.
 
+## Memory
+The child process first took its memory beyond `--memory`. It now has a heap of 384 MB, and runs only while 640 MB of the node's maximum heap are uncommitted. A smaller
+maximum heap would have cost that memory for the node's whole life. With `--memory 2g`, a node and its child peaked at 1,344 MB (worker) and 1,212 MB (coordinator), of which the child had 446 and 414.
+
 ## Not built
-Coordinators do not route around a warming worker. A worker that restarts under load skips the warm-up, and real traffic compiles its code in a few lists;
+Scans are not routed around a warming worker, although [lookups are](bugs/k8-cold-worker-takes-lookups.md). A worker that restarts under load skips the warm-up, and real traffic compiles its code in a few lists;
 withholding that traffic would lose its capacity for 40 s. The warm-up also waits for a load to end, which the old one did not, so scans
 that directly follow the first load are cold.

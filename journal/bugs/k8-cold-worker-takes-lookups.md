@@ -9,6 +9,8 @@ and got its full share, until the hedging budget was spent. Further lookups then
 | A fixed ramp after each registration | Not built. The time to compile ranges from seconds to minutes with the cores and the load. |
 | Compare each worker's share of late answers with the cluster's | **Chosen.** A worker that exceeds it by 25 points gets one request at a time. That also covers a slow disk, and changes nothing while all workers are slow. |
 
+One of four workers was restarted on a single core under 1,000 queries per second. In one simultaneous run on a busy machine, the p99 of ID lists was 17 ms, against 46 ms on 0.3.0, which also lacks other changes.
+
 **Open.** A cold coordinator still serves what its clients send it.
 
 **Tests.** `LookupLoadsTest`.

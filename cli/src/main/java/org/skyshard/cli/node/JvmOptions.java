@@ -12,7 +12,6 @@ import org.skyshard.common.SkyshardException;
 public final class JvmOptions {
     static final int MAX_REGION_MEGABYTES = 16;
 
-    private static final int MIN_ZGC_HEAP_MEGABYTES = 4096;
     private static final long MIN_HEAP_BYTES = 64 << 20;
     static final long FIXED_NATIVE_BYTES = 256 << 20;
 
@@ -63,7 +62,7 @@ public final class JvmOptions {
                 "-Dio.grpc.netty.shaded.io.netty.allocator.numDirectArenas=" + Math.clamp(coreCount / 4, 2, 8),
                 "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
                 "-Djdk.virtualThreadScheduler.parallelism=" + computeCarrierCount(role, coreCount));
-        options.addAll(createCollectorOptions(role, coreCount, heapMegabytes));
+        options.addAll(createCollectorOptions(heapMegabytes));
         if (role == NodeRole.METADATA) {
             // A full collection could outlast an election timeout, so an idle member shrinks its heap concurrently.
             options.addAll(List.of("-XX:G1PeriodicGCInterval=20000", "-XX:MaxHeapFreeRatio=60"));
@@ -84,11 +83,8 @@ public final class JvmOptions {
         return options;
     }
 
-    /** A hedge avoids a paused worker, but not a paused coordinator. ZGC needs spare cores and heap (journal/peak-day-tail.md). */
-    private static List<String> createCollectorOptions(NodeRole role, int coreCount, long heapMegabytes) {
-        if (role == NodeRole.COORDINATOR && coreCount >= 4 && heapMegabytes >= MIN_ZGC_HEAP_MEGABYTES) {
-            return List.of("-XX:+UseZGC", "-XX:InitialHeapSize=1g", "-XX:ZUncommitDelay=60");
-        }
+    /** ZGC costs more processor time, and its shorter pauses do not improve the p99 (journal/peak-day-tail.md). */
+    private static List<String> createCollectorOptions(long heapMegabytes) {
         return List.of(
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=15",

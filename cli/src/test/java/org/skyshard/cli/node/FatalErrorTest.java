@@ -111,15 +111,6 @@ class FatalErrorTest {
         assertThatThrownBy(() -> watchdog.checkThreads(List.of())).hasMessageContaining("ELG-1-1 has ended");
     }
 
-    @Test
-    void selectsZgcOnlyForLargeCoordinators() {
-        assertThat(JvmOptions.createOptions(NodeRole.COORDINATOR, 8, 4L << 30))
-                .contains("-XX:+UseZGC")
-                .doesNotContain("-XX:+UseG1GC");
-        assertThat(JvmOptions.createOptions(NodeRole.COORDINATOR, 8, 1L << 30)).contains("-XX:+UseG1GC");
-        assertThat(JvmOptions.createOptions(NodeRole.WORKER, 8, 4L << 30)).contains("-XX:+UseG1GC");
-    }
-
     private void assertExitsOn(Error error) {
         try (var _ = startTask(_ -> {
             throw error;
