@@ -84,21 +84,24 @@ final class PlaneKernels {
     /** As {@link #interleavePlanes}. A shared method that returned the vector would box it unless it is inlined. */
     static void interleaveFloats(
             byte[] source, int[] planeOffsets, int from, int count, float[] target, int targetOffset) {
+        if (!VECTORIZED) {
+            for (int index = 0; index < count; index++) {
+                target[targetOffset + index] =
+                        Float.intBitsToFloat(combineBytes(source, planeOffsets, 0, from + index));
+            }
+            return;
+        }
         int first = planeOffsets[0] + from;
         int second = planeOffsets[1] + from;
         int third = planeOffsets[2] + from;
         int fourth = planeOffsets[3] + from;
-        int index = 0;
-        for (; VECTORIZED && index < count; index += INTS.length()) {
+        for (int index = 0; index < count; index += INTS.length()) {
             widenBytes(source, first + index)
                     .or(widenBytes(source, second + index).lanewise(LSHL, 8))
                     .or(widenBytes(source, third + index).lanewise(LSHL, 16))
                     .or(widenBytes(source, fourth + index).lanewise(LSHL, 24))
                     .reinterpretAsFloats()
                     .intoArray(target, targetOffset + index);
-        }
-        for (; index < count; index++) {
-            target[targetOffset + index] = Float.intBitsToFloat(combineBytes(source, planeOffsets, 0, from + index));
         }
     }
 
