@@ -32,6 +32,16 @@ The totals include the compilers, which still took 160 to 330 µs in the mix.
 The small changes were not timed separately. Their shares of a profile were 4% of a worker for a failed read and a poll before each request, up to 5% for trials of read advice, and 4% of a coordinator for resuming socket readers.
 A worker's socket returns to polling once a virtual thread has written to it, as after a queued task.
 
+A second machine, one run each, with ZGC on coordinators:
+
+| | one row at 5,000/s, µs | at 20,000/s, µs | its p99, ms | failures of the mix at 4,000/s on new processes without a warm-up |
+| --- | --- | --- | --- | --- |
+| before | 850 | 764 | 370 | 15,309 |
+| after | 533 | 516 | 1,523 | 21,602 |
+
+At 35,000 and 50,000 rows a second no query failed, but the p99 was 3.8 and 3.4 s with over half of the cores idle. The client allows 10,000 pending queries, so most of that backlog had not been sent.
+The likely cause is that its 256 senders rendered their SQL under one lock; these runs preceded `QuerySchedule`. With G1, 128 sockets for each worker and a backlog threshold 16 times higher, 47,297 queries failed at 35,000 a second.
+
 ## What failed or was left
 - **A deadlock.** The polling thread blocked on a monitor of the selector, behind a virtual thread that was closing a socket and needed a carrier. The timer now runs while any task is queued, and adds one.
   For the same reason, registrations run as plain tasks: at 18,000 rows a second, virtual threads had waited up to 50 ms for those monitors.
