@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -88,6 +89,11 @@ public final class MetadataLoad implements Callable<Integer> {
     private int passSeconds = 120;
 
     @Option(
+            names = "--loop-scans",
+            description = "Scans of a further phase, in which each that ends is replaced. Use it with a short pass.")
+    private int loopScanCount;
+
+    @Option(
             names = "--downtime-seconds",
             description = "The time between the last stop and the first restart of a worker.")
     private int downtimeSeconds = 20;
@@ -157,6 +163,10 @@ public final class MetadataLoad implements Callable<Integer> {
                 measurePhase("single scans", nodes, () -> measureDispatches(clients, fleet));
                 LongAdder failedScans = new LongAdder();
                 measurePhase("pass", nodes, () -> failedScans.add(runPass(clients, () -> {})));
+                if (loopScanCount > 0) {
+                    measurePhase("warm-up loop", nodes, () -> failedScans.add(runLoop(clients)));
+                    measurePhase("loop", nodes, () -> failedScans.add(runLoop(clients)));
+                }
                 measurePhase(
                         "pass with restart",
                         nodes,
@@ -269,6 +279,26 @@ public final class MetadataLoad implements Callable<Integer> {
                 .stream()
                 .filter(correct -> !correct)
                 .count();
+    }
+
+    /** Keeps {@code scanCount} scans in flight, and returns the number that failed or gave a wrong answer. */
+    private long runLoop(List<TapClient> clients) {
+        AtomicInteger nextIndex = new AtomicInteger();
+        return Concurrency.mapInParallel(IntStream.range(0, scanCount).boxed().toList(), slot -> {
+                    Concurrency.sleepFor(
+                            Duration.ofSeconds(passSeconds).multipliedBy(slot).dividedBy(scanCount));
+                    long failedCount = 0;
+                    for (int index; (index = nextIndex.getAndIncrement()) < loopScanCount; ) {
+                        TapClient client = clients.get(index % clients.size());
+                        String jobId = client.submitJob(createScan(index));
+                        failedCount += verifyScan(client, jobId, index) ? 0 : 1;
+                        client.deleteJob(jobId);
+                    }
+                    return failedCount;
+                })
+                .stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     private boolean verifyScan(TapClient client, String jobId, int index) {
