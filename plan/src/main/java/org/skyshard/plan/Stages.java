@@ -101,6 +101,17 @@ public final class Stages {
                 });
     }
 
+    /** Returns true if the stage may read several hash partitions as one, and its work is about proportional to its input. */
+    public static boolean allowsCoalescing(Stage stage) {
+        return stage.getKind() == Stage.Kind.PARTITIONS
+                && !isExpensive(stage)
+                && !stage.getOutput().hasRouting()
+                && streamNodes(stage.getRoot()).allMatch(node -> switch (node.getKindCase()) {
+                    case STAGE_INPUT, UNION_ALL, FILTER, PROJECT, AGGREGATE, SORT, LIMIT -> true;
+                    default -> false;
+                });
+    }
+
     /** Returns true if the stage is known to take far more time for each row than an ordinary scan. */
     public static boolean isExpensive(Stage stage) {
         return streamNodes(stage.getRoot())

@@ -112,6 +112,31 @@ final class StageExecution {
                 .reduce(1, Math::max);
     }
 
+    /**
+     * Returns how many consecutive units run as one. It exceeds 1 if the inputs are so much smaller than the planner's estimate that the
+     * requests from each consumer to each producer would dominate. Requires complete inputs.
+     */
+    int computeCoalescedUnitCount(int workerCount) {
+        if (inputs.isEmpty() || !Stages.allowsCoalescing(stage) || getGroupSize() > 1) {
+            return 1;
+        }
+        long targetBytes = inputs.stream()
+                .mapToLong(input -> input.stage.getOutput().getCoalescedBytes())
+                .min()
+                .orElseThrow();
+        long consumerCount =
+                targetBytes == 0 ? Long.MAX_VALUE : Math.max(1, Math.ceilDiv(sumInputBytes(), targetBytes));
+        // A worker runs its coalesced units on one thread.
+        return consumerCount > workerCount ? 1 : (int) Math.max(1, stage.getUnitCount() / consumerCount);
+    }
+
+    long sumInputBytes() {
+        return inputs.stream()
+                .flatMap(input -> input.ledger.getPartials().stream())
+                .mapToLong(Partial::getByteCount)
+                .sum();
+    }
+
     /** Returns true if the output is sorted only when it is read in the order of the units. */
     private boolean hasOrderedOutput() {
         return stage.getOutput().getKind() == StageOutput.Kind.GATHER

@@ -283,6 +283,7 @@ final class TaskDispatcher {
             tasks.add(task);
             TaskRequest request = requests.createRequest(units);
             task.awaitsIsolation = request.getIsolated();
+            counters.add("coalesced_partitions", request.getCoalescesUnits() ? units.getCardinality() : 0);
             stage.reserveInlineBytes(task, query.interactive() ? 0 : request.getInlineByteLimit());
             task.cancellation = environment.startTask(task, request);
         });

@@ -30,6 +30,7 @@ final class TaskRequests {
     private final ByteString encodedStage;
     private final ByteString outputKey;
     private final int taskCount;
+    private final boolean coalescesUnits;
     /** The chunk whose task leads the others, or -1. All full scans have the same one. */
     private final int leadingChunk;
 
@@ -49,6 +50,11 @@ final class TaskRequests {
                         ? OutputKeys.computeKey(query, stage)
                         : ByteString.EMPTY;
         this.taskCount = taskCount;
+        this.coalescesUnits = !query.interactive()
+                && !stage.isChunkStage()
+                && stage.computeCoalescedUnitCount(
+                                context.environment().getReachableWorkers().size())
+                        > 1;
         boolean startsScan = !query.interactive() && stage.isChunkStage() && stage.startedUnits.isEmpty();
         this.leadingChunk =
                 startsScan ? (int) stage.getLedger().getMissingUnits().nextValue(0) : -1;
@@ -78,6 +84,7 @@ final class TaskRequests {
                 .setStage(encodedStage)
                 .setUnits(UnitSets.encode(units))
                 .setStageTaskCount(taskCount)
+                .setCoalescesUnits(coalescesUnits)
                 .setLeading(units.contains(leadingChunk))
                 .setElapsedNanos(context.getElapsedNanos())
                 .setInputTimeoutNanos(context.getHolderTimeoutNanos())

@@ -11,7 +11,6 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
-import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.StoredRows;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
@@ -66,7 +65,8 @@ final class UnitAssigner {
         RoaringBitmap unassignedUnits = new RoaringBitmap();
         Map<Failover, RoaringBitmap> displacedChunks = new LinkedHashMap<>();
         List<String> candidates = stage.isChunkStage() ? List.of() : getCandidates(stage);
-        int groupSize = stage.getGroupSize();
+        int groupSize = Math.max(
+                stage.getGroupSize(), query.interactive() ? 1 : stage.computeCoalescedUnitCount(candidates.size()));
         // All queries draw their consumers from the same few workers, so that connections to producers are reused.
         // Those are evenly spaced, since adjacent IDs share a machine.
         int stride = Integer.highestOneBit(Math.max(
@@ -102,15 +102,8 @@ final class UnitAssigner {
                         || Stages.hasChunkOutput(stage.stage)
                         || !Stages.hasScan(stage.stage, Scan.Source.REPLICATED)
                                 && !stage.failures.isExcluded(localId, 0)
-                                && getInputBytes(stage) <= MAXIMUM_LOCAL_INPUT_BYTES);
+                                && stage.sumInputBytes() <= MAXIMUM_LOCAL_INPUT_BYTES);
         return local ? List.of(localId) : environment.getReachableWorkers();
-    }
-
-    private static long getInputBytes(StageExecution stage) {
-        return stage.inputs.stream()
-                .flatMap(input -> input.getLedger().getPartials().stream())
-                .mapToLong(Partial::getByteCount)
-                .sum();
     }
 
     /** Any worker can read a unit of a stored result, but a holder of its first block usually needs no network transfer. */

@@ -62,7 +62,7 @@ public final class PartialFetcher {
         this.routedRowCount = counters.getCounter("routed_rows_received");
     }
 
-    /** Returns one partition of the output of stage {@code stageId}, which is an input of the task. */
+    /** Returns one partition of the output of stage {@code stageId}, which is an input of the task; all its partitions if it coalesces its units. */
     public PartialReader openInput(TaskRequest request, int stageId, int partition, RetryPolicy policy) {
         return openInputShares(request, stageId, partition, policy, 1).getFirst();
     }
@@ -72,7 +72,9 @@ public final class PartialFetcher {
             TaskRequest request, int stageId, int partition, RetryPolicy policy, int maximumCount) {
         String queryId = request.getQuery().getId();
         PartialList input = request.getInputsOrThrow(stageId);
-        List<Integer> partitions = List.of(partition);
+        List<Integer> partitions = request.getCoalescesUnits()
+                ? Ints.asList(UnitSets.decode(request.getUnits()).toArray())
+                : List.of(partition);
         List<Transfer> transfers = new ArrayList<>(Transfer.planRelayed(
                 input.getPartialsList(), directHolderLimit, scopes.nodeId, request.getStageTaskCount()));
         if (input.getPartitioned()) {
@@ -212,8 +214,7 @@ public final class PartialFetcher {
     private Iterator<ByteString> readLocalFiles(String queryId, Partial partial, List<Integer> partitions) {
         return Iterators.concat(Iterators.transform(
                 Partials.listFileNames(partial).iterator(),
-                name -> Iterators.concat(
-                        Iterators.transform(partitions.iterator(), scopes.getFile(queryId, name)::readPartition))));
+                name -> scopes.getFile(queryId, name).readPartitions(partitions)));
     }
 
     /** Joins small extents, since each result becomes one message. */

@@ -1,5 +1,8 @@
 package org.skyshard.exchange.partial;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.EOFException;
@@ -11,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
@@ -33,6 +37,7 @@ public record PartialFile(
         Path path, PartialIndex index, @Nullable ByteString frames) {
     static final String INDEX_SUFFIX = ".index";
     static final int FORMAT_VERSION = 1;
+    private static final int MAXIMUM_JOINED_BYTES = 128 << 10;
 
     static Path getIndexPath(Path path) {
         return path.resolveSibling(path.getFileName() + INDEX_SUFFIX);
@@ -64,9 +69,31 @@ public record PartialFile(
 
     /** Returns a partition's frames in the order in which they were written. */
     public Iterator<ByteString> readPartition(int partition) {
-        return IntStream.range(findFirstExtent(partition), findFirstExtent(partition + 1))
-                .mapToObj(this::readExtent)
-                .iterator();
+        return readPartitions(List.of(partition));
+    }
+
+    /** Returns the frames of each partition in turn. Small extents that are adjacent in the file take one read. */
+    Iterator<ByteString> readPartitions(List<Integer> partitions) {
+        PeekingIterator<Integer> extents = Iterators.peekingIterator(Iterators.concat(Iterators.transform(
+                partitions.iterator(),
+                partition -> IntStream.range(findFirstExtent(partition), findFirstExtent(partition + 1))
+                        .iterator())));
+        return new AbstractIterator<>() {
+            @Override
+            protected @Nullable ByteString computeNext() {
+                if (!extents.hasNext()) {
+                    return endOfData();
+                }
+                long offset = index.getExtentOffsets(extents.peek());
+                int length = 0;
+                while (length < MAXIMUM_JOINED_BYTES
+                        && extents.hasNext()
+                        && index.getExtentOffsets(extents.peek()) == offset + length) {
+                    length += index.getExtentLengths(extents.next());
+                }
+                return readRange(offset, length);
+            }
+        };
     }
 
     /** Returns the messages that transfer the whole file. */
@@ -112,14 +139,17 @@ public record PartialFile(
     }
 
     private ByteString readExtent(int extent) {
+        return readRange(index.getExtentOffsets(extent), index.getExtentLengths(extent));
+    }
+
+    private ByteString readRange(long offset, int length) {
         if (frames != null) {
-            int offset = Math.toIntExact(index.getExtentOffsets(extent));
-            return frames.substring(offset, offset + index.getExtentLengths(extent));
+            return frames.substring(Math.toIntExact(offset), Math.toIntExact(offset + length));
         }
         try (FileChannel file = DiskFiles.openChannel(path, IoClass.TEMPORARY, StandardOpenOption.READ)) {
-            byte[] bytes = new byte[index.getExtentLengths(extent)];
-            if (file.read(ByteBuffer.wrap(bytes), index.getExtentOffsets(extent)) != bytes.length) {
-                throw new EOFException("the file ends before extent " + extent);
+            byte[] bytes = new byte[length];
+            if (file.read(ByteBuffer.wrap(bytes), offset) != bytes.length) {
+                throw new EOFException("the file ends before byte " + (offset + length));
             }
             return UnsafeByteOperations.unsafeWrap(bytes);
         } catch (IOException e) {

@@ -215,7 +215,8 @@ public final class TaskExecutor implements AutoCloseable {
     }
 
     private void runUnits(RunningTask task, Fragment fragment) {
-        RoaringBitmap units = task.getUnits();
+        RoaringBitmap units =
+                task.getRequest().getCoalescesUnits() ? task.getUnits().limit(1) : task.getUnits();
         PrimitiveIterator.OfInt remainingUnits = units.stream().iterator();
         int threadCount = task.getRequest().getInteractive() ? 1 : Math.min(unitThreadCount, units.getCardinality());
         CompletableFuture<?>[] otherThreads = new CompletableFuture<?>[threadCount - 1];
@@ -254,7 +255,10 @@ public final class TaskExecutor implements AutoCloseable {
                 instance.executeUnit(unit);
                 instance.flush();
             });
-            task.sendPartial(writer, RoaringBitmap.bitmapOf(unit), System.nanoTime() - startNanos);
+            task.sendPartial(
+                    writer,
+                    task.getRequest().getCoalescesUnits() ? task.getUnits() : RoaringBitmap.bitmapOf(unit),
+                    System.nanoTime() - startNanos);
         }
     }
 

@@ -39,6 +39,10 @@ final class GroupingPlanner {
     /** Every flush of a partial aggregate writes one batch for each partition, which should not be tiny. */
     private static final int MINIMUM_GROUPS_PER_PARTITION = 4096;
     /** A rank limit that keeps more rows than this removes too few from one slice to be worth a sort. */
+    private static final int WORKERS_PER_FULL_PARTITION = 64;
+
+    private static final int MAXIMUM_PARTITIONS_FOR_FEW_GROUPS = 16;
+
     private static final int MAXIMUM_RANKED_ROWS = 5_000;
 
     private final Estimator estimator;
@@ -280,9 +284,13 @@ final class GroupingPlanner {
 
     private int chooseMergePartitionCount(Relation.Aggregate aggregate, double bytes) {
         int count = stages.choosePartitionCount(bytes);
+        double fullCount = estimator.estimateRows(aggregate) / MINIMUM_GROUPS_PER_PARTITION;
+        // Every worker sends a state for each group, so in a large cluster even few groups are too much for one core.
+        double sharedCount = Math.min(
+                MAXIMUM_PARTITIONS_FOR_FEW_GROUPS, fullCount * stages.getWorkerCount() / WORKERS_PER_FULL_PARTITION);
         return aggregate.calls().values().stream().anyMatch(call -> call.distinct() || call.retainsValues())
                 ? count
-                : (int) Math.clamp(estimator.estimateRows(aggregate) / MINIMUM_GROUPS_PER_PARTITION, 2, count);
+                : (int) Math.clamp(Math.max(fullCount, sharedCount), 2, count);
     }
 
     private double estimateStateBytes(Relation.Aggregate aggregate, List<Column> stateColumns) {

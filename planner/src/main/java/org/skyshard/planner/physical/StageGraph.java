@@ -42,6 +42,11 @@ final class StageGraph {
 
     private static final int MAXIMUM_ROUTED_PARTITIONS_PER_TASK = 16;
 
+    /** A consumer's request to a producer costs about as much as merging this many bytes. */
+    private static final long COALESCED_BYTES_PER_PRODUCER = 8 << 10;
+
+    private static final long MINIMUM_COALESCED_BYTES = 256 << 10;
+
     private static final StageOutput GATHER =
             StageOutput.newBuilder().setPartitionCount(1).build();
 
@@ -192,6 +197,11 @@ final class StageGraph {
         Distribution distribution = new Distribution.Partitioned(output.getPartitionCount(), hashKeys);
         StageOutput grouped = output.toBuilder()
                 .setGroupSize(chooseGroupSize(output.getPartitionCount()))
+                .setCoalescedBytes(
+                        output.getKind() == StageOutput.Kind.HASH
+                                ? Math.round(options.getScale()
+                                        * (MINIMUM_COALESCED_BYTES + COALESCED_BYTES_PER_PRODUCER * getWorkerCount()))
+                                : 0)
                 .build();
         return unite(
                 branches.stream()
