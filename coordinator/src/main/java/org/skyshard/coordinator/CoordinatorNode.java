@@ -166,6 +166,7 @@ public final class CoordinatorNode implements AutoCloseable {
                         "lease renewal",
                         localExecutor.getScopes().getLeaseDuration().dividedBy(8),
                         leases::renewAll),
+                new BackgroundTask("lease release", Duration.ofSeconds(3), leases::sendDeferredReleases),
                 new BackgroundTask("admission", Duration.ofSeconds(1), admission::admitRequests));
     }
 

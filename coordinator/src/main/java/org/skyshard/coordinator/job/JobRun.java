@@ -321,7 +321,7 @@ final class JobRun implements Runnable {
             JobRecord record =
                     storage.store().findCachedRecord(lease.key().getId()).orElse(JobRecord.getDefaultInstance());
             if (!JobStore.isActive(record)) {
-                execution.leases().release(lease.key());
+                execution.leases().releaseEndedQuery(lease.key());
             } else {
                 lease.withdrawCrash();
             }

@@ -2,8 +2,11 @@ package org.skyshard.coordinator.query;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.exchange.protocol.LeaseRequest;
@@ -12,7 +15,11 @@ import org.skyshard.exchange.protocol.QueryKey;
 
 /** Keeps the partial files of this coordinator's queries alive on the nodes that hold them. Thread-safe. */
 public final class PartialLeases {
+    /** A request to each holder costs a coordinator more than the tasks of the scan did. */
+    private static final int MINIMUM_DEFERRED_HOLDER_COUNT = 16;
+
     private final NodeHealth health;
+    private final Queue<QueryKey> deferredQueries = new ConcurrentLinkedQueue<>();
     private final Map<QueryKey, Set<String>> holdersByQuery = new ConcurrentHashMap<>();
 
     public PartialLeases(NodeHealth health) {
@@ -37,6 +44,24 @@ public final class PartialLeases {
         }
     }
 
+    /** As {@link #release}, for a query that never runs again. If it has many holders, they are told by the next {@link #sendDeferredReleases}. */
+    public void releaseEndedQuery(QueryKey query) {
+        if (holdersByQuery.getOrDefault(query, Set.of()).size() < MINIMUM_DEFERRED_HOLDER_COUNT) {
+            release(query);
+        } else {
+            deferredQueries.add(query);
+        }
+    }
+
+    /** Sends one request to each holder. */
+    public void sendDeferredReleases() {
+        Map<QueryKey, Set<String>> released = new HashMap<>();
+        for (QueryKey query; (query = deferredQueries.poll()) != null; ) {
+            released.computeIfAbsent(query, holdersByQuery::remove);
+        }
+        sendRequests(released, LeaseRequest.Builder::addReleased);
+    }
+
     /** Stops renewing, and leaves the files to the query's next owner. */
     public void abandon(QueryKey query) {
         holdersByQuery.remove(query);
@@ -44,10 +69,13 @@ public final class PartialLeases {
 
     /** Sends one request to each holder. */
     public void renewAll() {
+        sendRequests(holdersByQuery, LeaseRequest.Builder::addRenewed);
+    }
+
+    private void sendRequests(Map<QueryKey, Set<String>> queries, BiConsumer<LeaseRequest.Builder, QueryKey> addQuery) {
         Map<String, LeaseRequest.Builder> requests = new HashMap<>();
-        holdersByQuery.forEach((query, holderIds) ->
-                holderIds.forEach(holderId -> requests.computeIfAbsent(holderId, _ -> LeaseRequest.newBuilder())
-                        .addRenewed(query)));
+        queries.forEach((query, holderIds) -> holderIds.forEach(holderId ->
+                addQuery.accept(requests.computeIfAbsent(holderId, _ -> LeaseRequest.newBuilder()), query)));
         requests.forEach((holderId, request) -> sendRequest(holderId, request.build()));
     }
 

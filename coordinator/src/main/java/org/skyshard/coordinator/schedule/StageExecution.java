@@ -76,6 +76,7 @@ final class StageExecution {
 
     private final ChunkLedger<Partial> ledger;
     private final InlineBudget inlineBudget;
+    private final Multiset<String> taskNodeIds = HashMultiset.create();
     private final Map<HeldPartials.Holder, HeldPartials> partialsByHolder = new LinkedHashMap<>();
     private long rowCount;
     private long rowChecksum;
@@ -327,10 +328,21 @@ final class StageExecution {
         return ledger;
     }
 
+    void addTask(Task task) {
+        tasks.add(task);
+        taskNodeIds.add(task.getNodeId());
+    }
+
+    boolean hasTaskOn(String nodeId) {
+        return taskNodeIds.contains(nodeId);
+    }
+
     void removeTask(Task task) {
         task.stopTask();
         reserveInlineBytes(task, 0);
-        tasks.remove(task);
+        if (tasks.remove(task)) {
+            taskNodeIds.remove(task.getNodeId());
+        }
         needsAssignment |= !task.remainingUnits.isEmpty();
     }
 

@@ -129,8 +129,7 @@ final class TaskDispatcher {
         boolean deferred = false;
         for (Map.Entry<String, RoaringBitmap> entry : unitsByNode.entrySet()) {
             if (entry.getValue().getCardinality() > chunkLimit) {
-                boolean isBusy =
-                        stage.tasks.stream().anyMatch(task -> task.getNodeId().equals(entry.getKey()));
+                boolean isBusy = stage.hasTaskOn(entry.getKey());
                 entry.setValue(entry.getValue().limit(isBusy ? 0 : chunkLimit));
                 deferred = true;
             }
@@ -242,9 +241,7 @@ final class TaskDispatcher {
         Assignment assignment = assigner.assign(
                 stage,
                 RoaringBitmap.and(task.remainingUnits, ledger.getMissingUnits()),
-                node -> environment.getWorkerLoads().estimateBacklogNanos(node, nanos) == 0
-                        && stage.tasks.stream()
-                                .noneMatch(other -> other.getNodeId().equals(node)));
+                node -> environment.getWorkerLoads().estimateBacklogNanos(node, nanos) == 0 && !stage.hasTaskOn(node));
         if (assignment.unassignedUnits().isEmpty()) {
             task.hedged = true;
             counters.add("duplicated_chunks", task.remainingUnits.getCardinality());
@@ -279,7 +276,7 @@ final class TaskDispatcher {
                         .filter(chunk -> replicas.getWorkers(chunk).indexOf(nodeId) != 0)
                         .forEach(task.movedChunks::add);
             }
-            stage.tasks.add(task);
+            stage.addTask(task);
             tasks.add(task);
             TaskRequest request = requests.createRequest(units);
             task.awaitsIsolation = request.getIsolated();

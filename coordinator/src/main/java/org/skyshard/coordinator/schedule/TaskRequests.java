@@ -30,6 +30,7 @@ final class TaskRequests {
     private final ByteString encodedStage;
     private final ByteString outputKey;
     private final int taskCount;
+    private final boolean computesRowChecksum;
     private final boolean coalescesUnits;
     /** The chunk whose task leads the others, or -1. All full scans have the same one. */
     private final int leadingChunk;
@@ -50,6 +51,7 @@ final class TaskRequests {
                         ? OutputKeys.computeKey(query, stage)
                         : ByteString.EMPTY;
         this.taskCount = taskCount;
+        this.computesRowChecksum = stage.needsRowChecksum();
         this.coalescesUnits = !query.interactive()
                 && !stage.isChunkStage()
                 && stage.computeCoalescedUnitCount(
@@ -88,7 +90,7 @@ final class TaskRequests {
                 .setLeading(units.contains(leadingChunk))
                 .setElapsedNanos(context.getElapsedNanos())
                 .setInputTimeoutNanos(context.getHolderTimeoutNanos())
-                .setComputesRowChecksum(stage.needsRowChecksum())
+                .setComputesRowChecksum(computesRowChecksum)
                 .setWritesRowGroups(query.storesRowGroups()
                         && !query.interactive()
                         && stage.id == query.plan().getStagesCount() - 1)

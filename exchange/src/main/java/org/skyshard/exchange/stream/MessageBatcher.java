@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the items of many tasks in batches, while the transport is ready. The items of one task stay in order. Small items overtake the
@@ -27,6 +29,14 @@ final class MessageBatcher<T extends MessageLite> {
 
     private static final int UNDELAYED_TASK_COUNT = 4;
     private static final long MAXIMUM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    /**
+     * In a large cluster, one stream has too few items for that interval to combine any, and a coordinator's cost is mostly that of its messages.
+     * The items of a wide stage therefore wait this long for each of the stage's tasks and each of the stream's.
+     */
+    private static final long LINGER_NANOS_PER_TASK_PAIR = TimeUnit.MICROSECONDS.toNanos(15);
+
+    private static final int UNDELAYED_STAGE_TASK_COUNT = 32;
+    private static final long MAXIMUM_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
     private static final ScheduledExecutorService TIMER = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("task-batches").factory());
 
@@ -43,7 +53,7 @@ final class MessageBatcher<T extends MessageLite> {
 
     private final Multiset<Long> deferredTaskIds = HashMultiset.create();
     private long sendNanos = System.nanoTime() - MAXIMUM_INTERVAL_NANOS;
-    private boolean scheduled;
+    private @Nullable ScheduledFuture<?> scheduledSend;
     private boolean closed;
 
     /** {@code failureHandler} must end the call, since a batch has been lost. */
@@ -58,7 +68,8 @@ final class MessageBatcher<T extends MessageLite> {
         this.failureHandler = failureHandler;
     }
 
-    synchronized void addItem(long taskId, T item) {
+    /** {@code stageTaskCount} is the number of tasks of the item's stage, or 0 for an item that must not linger. */
+    synchronized void addItem(long taskId, T item, int stageTaskCount) {
         if (closed) {
             return;
         }
@@ -68,19 +79,23 @@ final class MessageBatcher<T extends MessageLite> {
         } else {
             smallItems.add(item);
         }
-        long intervalNanos = Math.clamp(
-                (taskCount.getAsInt() - UNDELAYED_TASK_COUNT) * INTERVAL_NANOS_PER_TASK, 0, MAXIMUM_INTERVAL_NANOS);
-        long delayNanos = sendNanos + intervalNanos - System.nanoTime();
+        long delayingTaskCount = Math.max(0, taskCount.getAsInt() - UNDELAYED_TASK_COUNT);
+        long intervalNanos = Math.min(delayingTaskCount * INTERVAL_NANOS_PER_TASK, MAXIMUM_INTERVAL_NANOS);
+        long lingerNanos = Math.min(
+                delayingTaskCount * (stageTaskCount - UNDELAYED_STAGE_TASK_COUNT) * LINGER_NANOS_PER_TASK_PAIR,
+                MAXIMUM_LINGER_NANOS);
+        long delayNanos = Math.max(lingerNanos, sendNanos + intervalNanos - System.nanoTime());
         if (delayNanos <= 0) {
             sendBatches();
-        } else if (!scheduled) {
-            var _ = TIMER.schedule(this::sendScheduledBatches, delayNanos, TimeUnit.NANOSECONDS);
-            scheduled = true;
+        } else if (scheduledSend == null
+                || (scheduledSend.getDelay(TimeUnit.NANOSECONDS) > delayNanos + INTERVAL_NANOS_PER_TASK
+                        && scheduledSend.cancel(false))) {
+            scheduledSend = TIMER.schedule(this::sendScheduledBatches, delayNanos, TimeUnit.NANOSECONDS);
         }
     }
 
     private synchronized void sendScheduledBatches() {
-        scheduled = false;
+        scheduledSend = null;
         sendBatches();
     }
 

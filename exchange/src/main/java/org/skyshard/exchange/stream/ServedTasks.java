@@ -39,6 +39,7 @@ public final class ServedTasks {
 
     private static final class ServedTask {
         final CompletableFuture<Runnable> cancellation = new CompletableFuture<>();
+        int stageTaskCount;
         long progressCount = -1;
         boolean stalled;
         int missedHeartbeatCount;
@@ -60,6 +61,12 @@ public final class ServedTasks {
         return tasks.size();
     }
 
+    /** Returns the number of tasks of the event's stage, or for a heartbeat of the newest task's stage; 0 once that task has ended. */
+    int getStageTaskCount(StreamEvent event) {
+        ServedTask task = tasks.get(event.hasHeartbeat() ? lastTaskId : event.getTaskId());
+        return task == null ? 0 : task.stageTaskCount;
+    }
+
     public void handleCommand(TaskCommand command) {
         long taskId = command.getTaskId();
         if (!command.hasRequest()) {
@@ -67,6 +74,7 @@ public final class ServedTasks {
             return;
         }
         ServedTask task = new ServedTask();
+        task.stageTaskCount = command.getRequest().getStageTaskCount();
         tasks.put(taskId, task);
         lastTaskId = taskId;
         try {

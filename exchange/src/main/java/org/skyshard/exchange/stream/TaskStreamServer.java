@@ -31,7 +31,11 @@ public final class TaskStreamServer implements StreamObserver<TaskCommands> {
     }
 
     private void sendEvent(StreamEvent event) {
-        batcher.addItem(event.getTaskId(), event);
+        // Other workers wait for a transfer of chunks or a change of priority.
+        boolean isUrgent = event.getEvent().hasReturned()
+                || event.getEvent().getRequestsChunks()
+                || event.getEvent().getPrioritized();
+        batcher.addItem(event.getTaskId(), event, isUrgent ? 0 : tasks.getStageTaskCount(event));
     }
 
     @Override

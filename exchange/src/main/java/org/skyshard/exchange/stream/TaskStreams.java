@@ -81,7 +81,7 @@ public final class TaskStreams {
         }
 
         private void sendCommand(TaskCommand command) {
-            batcher.addItem(command.getTaskId(), command);
+            batcher.addItem(command.getTaskId(), command, command.getRequest().getStageTaskCount());
         }
 
         @Override

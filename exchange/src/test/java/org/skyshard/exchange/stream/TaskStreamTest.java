@@ -7,6 +7,8 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -102,14 +104,30 @@ class TaskStreamTest {
                 () -> 2,
                 Throwables::throwIfUnchecked);
         Partial.Builder large = Partial.newBuilder().setUnits(ByteString.copyFrom(new byte[1 << 20]));
-        batcher.addItem(1, large.setRowCount(10).build());
-        batcher.addItem(1, large.setRowCount(11).build());
-        batcher.addItem(1, Partial.newBuilder().setRowCount(12).build());
-        batcher.addItem(2, Partial.newBuilder().setRowCount(20).build());
+        batcher.addItem(1, large.setRowCount(10).build(), 0);
+        batcher.addItem(1, large.setRowCount(11).build(), 0);
+        batcher.addItem(1, Partial.newBuilder().setRowCount(12).build(), 0);
+        batcher.addItem(2, Partial.newBuilder().setRowCount(20).build(), 0);
         assertThat(batches).isEmpty();
         ready.set(true);
         batcher.sendBatches();
         assertThat(batches).containsExactly(List.of(20L, 10L), List.of(11L), List.of(12L));
+    }
+
+    @Test
+    void combinesTheItemsOfAWideStageUnlessTheStreamHasFewTasks() throws InterruptedException {
+        for (int taskCount : List.of(1, 30)) {
+            BlockingQueue<List<Partial>> batches = new LinkedBlockingQueue<>();
+            MessageBatcher<Partial> batcher =
+                    new MessageBatcher<>(() -> true, batches::add, () -> taskCount, Throwables::throwIfUnchecked);
+            // The lock keeps the timer from sending between the two items.
+            synchronized (batcher) {
+                batcher.addItem(1, Partial.getDefaultInstance(), 450);
+                batcher.addItem(2, Partial.getDefaultInstance(), 450);
+                assertThat(batches).hasSize(taskCount == 1 ? 2 : 0);
+            }
+            assertThat(batches.poll(1, TimeUnit.MINUTES)).hasSize(taskCount == 1 ? 1 : 2);
+        }
     }
 
     private void sendHeartbeats(int firstIndex) {

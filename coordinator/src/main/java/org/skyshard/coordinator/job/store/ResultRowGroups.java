@@ -24,7 +24,7 @@ import org.skyshard.exchange.protocol.StoredRowGroup;
 
 /** Finds the row groups of a stored result through the lists inside its parts. Thread-safe. */
 public final class ResultRowGroups implements RowGroupSource {
-    private static final int CONCURRENT_READ_COUNT = 16;
+    private static final int CONCURRENT_READ_COUNT = 48;
 
     private record PartList(int partIndex, long partFirstRow, FrameIndex.ListLocation location) {}
 
