@@ -317,7 +317,7 @@ class ClientCommandTest {
         startServer(exchange -> {
             if (exchange.getRequestURI().getPath().endsWith(JOB_ID)) {
                 sendResponse(exchange, 200, "<job><phase>COMPLETED</phase></job>");
-            } else if (exchange.getRequestURI().getQuery().endsWith("RESULT_ID=" + resultId)) {
+            } else if (exchange.getRequestURI().getQuery().matches(".*&RESULT_ID=" + resultId + "(&.*)?")) {
                 sendResult(exchange);
             } else {
                 sendResponse(exchange, 200, """

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -119,6 +120,27 @@ class SharedScanTest {
         assertThat(sumCounter("scan_bytes_read") - bytesBefore)
                 .isGreaterThan(passBytes)
                 .isLessThan(2 * passBytes);
+    }
+
+    @Test
+    void coalescesPartitionsThatAreFarSmallerThanEstimated() {
+        String sql = "SELECT DISTINCT visit_id FROM detection WHERE MOD(detection_id, 30011) < 1";
+        assertThat(client.fetchRows("EXPLAIN ANALYZE " + sql).toString()).contains("coalesced_partitions");
+        assertThat(client.fetchRows(sql))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(Set.copyOf(client.fetchRows(sql.replace("DISTINCT", ""))));
+    }
+
+    @Test
+    void packsSmallPartialsOnTheWorkersInTheirOrder() throws IOException {
+        TapQuery query = new TapQuery("SELECT detection_id FROM detection ORDER BY detection_id", "csv")
+                .withParameter("MAXREC", "700001");
+        long packedCount = sumCounter("packed_partials");
+        assertThat(readResult(client.submitJob(query))
+                        .equals(client.executeQuery(query).readCsvRows()))
+                .as("the job has the rows of the synchronous query")
+                .isTrue();
+        assertThat(sumCounter("packed_partials")).isGreaterThan(packedCount);
     }
 
     @Test
