@@ -199,11 +199,13 @@ class ExtraTablesTest {
     }
 
     /** Returns the worker's chunk files and result parts. */
+    /** A job's lists of parts are represented by their directory, since a replaced list stays with the job and is not repaired. */
     private static List<Path> listDataFiles(String workerId) {
         Path root = cluster.getNode(workerId).getDataDirectory().resolve("files");
         return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(root.toFile()))
                 .filter(file -> file.getName().endsWith(".parquet")
                         || file.getParentFile().getName().matches("result-.*|payload"))
+                .map(file -> file.getParentFile().getName().equals("payload") ? file.getParentFile() : file)
                 .map(file -> root.relativize(file.toPath()))
                 .toList();
     }
