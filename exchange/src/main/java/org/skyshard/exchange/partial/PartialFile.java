@@ -15,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
@@ -84,12 +85,12 @@ public record PartialFile(
                 if (!extents.hasNext()) {
                     return endOfData();
                 }
-                long offset = index.getExtentOffsets(extents.peek());
+                long offset = index.getExtentOffsets(Objects.requireNonNull(extents.peek()));
                 int length = 0;
                 while (length < MAXIMUM_JOINED_BYTES
                         && extents.hasNext()
-                        && index.getExtentOffsets(extents.peek()) == offset + length) {
-                    length += index.getExtentLengths(extents.next());
+                        && index.getExtentOffsets(Objects.requireNonNull(extents.peek())) == offset + length) {
+                    length += index.getExtentLengths(Objects.requireNonNull(extents.next()));
                 }
                 return readRange(offset, length);
             }
