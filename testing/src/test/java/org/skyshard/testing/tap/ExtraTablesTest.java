@@ -198,8 +198,10 @@ class ExtraTablesTest {
         return operator.fetchRows(DIGEST + "(" + SELECTION + ") AS selection");
     }
 
-    /** Returns the worker's chunk files and result parts. */
-    /** A job's lists of parts are represented by their directory, since a replaced list stays with the job and is not repaired. */
+    /**
+     * Returns the worker's chunk files and result parts. A job's lists of parts are represented by their directory,
+     * since a replaced list stays with the job and is not repaired.
+     */
     private static List<Path> listDataFiles(String workerId) {
         Path root = cluster.getNode(workerId).getDataDirectory().resolve("files");
         return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(root.toFile()))
