@@ -1,15 +1,23 @@
 package org.skyshard.storage.merge;
 
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.BooleanColumn;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.Vectors;
+import org.skyshard.common.vector.DecimalColumn;
+import org.skyshard.common.vector.DoubleColumn;
+import org.skyshard.common.vector.FloatColumn;
+import org.skyshard.common.vector.IntColumn;
+import org.skyshard.common.vector.LongColumn;
 
 /** Interleaves vectors of one type, in arrays that the next call reuses. For one thread. */
 final class VectorMerger {
+    /** Numbers are stored directly in its arrays. */
     private final ColumnBuilder builder;
-    private @Nullable ColumnVector gathered;
 
     VectorMerger(DataType type) {
         builder = ColumnBuilder.create(type);
@@ -22,15 +30,42 @@ final class VectorMerger {
         }
         builder.clear();
         builder.reserve(plan.rowCount + MergePlan.SPARE_ROW_COUNT);
-        if (plan.hasLongRuns()) {
-            plan.copyRuns(sources, builder);
-            return builder.getVector();
+        if (DepositKernels.VECTORIZED && sources.length <= DepositKernels.MAXIMUM_SOURCE_COUNT) {
+            switch (builder.getVector()) {
+                case FloatColumn target -> {
+                    DepositKernels.depositValues(sources, plan.masks, target.values());
+                    return target;
+                }
+                case DoubleColumn target -> {
+                    DepositKernels.depositValues(sources, plan.masks, target.values());
+                    return target;
+                }
+                case IntColumn target -> {
+                    DepositKernels.depositValues(sources, plan.masks, target.values());
+                    return new IntColumn(
+                            target.values(), mergeNulls(plan, index -> ((IntColumn) sources[index]).nulls()));
+                }
+                case LongColumn target -> {
+                    DepositKernels.depositValues(sources, plan.masks, target.values());
+                    return new LongColumn(
+                            target.values(), mergeNulls(plan, index -> ((LongColumn) sources[index]).nulls()));
+                }
+                case BooleanColumn _, DecimalColumn _, BytesColumn _ -> {}
+            }
         }
-        for (int index = 0; index < sources.length; index++) {
-            builder.appendRange(sources[index], 0, plan.ranges.get(index).getRowCount());
+        plan.copyRuns(sources, builder);
+        return builder.getVector();
+    }
+
+    private static long @Nullable [] mergeNulls(MergePlan plan, IntFunction<long @Nullable []> getSourceNulls) {
+        long[] nulls = null;
+        for (int index = 0; index < plan.masks.length; index++) {
+            long[] source = getSourceNulls.apply(index);
+            if (source != null) {
+                nulls = nulls == null ? new long[plan.masks[index].length] : nulls;
+                Bitmaps.depositBits(source, plan.masks[index], plan.rowCount, nulls);
+            }
         }
-        gathered = Vectors.gather(
-                builder.getVector(), plan.getSourceIndexes(), 0, plan.rowCount + MergePlan.SPARE_ROW_COUNT, gathered);
-        return gathered;
+        return nulls;
     }
 }
