@@ -48,7 +48,6 @@ class Cluster:
         self.directory: Path = arguments.directory / "cluster"
         shutil.rmtree(self.directory, ignore_errors=True)
         run_command("cluster", "start", "--dir", self.directory, "--port", arguments.port, "--coordinators=1", "--metadata=1",
-                    "--set=scan.warm_up=false",
                     *arguments.cluster_options)
         self.pids = [node["pid"] for node in json.loads(run_command("cluster", "status", "--dir", self.directory, "--json"))["nodes"]]
 
