@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,14 +49,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the phases of one attempt of a load on a fixed set of workers. Any failure ends the attempt; the next one reuses
- * every unit that a reachable worker has finished or is still running. For one thread.
+ * Runs the phases of one attempt of a load on a fixed set of workers. A unit that finds a file missing or damaged runs on its other replicas.
+ * Any other failure ends the attempt; the next one reuses every unit that a reachable worker has finished or is still running. For one thread.
  */
 final class PhaseRunner {
     private record Output(NodeInfo worker, int unit) {}
 
+    private sealed interface Outcome {}
+
     /** The result waits in serialized form: parsed, those of all cores could take gigabytes. */
-    private record Completion(NodeInfo worker, int unit, ByteString result) {}
+    private record Completion(NodeInfo worker, int unit, ByteString result) implements Outcome {}
+
+    private record Failure(NodeInfo worker, int unit, SkyshardException cause) implements Outcome {}
 
     private static final Logger LOG = LoggerFactory.getLogger(PhaseRunner.class);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
@@ -260,12 +265,15 @@ final class PhaseRunner {
         private final long[] fingerprints;
         private final UnitQueues queues;
         private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-        private final CompletionService<Completion> completions = new ExecutorCompletionService<>(executor);
+        private final CompletionService<Outcome> completions = new ExecutorCompletionService<>(executor);
         /** The context is sent once, and only to workers that get units. */
         private final Map<String, Supplier<Acknowledgment>> contextTransfers = new HashMap<>();
 
         /** A context with 200,000 chunks is up to 6 MB, and each transfer holds a copy. */
         private final Semaphore contextPermits = new Semaphore(MAXIMUM_CONTEXT_TRANSFERS);
+
+        /** Has a worker once for each further unit that it could run. */
+        private final List<NodeInfo> idleSlots = new ArrayList<>();
 
         private long nextCheckNanos = System.nanoTime();
 
@@ -291,15 +299,43 @@ final class PhaseRunner {
         }
 
         Completion waitForCompletion() {
+            while (true) {
+                switch (waitForOutcome()) {
+                    case Failure failure -> reassignUnit(failure);
+                    case Completion completion -> {
+                        startUnit(completion.worker());
+                        return completion;
+                    }
+                }
+            }
+        }
+
+        /** A worker with a replaced disk is registered long before it has all its files of the base or parent release. */
+        private void reassignUnit(Failure failure) {
+            if (failure.cause.getCode() != ErrorCode.CORRUPT_DATA
+                    || !queues.requeueUnit(failure.unit, failure.worker.id())) {
+                throw failure.cause;
+            }
+            LOG.info(
+                    "{}: reassigning unit {} from {}: {}",
+                    directory,
+                    failure.unit,
+                    failure.worker.id(),
+                    failure.cause.getMessage());
+            idleSlots.add(failure.worker);
+            List<NodeInfo> slots = List.copyOf(idleSlots);
+            idleSlots.clear();
+            slots.forEach(this::startUnit);
+        }
+
+        private Outcome waitForOutcome() {
             try {
-                Future<Completion> future;
+                Future<Outcome> future;
                 do {
                     checkWorkers();
                     future = completions.poll(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
                 } while (future == null);
-                Completion completion = future.get();
-                startUnit(completion.worker());
-                return completion;
+                return future.get();
             } catch (ExecutionException | InterruptedException e) {
                 throw SkyshardException.classify(e);
             }
@@ -313,6 +349,7 @@ final class PhaseRunner {
         private void startUnit(NodeInfo worker) {
             Integer unit = queues.takeUnit(worker.id());
             if (unit == null) {
+                idleSlots.add(worker);
                 return;
             }
             Supplier<Acknowledgment> contextTransfer =
@@ -322,11 +359,19 @@ final class PhaseRunner {
                     .setUnit(unit)
                     .setFingerprint(fingerprints[unit])
                     .build();
-            Future<Completion> _ = completions.submit(() -> RpcErrors.invokeCall(() -> {
-                Acknowledgment _ = contextTransfer.get();
-                return new Completion(
-                        worker, unit, stubs.apply(worker).runUnit(request).toByteString());
-            }));
+            Future<Outcome> _ = completions.submit(() -> {
+                try {
+                    return RpcErrors.invokeCall(() -> {
+                        Acknowledgment _ = contextTransfer.get();
+                        return new Completion(
+                                worker,
+                                unit,
+                                stubs.apply(worker).runUnit(request).toByteString());
+                    });
+                } catch (SkyshardException e) {
+                    return new Failure(worker, unit, e);
+                }
+            });
         }
 
         private Acknowledgment sendContext(NodeInfo worker) {

@@ -2,6 +2,8 @@ package org.skyshard.coordinator.release;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,9 +24,12 @@ final class UnitQueues {
     private final Map<String, Deque<Integer>> workerQueues = new HashMap<>();
     private final Deque<Integer> sharedQueue = new ArrayDeque<>();
     private final BitSet takenUnits = new BitSet();
+    private final SetMultimap<Integer, String> failedWorkersByUnit = HashMultimap.create();
+    private final List<UnitRequest> units;
 
     /** {@code finishedUnits} has an entry for every usable worker. Units start in the order of {@code unitOrder}. */
     UnitQueues(List<UnitRequest> units, int[] unitOrder, Map<String, RoaringBitmap> finishedUnits) {
+        this.units = units;
         RoaringBitmap anyFinished = new RoaringBitmap();
         finishedUnits.forEach((worker, finished) -> {
             Deque<Integer> queue = new ArrayDeque<>();
@@ -51,12 +56,24 @@ final class UnitQueues {
     Integer takeUnit(String worker) {
         Deque<Integer> queue = getQueue(worker);
         for (Integer unit; (unit = queue.poll()) != null; ) {
-            if (!takenUnits.get(unit)) {
+            if (!takenUnits.get(unit) && !failedWorkersByUnit.containsEntry(unit, worker)) {
                 takenUnits.set(unit);
                 return unit;
             }
         }
         return sharedQueue.poll();
+    }
+
+    /** Queues a taken unit first for its replicas on which it has not failed, and returns false if there is none. */
+    boolean requeueUnit(int unit, String failedWorker) {
+        failedWorkersByUnit.put(unit, failedWorker);
+        List<String> remainingWorkers = units.get(unit).getReplicasList().stream()
+                .map(Peer::getId)
+                .filter(worker -> !failedWorkersByUnit.containsEntry(unit, worker))
+                .toList();
+        remainingWorkers.forEach(worker -> getQueue(worker).addFirst(unit));
+        takenUnits.clear(unit);
+        return !remainingWorkers.isEmpty();
     }
 
     private Deque<Integer> getQueue(String worker) {

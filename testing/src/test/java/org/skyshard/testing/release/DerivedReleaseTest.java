@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -140,6 +141,33 @@ class DerivedReleaseTest {
         assertEqualsOneLoad("night_3", files);
         assertThatThrownBy(() -> loadManifest("catalog: photoz_2\nbase: photoz\ntables: {name: z, mode: drop}"))
                 .hasMessageContaining("catalog photoz has value-added tables");
+    }
+
+    @Test
+    void appendsWithoutARetryWhileOneWorkerLacksTheFilesOfTheBase() throws IOException {
+        loadFiles("release", "complete", Map.of("object", writeRows("object"), "star", writeRows("star")));
+        String lineage = releases.listReleases().stream()
+                .filter(ReleaseStatus::current)
+                .findFirst()
+                .orElseThrow()
+                .lineage();
+        MoreFiles.deleteRecursively(cluster.getDirectory().resolve("data/worker-0/files/" + lineage + "/star"));
+        String stars = writeRows("star");
+        Path manifest = Files.writeString(
+                directory.resolve("release.yaml"),
+                "release: extended\nbase: complete\ntables: " + formatTable("star", "mode: append", stars));
+
+        releases.loadRelease(new LoadRequest(manifest.toString(), OPTIONS), _ -> {});
+        releases.publishRelease("extended");
+
+        assertThat(Files.readString(cluster.getDirectory().resolve("logs/coordinator-0.log")))
+                .doesNotContain("retrying the load of release extended");
+        loadFiles("catalog", "new_stars", Map.of("star", stars));
+        assertThat(client.fetchRows("SELECT serial, ra FROM extended.star ORDER BY 1, 2"))
+                .isEqualTo(
+                        client.fetchRows(
+                                "SELECT serial, ra FROM complete.star UNION ALL SELECT serial, ra FROM new_stars.star ORDER BY 1, 2"));
+        List.of("complete", "extended", "new_stars").forEach(releases::dropRelease);
     }
 
     @Test
