@@ -74,3 +74,12 @@ few residuals take the scalar path. The compiler also spilled that loop's row co
 - **A cache of decoded columns.** Reading and decoding are 18% of the passes. A fifth of that is the transfer from memory, which decoded columns would double.
 - **Stored sums and extrema of runs.** Nearly every scan has a condition on a measured value, the flags or the visit, and a run of noisy values rarely lies on one side of a threshold.
 - **Fewer bytes.** Ideal codes for exponents, positions and `detection_id` would save an estimated 1 of 39 bytes, and decode more slowly.
+
+## Result
+Thousand `held-out` scans per hour, with two workers on 16 cores, in three alternating runs. The cached and the limited cluster ran at once, on different cores.
+**The host was contended**, most of all in the first pair of runs, so these ratios are not precise. The second build also has the changes to job bursts.
+
+| | 295433e3 | e8a47c7e | ratio of medians |
+| --- | --- | --- | --- |
+| cached | 99, 152, 125 | 164, 163, 150 | 1.30; 1.08 for the best runs |
+| `scan.bytes_per_second=500m` | 42.1, 48.4, 47.3 | 65.8, 60.2, 61.8 | 1.31; 1.36 for the best runs |
