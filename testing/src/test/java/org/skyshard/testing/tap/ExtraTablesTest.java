@@ -20,11 +20,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cli.release.ReleaseExporter;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.metadata.VersionedValue;
+import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.common.client.Credentials;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
+import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.job.store.JobIds;
+import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.release.LoadOptions;
 import org.skyshard.coordinator.release.LoadRequest;
 import org.skyshard.testing.NodeDebugger;
@@ -99,8 +105,12 @@ class ExtraTablesTest {
         cluster.wipeNode("worker-0");
         cluster.wipeNode("worker-1");
         cluster.restartNodes("worker-1");
-        await().atMost(TIMEOUT)
-                .untilAsserted(() -> assertThat(listDataFiles("worker-1")).containsAll(listDataFiles("worker-2")));
+        try (ZooKeeperStore metadata =
+                new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null)) {
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(listDataFiles("worker-1"))
+                            .containsAll(listReferencedFiles("worker-2", metadata)));
+        }
         cluster.stopNodes("worker-2");
 
         runPythonTests("test_external_catalogs.py");
@@ -198,16 +208,29 @@ class ExtraTablesTest {
         return operator.fetchRows(DIGEST + "(" + SELECTION + ") AS selection");
     }
 
-    /**
-     * Returns the worker's chunk files and result parts. A job's lists of parts are represented by their directory,
-     * since a replaced list stays with the job and is not repaired.
-     */
+    /** Returns the worker's data files, with the payloads that their jobs' records refer to. A replaced payload is not repaired. */
+    private static List<Path> listReferencedFiles(String workerId, MetadataStore metadata) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (Path file : listDataFiles(workerId)) {
+            if (file.getParent().endsWith("payload")) {
+                String jobId = JobFiles.findJobId(file.toString()).orElseThrow();
+                JobRecord record = JobRecord.parseFrom(metadata.getValue(JobIds.getRecordPath(jobId))
+                        .map(VersionedValue::data)
+                        .orElse(new byte[0]));
+                JobFiles.listPayloadFiles(record).forEach(payload -> files.add(Path.of(payload.getName())));
+            } else {
+                files.add(file);
+            }
+        }
+        return files;
+    }
+
+    /** Returns the worker's chunk files, result parts and payloads. */
     private static List<Path> listDataFiles(String workerId) {
         Path root = cluster.getNode(workerId).getDataDirectory().resolve("files");
         return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(root.toFile()))
                 .filter(file -> file.getName().endsWith(".parquet")
                         || file.getParentFile().getName().matches("result-.*|payload"))
-                .map(file -> file.getParentFile().getName().equals("payload") ? file.getParentFile() : file)
                 .map(file -> root.relativize(file.toPath()))
                 .toList();
     }
