@@ -1,5 +1,7 @@
 package org.skyshard.coordinator.query;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Queue;
@@ -43,6 +45,11 @@ final class QueryGate {
     private static final int MINIMUM_CONCURRENCY = 128;
     private static final int MINIMUM_CONCURRENCY_PER_WORKER = 2;
 
+    /** A user waits only for processors while the mean of all users' executing lookups is this many times that user's. */
+    private static final int SMALL_SHARE_DIVISOR = 4;
+
+    private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(20);
+
     /** A new JVM lags until it has compiled the lookup path, and then catches up. Its first queries may wait longer, and slow workers do not hold them back. */
     private static final int COLD_QUERY_COUNT = 10_000;
 
@@ -65,6 +72,7 @@ final class QueryGate {
     private final AtomicBoolean updating = new AtomicBoolean();
     private final ConcurrencyLimit concurrencyLimit;
     private final AtomicInteger executionCount = new AtomicInteger();
+    private final Multiset<String> executingUsers = ConcurrentHashMultiset.create();
     private volatile int waitingCount;
 
     /** Only updates use this and the next field. */
@@ -115,17 +123,17 @@ final class QueryGate {
     /** Returns true in the user's turn, or false if the query is refused. */
     boolean awaitTurn(String user) {
         boolean isCold = remainingColdCount.get() > 0 && remainingColdCount.getAndDecrement() > 0;
-        if (waitingCount == 0
+        boolean isOpen = waitingCount == 0
                 && !areWorkersSaturated.getAsBoolean()
-                && !concurrencyLimit.isActive(System.nanoTime())
-                && !hasProcessorBacklog.getAsBoolean()) {
+                && !concurrencyLimit.isActive(System.nanoTime());
+        if ((isOpen || hasSmallShare(user)) && !hasProcessorBacklog.getAsBoolean()) {
             return true;
         }
         Duration timeout = isCold ? COLD_QUEUE_TIMEOUT : queueTimeout;
         SlotRequest request = new SlotRequest(user, isCold);
         try {
             submitUpdate(request::enqueueTicket);
-            if (request.decision.await(timeout.toNanos(), TimeUnit.NANOSECONDS) && !request.refused) {
+            if (request.awaitAdmission(timeout)) {
                 awaitProcessor();
                 return true;
             }
@@ -140,12 +148,23 @@ final class QueryGate {
 
     /** Counts an admitted query as an executing lookup until the result is closed. */
     Execution beginExecution(String user) {
-        Execution execution = new Execution();
+        Execution execution = new Execution(user);
+        executingUsers.add(user);
         executionCount.incrementAndGet();
         if (execution.occupiesSlot) {
-            submitUpdate(() -> execution.occupySlot(user));
+            submitUpdate(execution::occupySlot);
         }
         return execution;
+    }
+
+    /**
+     * Such a user is not the cause of the workers' queues, and does not wait in them, since workers share their slots fairly. Each
+     * further user lowers the mean, so the lookups that this admits stay a fraction of the others.
+     */
+    private boolean hasSmallShare(String user) {
+        long userCount = executingUsers.elementSet().size();
+        return userCount > 0
+                && SMALL_SHARE_DIVISOR * (executingUsers.count(user) + 1L) * userCount <= executionCount.get();
     }
 
     private int computeSlotCount() {
@@ -189,10 +208,15 @@ final class QueryGate {
     final class Execution implements AutoCloseable {
         private final long startNanos = System.nanoTime();
         private final boolean occupiesSlot = concurrencyLimit.isActive(startNanos);
+        private final String user;
         private boolean closed;
 
         /** Only updates use this field. */
         private AdmissionQueue.@Nullable Ticket ticket;
+
+        private Execution(String user) {
+            this.user = user;
+        }
 
         /** Does nothing after {@link #close}. */
         void recordSuccess() {
@@ -207,6 +231,7 @@ final class QueryGate {
             if (!closed) {
                 closed = true;
                 executionCount.decrementAndGet();
+                executingUsers.remove(user);
                 if (occupiesSlot) {
                     submitUpdate(this::releaseSlot);
                 } else if (waitingCount > 0) {
@@ -215,7 +240,7 @@ final class QueryGate {
             }
         }
 
-        private void occupySlot(String user) {
+        private void occupySlot() {
             occupyingExecutionCount++;
             ticket = slots.occupySlot(user);
         }
@@ -237,6 +262,19 @@ final class QueryGate {
         SlotRequest(String user, boolean isCold) {
             this.user = user;
             this.isCold = isCold;
+        }
+
+        /** Returns false if the query is refused, or {@code timeout} has passed. */
+        boolean awaitAdmission(Duration timeout) throws InterruptedException {
+            long deadlineNanos = System.nanoTime() + timeout.toNanos();
+            while (hasSmallShare(user)
+                    && System.nanoTime() - deadlineNanos < 0
+                    && !decision.await(BACKLOG_POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
+                if (!hasProcessorBacklog.getAsBoolean()) {
+                    return true;
+                }
+            }
+            return decision.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS) && !refused;
         }
 
         void enqueueTicket() {

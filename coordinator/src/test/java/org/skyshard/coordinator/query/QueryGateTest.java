@@ -245,6 +245,38 @@ class QueryGateTest {
     }
 
     @Test
+    void admitsABoundedNumberOfOtherUsersLookupsWhileOneUserSaturatesTheWorkers() {
+        for (boolean isOneUser : List.of(true, false)) {
+            QueryGate gate = new QueryGate(
+                    4, 10, Duration.ofMillis(1), 0, () -> false, () -> {}, () -> 32, () -> true, refusalCount);
+            beginExecutions(gate, 200);
+            assertRefused(gate);
+            int executingCount = 0;
+            for (int index = 0; index < 100; index++) {
+                String user = isOneUser ? "other" : "other" + index;
+                if (gate.awaitTurn(user)) {
+                    var _ = gate.beginExecution(user);
+                    executingCount++;
+                }
+            }
+            assertThat(executingCount).isBetween(20, 70);
+        }
+    }
+
+    @Test
+    void admitsAnotherUserAfterAProcessorBacklogAlthoughWorkersStaySaturated() throws InterruptedException {
+        AtomicBoolean hasBacklog = new AtomicBoolean(true);
+        QueryGate gate = new QueryGate(
+                4, 10, Duration.ofSeconds(30), 0, hasBacklog::get, () -> {}, () -> 32, () -> true, refusalCount);
+        beginExecutions(gate, 200);
+        Thread thread = Thread.startVirtualThread(() -> gate.awaitTurn("other"));
+        await().until(() -> thread.getState() == Thread.State.TIMED_WAITING);
+        hasBacklog.set(false);
+        thread.join();
+        assertThat(refusalCount.sum()).isZero();
+    }
+
+    @Test
     void admitsTheFirstQueriesOfAProcessAlthoughWorkersAreSaturated() {
         QueryGate gate = new QueryGate(
                 4, 10, Duration.ofMillis(20), 2, () -> false, () -> {}, () -> 32, () -> true, refusalCount);
@@ -265,6 +297,12 @@ class QueryGateTest {
                 () -> 32,
                 areWorkersSaturated::get,
                 refusalCount);
+    }
+
+    private static void beginExecutions(QueryGate gate, int count) {
+        for (int index = 0; index < count; index++) {
+            var _ = gate.beginExecution("flooder");
+        }
     }
 
     private static void sleepUntil(long nanos) {
