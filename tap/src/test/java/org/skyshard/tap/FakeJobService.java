@@ -63,6 +63,7 @@ final class FakeJobService implements JobService {
     private final LinkedHashMap<String, Job> jobs = new LinkedHashMap<>();
     private volatile JobPolicy policy = JobPolicy.UNRESTRICTED;
     volatile boolean spansRecovery;
+    volatile boolean spansUpgrade;
     private int createdCount;
 
     private String remotelyDeletedId;
@@ -295,5 +296,10 @@ final class FakeJobService implements JobService {
     @Override
     public boolean mayHaveEarlierResult(String id) {
         return spansRecovery;
+    }
+
+    @Override
+    public boolean mayHaveEarlierParquetFile(String id) {
+        return spansUpgrade;
     }
 }

@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -36,6 +37,7 @@ import org.skyshard.common.client.ResultPartList;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
@@ -200,16 +202,51 @@ class ResultDownloadTest extends ServerFixture {
         assertThat(openedRowCount.get()).isLessThan(rows.getRowCount() / 100);
     }
 
-    /** If this fails, an encoder's bytes have changed: increase ResultFile.ENCODING_VERSION, and then update both values. */
+    /** If this fails, an encoder's bytes have changed: increase RowGroupMeasurer.ENCODING_VERSION, and then update the expected values. */
     @Test
     void changesItsBytesOnlyWithTheEntityTag() throws Exception {
         CRC32C checksum = new CRC32C();
         for (String format : List.of("votable", "votable/td", "csv", "tsv", "fits", "parquet")) {
             HttpResponse<byte[]> response = fetchBytes(RESULTS + "/parts/part-00002-of-00004.csv?FORMAT=" + format);
-            assertThat(response.headers().firstValue("ETag").orElseThrow()).endsWith("-6\"");
+            assertThat(response.headers().firstValue("ETag").orElseThrow()).endsWith("-7\"");
             checksum.update(response.body());
         }
         assertThat(checksum.getValue()).isEqualTo(1696831184L);
+
+        // Parquet encodes repeated values in ways that ROWS does not reach.
+        BatchBuilder builder = new BatchBuilder(List.of(DataType.BIGINT, DataType.DOUBLE, DataType.VARCHAR));
+        Random random = new Random(1);
+        for (int row = 0; row < 4000; row++) {
+            builder.appendObjects(
+                    row / 8L, StrictMath.sin(Math.floorDiv(row, 8)), "band" + (row / 7 + random.nextInt(9) / 8) % 6);
+        }
+        backend.results.put(
+                "repeated",
+                new FakeResult(
+                        List.of(
+                                new ColumnSchema("id", DataType.BIGINT),
+                                new ColumnSchema("ra", DataType.DOUBLE),
+                                new ColumnSchema("band", DataType.VARCHAR)),
+                        List.of(builder.build())));
+        String jobId = client.submitJob(new TapQuery("repeated", "parquet"));
+        checksum.update(fetchBytes("/tap/async/" + jobId + "/results/result").body());
+        assertThat(checksum.getValue()).isEqualTo(4289035669L);
+    }
+
+    @Test
+    void refusesToResumeAnUnidentifiedParquetFileAfterAnUpgrade() throws Exception {
+        FakeJobService jobs = (FakeJobService) backend.getJobService();
+        jobs.endTime = Instant.ofEpochMilli(7);
+        jobs.spansUpgrade = true;
+        String path = "/tap/async/" + client.submitJob(new TapQuery("one", "parquet")) + "/results/result";
+        assertThat(List.of(
+                        fetchBytes(path, "Range", "bytes=1-"),
+                        fetchBytes(path + "?RESULT_ID=7", "Range", "bytes=1-"),
+                        fetchBytes(path + "?FORMAT=csv", "Range", "bytes=1-"),
+                        fetchBytes(path, "Range", "bytes=1-2"),
+                        fetchBytes(path)))
+                .extracting(HttpResponse::statusCode)
+                .containsExactly(409, 206, 206, 206, 200);
     }
 
     @Test

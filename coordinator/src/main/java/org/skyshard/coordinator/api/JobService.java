@@ -90,6 +90,9 @@ public interface JobService {
     /** Returns whether a metadata restore or forced start may have lost an earlier result of a completed job. */
     boolean mayHaveEarlierResult(String jobId);
 
+    /** Returns whether a coordinator before version 0.4.0, whose Parquet files have other bytes, may have sent a completed job's result. */
+    boolean mayHaveEarlierParquetFile(String jobId);
+
     /**
      * Has the workers that hold a range of the result's rows encode it as Parquet, and returns the row groups in order. Throws a
      * retryable exception, also from the iterator, if they cannot.

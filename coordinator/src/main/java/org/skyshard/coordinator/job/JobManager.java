@@ -164,6 +164,11 @@ record JobManager(
     }
 
     @Override
+    public boolean mayHaveEarlierParquetFile(String jobId) {
+        return results.mayHaveEarlierParquetFile(jobId);
+    }
+
+    @Override
     public Iterator<MeasuredRowGroup> measureRowGroups(
             String jobId, long firstRow, long rowCount, int segmentBytes, long sectionRowCount) {
         return results.measureRowGroups(jobId, firstRow, rowCount, segmentBytes, sectionRowCount);

@@ -2,6 +2,7 @@ package org.skyshard.coordinator.job;
 
 import java.util.Iterator;
 import org.skyshard.cluster.membership.Membership;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.job.store.JobFiles;
@@ -12,6 +13,7 @@ import org.skyshard.coordinator.job.store.ResultRowGroups;
 import org.skyshard.coordinator.job.store.SectionRequests;
 import org.skyshard.coordinator.job.store.StoredTables;
 import org.skyshard.coordinator.job.store.TableDirectory;
+import org.skyshard.coordinator.job.store.WriteSequences;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.coordinator.query.StreamedResult;
@@ -38,6 +40,12 @@ record ResultReader(JobStore store, JobFiles files, Membership membership, RpcCh
                 (firstRow, rowCount) -> ResultBlocks.openRows(locations, result, firstRow, rowCount),
                 ResultRowGroups.findRowGroups(result, locations),
                 () -> {});
+    }
+
+    /** Version 0.4.0 is the first to set a write sequence in each record. */
+    boolean mayHaveEarlierParquetFile(String jobId) {
+        return store.getRecentRecord(jobId).getLastWriteSequence() == WriteSequences.NONE
+                || membership.listRecentOutdatedNodes().stream().anyMatch(node -> node.role() == NodeRole.COORDINATOR);
     }
 
     Iterator<MeasuredRowGroup> measureRowGroups(

@@ -135,12 +135,21 @@ public final class ResultRoutes implements Routes {
                 && call.getHeader("If-Range") == null
                 && Objects.toString(call.getHeader("Range"), "").matches("bytes=0*[1-9]\\d*-");
         if (resumesUnconditionally && backend.getJobService().mayHaveEarlierResult(file.jobId())) {
-            throw new SkyshardException(
-                    ErrorCode.CONFLICT,
-                    "job " + file.jobId() + " may have run again after a metadata restore or forced start; delete the"
-                            + " partial file and restart the download, with RESULT_ID=" + resultId
-                            + " in the URL to make it resumable");
+            throw createResumeConflict(file, "may have run again after a metadata restore or forced start");
         }
+        if (resumesUnconditionally
+                && file.format() == ResultFormat.PARQUET
+                && backend.getJobService().mayHaveEarlierParquetFile(file.jobId())) {
+            throw createResumeConflict(file, "may have had another Parquet file before the cluster's upgrade");
+        }
+    }
+
+    private static SkyshardException createResumeConflict(ResultFile file, String cause) {
+        return new SkyshardException(
+                ErrorCode.CONFLICT,
+                "job " + file.jobId() + " " + cause
+                        + "; delete the partial file and restart the download, with RESULT_ID=" + file.endMillis()
+                        + " in the URL to make it resumable");
     }
 
     /** The failed reads of a download may be what shows that this coordinator is cut off. */

@@ -68,7 +68,7 @@ public final class ResultSender {
 
     /** Sends a file or the requested range of it, and returns the bytes sent. {@code result} has the file's rows. */
     long sendFile(HttpCall call, ResultFile file, QueryResult result) throws IOException {
-        String entityTag = formatEntityTag(file, result);
+        String entityTag = formatEntityTag(file);
         call.setHeader("ETag", entityTag);
         call.setHeader("Accept-Ranges", "bytes");
         setResultHeaders(call, result, file.format());
@@ -121,7 +121,7 @@ public final class ResultSender {
         setResultHeaders(call, result, file.format());
         call.setHeader("Content-Type", ResultSegment.MEDIA_TYPE);
         call.setHeader("Cache-Control", "no-store");
-        call.setHeader(TapHeaders.FILE_TAG, formatEntityTag(file, result));
+        call.setHeader(TapHeaders.FILE_TAG, formatEntityTag(file));
         String user = call.getUser().name();
         SegmentOutput output = new SegmentOutput(pacer.paceOutput(result, call::writeBody), createLink);
         if (offset == 0) {
@@ -138,10 +138,8 @@ public final class ResultSender {
         return length - offset;
     }
 
-    private static String formatEntityTag(ResultFile file, QueryResult result) {
-        // Earlier versions wrote few values as one row group, however long they were.
-        String revision = file.format() == ResultFormat.PARQUET && ResultStreamer.hasFewValues(result) ? "-2" : "";
-        return "\"" + file.getKey() + revision + "\"";
+    private static String formatEntityTag(ResultFile file) {
+        return "\"" + file.getKey() + "\"";
     }
 
     /** Returns null unless the request is for a single range of this version of the file. */
