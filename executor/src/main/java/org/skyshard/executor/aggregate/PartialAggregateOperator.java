@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.executor.aggregate.accumulator.AggregateLayout;
 import org.skyshard.executor.aggregate.accumulator.StateDefinition;
 import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.executor.expand.ExpandOperator;
 import org.skyshard.executor.hash.FrequentKeys;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;
@@ -21,7 +22,7 @@ import org.skyshard.plan.PlanNode;
  * for each. Frequent keys are still aggregated, so that they do not overload their partitions.
  */
 public final class PartialAggregateOperator implements Operator {
-    private static final long MAXIMUM_BYTES = 48 << 20;
+    static final long MAXIMUM_BYTES = 48 << 20;
 
     /** The limit for a table whose keys recur only after more groups than {@link #MAXIMUM_BYTES} hold. */
     private static final long EXTENDED_BYTES = 256 << 20;
@@ -138,7 +139,7 @@ public final class PartialAggregateOperator implements Operator {
 
     /** Lists of values do not shrink when they are merged, and neither do keys that hardly recur. */
     public boolean isMergeable() {
-        boolean delaysQuery = node.getAggregate().hasPartialGroupLimit()
+        boolean delaysQuery = (node.getAggregate().hasPartialGroupLimit() || downstream instanceof ExpandOperator)
                 && states.getGroupCount() * MINIMUM_AGE_NANOS_PER_MERGED_GROUP > System.nanoTime() - creationNanos;
         return bypass == null && !delaysQuery && layout.getStates().stream().noneMatch(StateDefinition::isValueList);
     }

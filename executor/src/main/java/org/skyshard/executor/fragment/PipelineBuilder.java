@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.skyshard.common.chunk.ChunkData;
 import org.skyshard.executor.aggregate.AggregateOperators;
+import org.skyshard.executor.aggregate.StateCombiner;
 import org.skyshard.executor.api.FragmentContext;
 import org.skyshard.executor.array.UnnestOperator;
 import org.skyshard.executor.expand.CellExpandOperator;
@@ -16,6 +17,7 @@ import org.skyshard.executor.sort.LimitOperator;
 import org.skyshard.executor.sort.RankFilterOperator;
 import org.skyshard.executor.sort.SortOperator;
 import org.skyshard.executor.window.WindowOperators;
+import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Scan;
 
@@ -100,7 +102,13 @@ final class PipelineBuilder {
             case SORT -> new SortOperator(node, fragment.findTopNBound(node), context, downstream);
             case RANK_FILTER -> new RankFilterOperator(node, context, downstream);
             case LIMIT -> LimitOperator.create(node, context, downstream);
-            case EXPAND -> ExpandOperator.create(node, context, downstream);
+            case EXPAND ->
+                ExpandOperator.create(
+                        node,
+                        context,
+                        node.getInputs(0).getAggregate().getMode() == Aggregate.Mode.PARTIAL
+                                ? register(new StateCombiner(node, context, downstream))
+                                : downstream);
             case UNNEST -> new UnnestOperator(node, context, downstream);
             case CELL_EXPAND -> CellExpandOperator.create(node, context, downstream);
             default -> throw new IllegalArgumentException("unexpected plan node kind " + node.getKindCase());

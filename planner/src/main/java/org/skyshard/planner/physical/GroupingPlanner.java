@@ -34,7 +34,7 @@ final class GroupingPlanner {
     private static final int PARTIALS_PER_WORKER = 4;
 
     /** The cost of creating, sending and merging one state, relative to that of an unaggregated row. */
-    static final int STATE_COST_IN_ROWS = 12;
+    private static final int STATE_COST_IN_ROWS = 12;
 
     /** Every flush of a partial aggregate writes one batch for each partition, which should not be tiny. */
     private static final int MINIMUM_GROUPS_PER_PARTITION = 4096;

@@ -18,6 +18,9 @@ import org.skyshard.planner.scalar.Scalars;
 
 /** Plans grouping sets as one partial aggregate by all their keys, whose states are then copied to each set. */
 record GroupingSetsPlanner(Estimator estimator, StageGraph stages) {
+    /** The cost of merging one copied state on the thread that created it, relative to that of aggregating one copied row. */
+    private static final int COMBINED_STATE_COST_IN_ROWS = 2;
+
     /**
      * Returns the aggregate by all keys of the grouping sets together, if it reduces their input enough that its states should
      * be expanded instead of the rows; otherwise null.
@@ -42,7 +45,7 @@ record GroupingSetsPlanner(Estimator estimator, StageGraph stages) {
         }
         Relation.Aggregate finest = new Relation.Aggregate(
                 input, List.copyOf(keys), callVariants.iterator().next());
-        double stateCost = estimator.estimateRows(finest) * stages.getCoreCount() * GroupingPlanner.STATE_COST_IN_ROWS;
+        double stateCost = estimator.estimateRows(finest) * stages.getCoreCount() * COMBINED_STATE_COST_IN_ROWS;
         return callVariants.size() == 1
                         && !keys.isEmpty()
                         && stateCost * stages.getOptions().getScale() < estimator.estimateRows(input)
