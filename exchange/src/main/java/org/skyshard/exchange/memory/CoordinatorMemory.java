@@ -39,6 +39,7 @@ public final class CoordinatorMemory {
                 tree.addPool("interactive_operators", 7, 10),
                 tree.addPool("scan_operators", 3, 40),
                 tree.addPool("scan_output", 0.5, 6.25),
+                tree.addPool("resident_partials", 0, 3.125),
                 // A coordinator scans no chunks.
                 MemoryPool.createStandalone(0),
                 1,

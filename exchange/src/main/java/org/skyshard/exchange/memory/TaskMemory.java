@@ -9,6 +9,7 @@ public record TaskMemory(
         MemoryPool interactiveOperators,
         MemoryPool scanOperators,
         MemoryPool scanOutput,
+        MemoryPool residentPartials,
         MemoryPool scanTasks,
         long scanTaskBytes,
         MemoryPool inputs,

@@ -31,6 +31,7 @@ public final class WorkerMemory {
                 tree.addPool("interactive_operators", 7, 10),
                 tree.addPool("scan_operators", 9, 40),
                 tree.addPool("scan_output", 2, 6.25),
+                tree.addPool("resident_partials", 0, 12.5),
                 tree.addPoolInBytes("scan_tasks", GUARANTEED_SCAN_TASK_COUNT * taskBytes, taskCount * taskBytes),
                 taskBytes,
                 tree.addPoolInBytes(

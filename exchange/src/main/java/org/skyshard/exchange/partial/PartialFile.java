@@ -32,7 +32,7 @@ import org.skyshard.executor.api.FrameCodec;
  * with a {@link PartialIndex} as its body. Both outlast the process. Neither is synced, so a power loss can damage those that the
  * operating system has not written back; their units then rerun. Every failure to read is CORRUPT_DATA.
  *
- * @param frames the contents of a file that was kept in memory for lack of disk space; {@code path} is then only its name
+ * @param frames the contents of a file that is kept in memory instead, and ends with the process; {@code path} is then only its name
  */
 public record PartialFile(
         Path path, PartialIndex index, @Nullable ByteString frames) {

@@ -36,6 +36,8 @@ import org.skyshard.executor.hash.KeyHashes;
  * Collects the payload of one partial result, in memory while it is small and then in a file. Thread-safe, but all
  * writes must have returned without an exception before {@link #seal}.
  *
+ * <p>A payload is resident, and is sealed without a file, as long as {@link QueryScope#getResidentMemory} has granted all its frames.
+ *
  * <p>The buffer is written in the order of the partitions, so its size divided by their number is the size of a consumer's
  * reads. One thread at a time writes the file, since concurrent writes spin on its lock in the kernel. The others meanwhile
  * add their frames to the buffer, and wait only if it is full or the memory budget is exhausted.
@@ -72,6 +74,8 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
 
     // Guarded by this.
     private Map<Integer, List<ByteString>> bufferedFrames = new TreeMap<>();
+    private boolean resident = true;
+    private long residentBytes;
     private long reservedBytes;
     private boolean exceedsBudget;
     private long rowChecksum;
@@ -143,6 +147,11 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
             rowCount += frameRowCount;
             rowChecksum += frameRowChecksum;
             long bytes = (long) frames.size() + FRAME_OVERHEAD_BYTES;
+            resident = resident && scope.getResidentMemory().tryReserve(bytes);
+            if (resident) {
+                residentBytes += bytes;
+                return position;
+            }
             reservedBytes += bytes;
             if (!memory.tryReserve(bytes)) {
                 memory.forceReserve(bytes);
@@ -167,15 +176,18 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
     }
 
     private synchronized boolean isFlushDue() {
-        return exceedsBudget || reservedBytes > bufferBytes;
+        return exceedsBudget || reservedBytes + residentBytes > bufferBytes;
     }
 
     private void drainBuffer(Consumer<Map<Integer, List<ByteString>>> consumer) {
         Map<Integer, List<ByteString>> frames;
         long bytes;
+        long drainedResidentBytes;
         synchronized (this) {
             frames = bufferedFrames;
             bytes = reservedBytes;
+            drainedResidentBytes = residentBytes;
+            residentBytes = 0;
             bufferedFrames = new TreeMap<>();
             reservedBytes = 0;
             exceedsBudget = false;
@@ -184,6 +196,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
             consumer.accept(frames);
         } finally {
             memory.release(bytes);
+            scope.getResidentMemory().release(drainedResidentBytes);
         }
     }
 
@@ -212,7 +225,9 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         if (rowGroups != null && rowGroups.hasRowGroups()) {
             partial.setDecodedByteCount(rowGroups.getTotalByteCount());
         }
+        boolean sealsInMemory;
         synchronized (this) {
+            sealsInMemory = resident && byteCount > 0;
             partial.setRowCount(partial.getRowCount() + rowCount)
                     .setRowChecksum(partial.getRowChecksum() + rowChecksum)
                     .setByteCount(byteCount);
@@ -224,31 +239,55 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
                         (partition, frames) -> partial.putInlinePartitions(partition, ByteString.copyFrom(frames))));
                 return partial.setName(scope.createPartialName());
             }
-            drainBuffer(this::appendToFile);
-            Objects.requireNonNull(file).close();
-            Path sealedPath = Objects.requireNonNull(path);
-            partial.setName(sealedPath.getFileName().toString())
-                    .setPartitionCount(listPartitions().getCardinality());
-            PartialIndex.Builder index = PartialIndex.newBuilder()
-                    .setFormatVersion(PartialFile.FORMAT_VERSION)
-                    .setPartial(partial);
-            extents.sort(Comparator.comparingInt(Extent::partition));
-            for (Extent extent : extents) {
-                index.addExtentPartitions(extent.partition())
-                        .addExtentOffsets(extent.offset())
-                        .addExtentLengths(extent.length());
+            if (sealsInMemory) {
+                // Whether a query exceeds its quota must not depend on the free memory.
+                scope.reserveDisk(byteCount);
+                registerFile(partial, Path.of(scope.createPartialName()), takeResidentFrames());
+            } else {
+                drainBuffer(this::appendToFile);
+                Objects.requireNonNull(file).close();
+                registerFile(
+                        partial,
+                        Objects.requireNonNull(path),
+                        file instanceof ByteString.Output frames ? frames.toByteString() : null);
+                path = null;
             }
-            scope.addFile(new PartialFile(
-                    sealedPath,
-                    index.build(),
-                    file instanceof ByteString.Output frames ? frames.toByteString() : null));
-            path = null;
             return scope.setHolder(partial);
         } catch (IOException e) {
             throw createWriteFailure(e);
         } finally {
             fileLock.unlock();
         }
+    }
+
+    /** Concatenates the buffer's extents without copying. Their reservation lasts until the scope is closed. */
+    private synchronized ByteString takeResidentFrames() {
+        List<ByteString> contents = new ArrayList<>();
+        bufferedFrames.forEach((partition, frames) -> {
+            for (ByteString extent : joinFrames(frames)) {
+                addExtent(partition, extent.size());
+                contents.add(extent);
+            }
+        });
+        bufferedFrames.clear();
+        residentBytes = 0;
+        return ByteString.copyFrom(contents);
+    }
+
+    private void registerFile(Partial.Builder partial, Path sealedPath, @Nullable ByteString contents)
+            throws IOException {
+        partial.setName(sealedPath.getFileName().toString())
+                .setPartitionCount(listPartitions().getCardinality());
+        PartialIndex.Builder index = PartialIndex.newBuilder()
+                .setFormatVersion(PartialFile.FORMAT_VERSION)
+                .setPartial(partial);
+        extents.sort(Comparator.comparingInt(Extent::partition));
+        for (Extent extent : extents) {
+            index.addExtentPartitions(extent.partition())
+                    .addExtentOffsets(extent.offset())
+                    .addExtentLengths(extent.length());
+        }
+        scope.addFile(new PartialFile(sealedPath, index.build(), contents));
     }
 
     /** Returns the non-empty partitions. Call it after the last write and before {@link #seal}. */
@@ -291,22 +330,35 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
     }
 
     private void writeExtents(int partition, List<ByteString> frames, OutputStream output) throws IOException {
+        for (ByteString extent : joinFrames(frames)) {
+            if (file instanceof ByteString.Output) {
+                scope.reserveMemoryFile(fileByteCount, extent.size());
+            } else {
+                scope.reserveDisk(extent.size());
+            }
+            addExtent(partition, extent.size());
+            // ByteString.writeTo would allocate a copy.
+            extent.newInput().transferTo(output);
+        }
+    }
+
+    /** Returns the extents of one partition. */
+    private static List<ByteString> joinFrames(List<ByteString> frames) {
+        List<ByteString> joined = new ArrayList<>();
         ByteString extent = ByteString.EMPTY;
         for (int index = 0; index < frames.size(); index++) {
             extent = extent.concat(frames.get(index));
             if (extent.size() >= MAXIMUM_EXTENT_BYTES || index == frames.size() - 1) {
-                if (file instanceof ByteString.Output) {
-                    scope.reserveMemoryFile(fileByteCount, extent.size());
-                } else {
-                    scope.reserveDisk(extent.size());
-                }
-                extents.add(new Extent(partition, fileByteCount, extent.size()));
-                fileByteCount += extent.size();
-                // ByteString.writeTo would allocate a copy.
-                extent.newInput().transferTo(output);
+                joined.add(extent);
                 extent = ByteString.EMPTY;
             }
         }
+        return joined;
+    }
+
+    private void addExtent(int partition, int length) {
+        extents.add(new Extent(partition, fileByteCount, length));
+        fileByteCount += length;
     }
 
     private SkyshardException createWriteFailure(IOException cause) {

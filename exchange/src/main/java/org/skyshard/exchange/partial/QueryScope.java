@@ -46,13 +46,21 @@ public final class QueryScope {
     private final QueryScopes owner;
     private final MemoryBudget memory;
     private final MemoryBudget outputMemory;
+    private final MemoryBudget residentMemory;
     private final Map<String, PartialFile> memoryFiles = new ConcurrentHashMap<>();
     private final AtomicLong diskByteCount = new AtomicLong();
 
-    QueryScope(QueryScopes owner, String queryId, boolean isJob, MemoryBudget memory, MemoryBudget outputMemory) {
+    QueryScope(
+            QueryScopes owner,
+            String queryId,
+            boolean isJob,
+            MemoryBudget memory,
+            MemoryBudget outputMemory,
+            MemoryBudget residentMemory) {
         this.isJob = isJob;
         this.series = owner.createSeries();
         this.outputMemory = outputMemory;
+        this.residentMemory = residentMemory;
         this.owner = owner;
         this.queryId = queryId;
         this.memory = memory;
@@ -64,6 +72,11 @@ public final class QueryScope {
 
     MemoryBudget getOutputMemory() {
         return outputMemory;
+    }
+
+    /** Returns the budget of the partials that are never written to disk. */
+    MemoryBudget getResidentMemory() {
+        return residentMemory;
     }
 
     public Path createTemporaryPath() {
@@ -218,6 +231,8 @@ public final class QueryScope {
         if (hasDirectory) {
             listDirectories().forEach(QueryScope::deleteTree);
         }
+        memoryFiles.clear();
+        residentMemory.release(residentMemory.getReservedBytes());
         outputMemory.release(outputMemory.getReservedBytes());
         memory.release(memory.getReservedBytes());
     }

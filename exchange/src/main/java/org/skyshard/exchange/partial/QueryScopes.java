@@ -57,6 +57,7 @@ public final class QueryScopes {
     /** The buffers of {@link PartialWriter}s of scans. */
     private final MemoryPool outputMemory;
 
+    private final MemoryPool residentMemory;
     private final AtomicLong seriesCount = new AtomicLong();
     private final Map<String, QueryScope> scopes = new HashMap<>();
 
@@ -77,6 +78,7 @@ public final class QueryScopes {
         this.scanMemory = memory.scanOperators();
         this.interactiveMemory = memory.interactiveOperators();
         this.outputMemory = memory.scanOutput();
+        this.residentMemory = memory.residentPartials();
         this.openFiles = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .expireAfterAccess(leaseDuration)
@@ -113,8 +115,15 @@ public final class QueryScopes {
     }
 
     private QueryScope createScope(String queryId, boolean isJob, boolean interactive) {
+        // A job's partials must outlast the process. A ByteString has at most Integer.MAX_VALUE bytes.
+        long residentByteLimit = isJob ? 0 : Math.min(residentMemory.getMaximumBytes() * 2 / 3, Integer.MAX_VALUE);
         QueryScope scope = new QueryScope(
-                this, queryId, isJob, createShare(interactive, scanMemory), createShare(interactive, outputMemory));
+                this,
+                queryId,
+                isJob,
+                createShare(interactive, scanMemory),
+                createShare(interactive, outputMemory),
+                residentMemory.createBudget(residentByteLimit, MemoryPriority.LOW));
         scopes.put(queryId, scope);
         return scope;
     }
@@ -252,7 +261,10 @@ public final class QueryScopes {
     }
 
     public long getReservedMemoryBytes() {
-        return scanMemory.getReservedBytes() + interactiveMemory.getReservedBytes() + outputMemory.getReservedBytes();
+        return scanMemory.getReservedBytes()
+                + interactiveMemory.getReservedBytes()
+                + outputMemory.getReservedBytes()
+                + residentMemory.getReservedBytes();
     }
 
     String createSeries() {
