@@ -33,6 +33,13 @@ Both changes were measured together. Only `cube_det` has grouping sets; with res
 
 Near the new threshold, a ROLLUP with 400,000 uniform groups took 10,320 processor ms before and 9,590 after, in one run each.
 
+Afterwards, against DuckDB with 32 threads, in-memory tables and CSV output, at a load average of 30; median elapsed ms of three alternating runs:
+
+| | `visit_detector` | `cube_det` | `ntile` | `lag_all` | `sort_all` | `name_join` | `in_other` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Skyshard | 280 | 398 | 111 | 71 | 149 | 55 | 115 |
+| DuckDB | 386 | 367 | 91 | 57 | 91 | 25 | 109 |
+
 ## What remains
 The window queries scan their input twice and run six stages in sequence; no method has over a tenth of their samples. `sort_all` spends about half of its processor time
 on the coordinator, much of it to write CSV. In `name_join`, 13% goes to deduplicating unique strings in each partition's buffer.
