@@ -10,3 +10,16 @@ at 300 workers. [Links and packing](result-links.md) and coalesced partitions we
 ## Plan
 The layout is that of the [earlier runs](scaling.md): three one-core workers on each machine of 4 cores, and three coordinators on machines of 8. The 30 workers run first.
 The other 140 machines are added only if that run has no failure.
+
+## Result
+The figures are in [docs/scaling.md](../docs/scaling.md#weak-scaling). **The goal was missed:** 63% by the slowest client's time, or 71% by the sum of the clients' rates.
+Version 0.2.0 had 40 to 57% at 300 workers with extractions (34,700 and 50,300 scans per hour against 86,000 and 88,600), with four clients. Without extractions it had 91% at 99 workers and 74% at 300 (73,100 against 99,000).
+
+- Without extractions, one run on 450 workers was within 4% of 30 workers with them. So the extractions are most of the gap. Each client downloads 1.8 GB in a run, which takes
+  9 s of its 16 to 22 s at the 200 MB/s measured earlier. The clients' links may therefore be the limit. More clients would show that.
+- A worker read 6.7 GB in a run, against 3.4 GB among 30, so scans shared half as many reads. The cause is unknown.
+- Generating 4.5 billion detections took 60 s, and 300 million 43 s.
+
+## Not answered
+No machine was destroyed, and DuckDB checked nothing. The run was interrupted before those steps, and the machines were released with their logs and a coordinator profile still on them.
+The figures come from the summaries that each run printed. Copy the files after each step.
