@@ -23,7 +23,7 @@ linger, in proportion to the tasks of the stage and of the stream, for up to 150
 | seconds | 39.2 | 41.3 |
 | checkpoints, MB/s | 1.2 | 0.5 |
 
-The second column also has the limit on early checkpoints; the two were not timed separately. A simulated scan takes a fixed time, so the linger lengthens the loop. A real worker should
+The second column also has a limit on early checkpoints, since removed because `UploadRoutingTest` found no checkpoint to resume from; the two were not timed separately. A simulated scan takes a fixed time, so the linger lengthens the loop. A real worker should
 meanwhile be busy with its other scans, which has not been measured. Releases of ended jobs are batched too, which this workload does not reach.
 
 Sending a plan once for each stream was not built, since each scan sends only one task to a worker.

@@ -43,11 +43,6 @@ final class Checkpointer {
      */
     private static final long BYTES_PER_SECOND = 512 << 10;
 
-    /** A younger job saves no larger snapshot than {@link #MAXIMUM_EARLY_BYTES}. Its workers keep the inline partials for adoption. */
-    private static final long EARLY_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-    private static final int MAXIMUM_EARLY_BYTES = 256 << 10;
-
     /** Each write holds its permit this long, which limits a coordinator to ten checkpoints per second. */
     private static final Duration MINIMUM_WRITE_DURATION = Duration.ofMillis(400);
 
@@ -186,9 +181,6 @@ final class Checkpointer {
             snapshotNanos = System.nanoTime();
             ExecutionSnapshot snapshot = execution.createSnapshot();
             earliestElapsedNanos = TimeUnit.SECONDS.toNanos(snapshot.getSerializedSize()) / BYTES_PER_SECOND;
-            if (snapshot.getSerializedSize() > MAXIMUM_EARLY_BYTES) {
-                earliestElapsedNanos = Math.max(earliestElapsedNanos, EARLY_NANOS);
-            }
             if (elapsedNanos < earliestElapsedNanos) {
                 return;
             }
