@@ -23,7 +23,8 @@ Two guesses were wrong. The syncs were a small part of storing a result. And the
 | Under a quota, submissions count each other instead of taking turns, and share their reads (`SharedRead`). | Each held its user's lock for a barrier, four reads and the commit. This was not timed. |
 
 A rejected batch applies nothing. Its cause is sent again alone, unless it came first, since it may have conflicted with an operation that was rolled back. The others join the next batch.
-A batch whose outcome is unknown is never resent. Batches have at most 32 kB, because a member keeps its last 500 transactions in memory.
+A batch whose outcome is unknown is never resent. Batches have at most 16 kB, because a member keeps its last 500 transactions in memory.
+The figures here are for 32 kB, with which the 96 MB member of `MetadataCapacityTest` became unreachable in three of three runs.
 
 A reused inode must have no open descriptor, or a slow reader of a deleted job would get another user's rows. Only a file that this process wrote, and never opened for a reader, is reused. That is the
 usual case for short jobs, whose first download comes from the coordinator's buffer.

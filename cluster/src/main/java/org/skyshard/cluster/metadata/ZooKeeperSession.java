@@ -46,7 +46,7 @@ final class ZooKeeperSession implements AutoCloseable {
     private static final int MAX_BATCH_READ_COUNT = 32;
 
     /** A member keeps its last 500 transactions in memory. */
-    private static final int MAX_BATCH_WRITE_BYTES = 32 << 10;
+    private static final int MAX_BATCH_WRITE_BYTES = 16 << 10;
 
     /** Outlasts the round trips in which one request creates a parent that the others of its batch also need. */
     private static final int MAX_BATCH_ATTEMPT_COUNT = 5;
