@@ -3,19 +3,23 @@
 
 import argparse
 import os
-import shutil
 import signal
 import sys
+import time
 from collections import Counter
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from goals.cached import download_table
+from goals.indexed_catalog import describe_index_sizes, write_catalog
+from goals.indexed_lookups import describe_lookups, send_lookups, verify_lookups
 from goals.peak_cluster import PeakCluster
+from goals.tap_jobs import delete_job, submit_job, wait_for_job
 from launcher import LAUNCHER
 from run_files import Record
 from verify_answers import verify_run
+
+PERIOD_SEARCH = "SELECT object_id, LOMB_SCARGLE_PERIOD(mjd, psf_flux, psf_flux_err, 0.1, 100) AS best_period FROM detection GROUP BY object_id"
 
 
 def describe_run(report: Record) -> str:
@@ -26,26 +30,32 @@ def describe_run(report: Record) -> str:
                       f"worst 10 s {float(report['worst_window']['p99_millis']):.0f}", f"{report['problems']['failed_count']} failed"])
 
 
+def describe_guards(report: Record) -> str:
+    tail_millis = max(float(millis["p999"]) for millis in report["interactive_millis"].values())
+    p95, maximum = (max(float(scans["slowdown"][key]) for scans in report["scan_classes"].values()) for key in ("p95", "maximum"))
+    return f"{describe_run(report)}, worst p99.9 {tail_millis:.0f} ms, slowdown p95 {p95:.0f} and maximum {maximum:.0f}"
+
+
 def describe_cost(micros: Counter[str], count: float) -> str:
     return f"{micros.total() / count:.0f} us (coordinators {micros['coordinator'] / count:.0f}, workers {micros['worker'] / count:.0f})"
 
 
-def run_peak_load(cluster: PeakCluster, list_multiple: int) -> Record:
+def get_peak_options(cluster: PeakCluster, list_multiple: int) -> Record:
     concurrency = cluster.arguments.concurrency
-    return cluster.run_benchmark(scans=list_multiple * concurrency, concurrency=concurrency, rate=cluster.arguments.rate, warmup=0)
+    return {"scans": list_multiple * concurrency, "concurrency": concurrency, "rate": cluster.arguments.rate, "warmup": 0}
 
 
 def warm_up_cluster(cluster: PeakCluster) -> None:
     if not cluster.is_warm:
         cluster.run_benchmark(scans=240, rate=cluster.arguments.rate // 5)
-        run_peak_load(cluster, 1)
+        cluster.run_benchmark(**get_peak_options(cluster, 1))
         cluster.is_warm = True
 
 
 def measure_peak_day(cluster: PeakCluster) -> None:
     """1,200 scans, 400 at once, beside 5,000 interactive queries per second"""
     warm_up_cluster(cluster)
-    print("peak day:", describe_run(run_peak_load(cluster, 3)))
+    print("peak day:", describe_run(cluster.run_benchmark(**get_peak_options(cluster, 3))))
 
 
 def measure_survey_day(cluster: PeakCluster) -> None:
@@ -54,15 +64,47 @@ def measure_survey_day(cluster: PeakCluster) -> None:
     print("survey day:", describe_run(cluster.run_benchmark(scans=480, warmup=0)))
 
 
+def load_indexed_catalog(cluster: PeakCluster) -> None:
+    """loads the catalog of indexed-lookups on first use, and prints the size of its indexes"""
+    marker = cluster.directory / "indexed"
+    if not marker.exists():
+        manifest = write_catalog(cluster.arguments.directory / "indexed", cluster.arguments.objects)
+        cluster.run_command("release", "load", manifest, "--url", cluster.urls[0], "--publish")
+        marker.touch()
+        cluster.has_served_requests = True
+    print("index bytes for each row:", describe_index_sizes(cluster.directory, cluster.arguments.objects))
+
+
+def measure_indexed_lookups(cluster: PeakCluster) -> None:
+    """the survey day beside lookups by secondary keys, joins with a replicated table and footprint searches"""
+    load_indexed_catalog(cluster)
+    warm_up_cluster(cluster)
+    for title, scan_count in (("warm-up", 240), ("survey day", 800)):
+        with cluster.start_benchmark(1, scans=scan_count, warmup=0) as run:
+            lookups = send_lookups(cluster, run)
+        print(f"{title} with indexed lookups:", describe_run(run.result()), describe_lookups(lookups), sep="\n ")
+        verify_lookups(lookups, cluster.arguments.directory / "indexed")
+
+
+def measure_period_search(cluster: PeakCluster) -> None:
+    """the guards of the survey day, without and with a period search of all light curves, which is then cancelled"""
+    warm_up_cluster(cluster)
+    options = {"scans": 480, "warmup": 0, "alone": "templates"}
+    print("without a period search:", describe_guards(cluster.run_benchmark(**options)))
+    job_url = submit_job(cluster.urls[0], PERIOD_SEARCH, "parquet")
+    with cluster.start_benchmark(1, **options) as run:
+        while not cluster.has_finished_scans(run):
+            time.sleep(0.02)
+        if wait_for_job(job_url, 0):
+            print("the period search ended before the survey day")
+        delete_job(job_url)
+    print("with a period search:", describe_guards(run.result()))
+
+
 def kill_during_run(cluster: PeakCluster, node_id: str) -> Record:
     """Run the peak load, and kill the node once a fifth of the scans have their results."""
     pid = next(node["pid"] for node in cluster.list_nodes() if node["id"] == node_id)
-    shutil.rmtree(cluster.run_directory)
-    with ThreadPoolExecutor() as executor:
-        run = executor.submit(run_peak_load, cluster, 5)
-        while len(list(cluster.run_directory.glob("results/*"))) < cluster.arguments.concurrency:
-            if wait([run], timeout=0.1).done:
-                sys.exit(f"the run ended before {node_id} was killed: {describe_run(run.result())}")
+    with cluster.start_benchmark(cluster.arguments.concurrency, **get_peak_options(cluster, 5)) as run:
         os.kill(pid, signal.SIGKILL)
         return run.result()
 
@@ -129,6 +171,9 @@ def verify_latest_run(cluster: PeakCluster) -> None:
 MEASUREMENTS: dict[str, Callable[[PeakCluster], None]] = {
     "peak-day": measure_peak_day,
     "survey-day": measure_survey_day,
+    "index-size": load_indexed_catalog,
+    "indexed-lookups": measure_indexed_lookups,
+    "period-search": measure_period_search,
     "faults": measure_faults,
     "lookup-cost": measure_lookup_cost,
     "lookup-rate": measure_lookup_rate,
@@ -140,7 +185,7 @@ MEASUREMENTS: dict[str, Callable[[PeakCluster], None]] = {
 
 
 def parse_arguments() -> argparse.Namespace:
-    epilog = "measurements:\n" + "\n".join(f"  {name:14}{measure.__doc__}" for name, measure in MEASUREMENTS.items())
+    epilog = "measurements:\n" + "\n".join(f"  {name:17}{measure.__doc__}" for name, measure in MEASUREMENTS.items())
     parser = argparse.ArgumentParser(description=__doc__, epilog=epilog, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("measurements", nargs="+", choices=MEASUREMENTS, metavar="MEASUREMENT", help="run in the given order")
     parser.add_argument("--directory", type=Path, required=True, help="keeps the release, in cluster/, and the latest run, in run/")

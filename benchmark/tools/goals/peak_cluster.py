@@ -8,6 +8,9 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import contextmanager
 from pathlib import Path
 
 from launcher import run_command
@@ -71,8 +74,9 @@ class PeakCluster:
         shutil.rmtree(self.run_directory, ignore_errors=True)
         self.seed += 1
         self.has_served_requests = True
+        options = {"alone": "none", **options}
         words = [f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}") for name, value in options.items()]
-        process = subprocess.run([self.arguments.client_launcher, "benchmark", "--url", ",".join(self.urls), "--alone=none",
+        process = subprocess.run([self.arguments.client_launcher, "benchmark", "--url", ",".join(self.urls),
                                   f"--templates={self.arguments.templates}", f"--seed={self.seed}", "--output", self.run_directory, *words],
                                  capture_output=True, text=True, check=False)
         report_path = self.run_directory / "report.json"
@@ -80,3 +84,18 @@ class PeakCluster:
         if not report or report["problems"]["wrong_count"]:
             sys.exit(f"{process.stdout[-1200:]}{process.stderr[-600:]}\nthe benchmark exited with {process.returncode}")
         return report
+
+    @contextmanager
+    def start_benchmark(self, result_count: int, **options: object) -> Iterator[Future[Record]]:
+        """Run the benchmark on another thread, and enter the context once result_count of its scans have their results."""
+        shutil.rmtree(self.run_directory, ignore_errors=True)
+        with ThreadPoolExecutor() as executor:
+            run = executor.submit(self.run_benchmark, **options)
+            while len(list(self.run_directory.glob("results/*"))) < result_count:
+                if wait([run], timeout=0.1).done:
+                    sys.exit(f"the benchmark ended before result {result_count} was observed: {run.result()['problems']}")
+            yield run
+
+    def has_finished_scans(self, run: Future[Record]) -> bool:
+        """Return whether the timed scans of a run from start_benchmark have ended."""
+        return run.done() or (self.run_directory / "scans.jsonl").exists()
