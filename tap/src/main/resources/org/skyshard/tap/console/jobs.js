@@ -76,7 +76,9 @@ export async function refreshJobs(user) {
   const allJobs = await fetchJobs(user);
   // Older jobs that are active come first, where they are in view, followed by those of them that ended last.
   const olderJobs = allJobs.slice(shownCount);
-  const endedJobs = olderJobs.filter(job => job.end_time && watchedIds.has(job.id))
+  // A job that ended before all jobs of the page were created is not pinned, whenever the last refresh saw it active.
+  const endedJobs = olderJobs
+    .filter(job => job.end_time && watchedIds.has(job.id) && Date.parse(job.end_time) > Date.parse(allJobs[shownCount - 1].creation_time))
     .sort((first, second) => Date.parse(second.end_time ?? "") - Date.parse(first.end_time ?? ""));
   const pinnedJobs = [...olderJobs.filter(isActive), ...endedJobs.slice(0, MAX_PINNED_ENDED_COUNT)];
   const jobs = [...pinnedJobs, ...allJobs.slice(0, shownCount)];

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.Alert;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.skyshard.common.client.Credentials;
@@ -482,6 +484,26 @@ class ConsoleTest {
             browser.clickElement(".job:first-child .abort");
             browser.waitForText(".job:first-child", "ABORTED");
             assertThat(browser.countElements(".job")).isEqualTo(21);
+        }
+    }
+
+    @Test
+    void doesNotPinAJobThatEndedBeforeAPageOfNewerOnes() {
+        signIn(userToken);
+        try (TapClient user = new TapClient(url, Credentials.createBearer(userToken))) {
+            String jobId = user.submitJob(new TapQuery(SampleReleases.SLOW_QUERY, "csv"));
+            browser.waitForText(".job:first-child", jobId);
+            // An open dialog suspends the page's refreshes.
+            browser.runScript("setTimeout(() => alert())");
+            Alert dialog = await().ignoreExceptions().until(browser::getConfirmation, Objects::nonNull);
+            user.abortJob(jobId);
+            for (int index = 100; index < 122; index++) {
+                user.waitForJob(user.submitJob(new TapQuery("SELECT " + index, "csv")))
+                        .checkCompleted();
+            }
+            dialog.accept();
+            browser.waitForText("#jobs", "SELECT 121");
+            assertThat(browser.findElement("#jobs").getText()).doesNotContain(jobId);
         }
     }
 
