@@ -23,3 +23,8 @@ As a control, a file written without a sync just before the last loss was empty 
 The check ran 30 s after the last restart, so repair could have hidden the loss of one replica, though not of all. On these disks any sync saves all creates and renames, and no block is torn.
 
 One member logged a digest mismatch while it caught up. That was [a false alarm](bugs/digest-mismatch-in-catch-up.md).
+
+## Appends and reused result files
+### Question
+Appends and the reuse of small results' inodes are newer than that run. Do they lose anything that was acknowledged? One machine of 4 cores that holds
+all nodes answers this: every replica loses its unsynced writes at once, so repair cannot hide a missing sync.
