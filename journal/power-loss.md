@@ -28,3 +28,10 @@ One member logged a digest mismatch while it caught up. That was [a false alarm]
 ### Question
 Appends and the reuse of small results' inodes are newer than that run. Do they lose anything that was acknowledged? One machine of 4 cores that holds
 all nodes answers this: every replica loses its unsynced writes at once, so repair cannot hide a missing sync.
+
+### Method and result
+2ad01d90 ran three metadata members, a coordinator and two workers, without TLS. Three clients submitted jobs of up to 2,000 rows and deleted 70% of them unread,
+so that later results reused their files. One client appended to a parent and its child, and published each version. The machine lost power four times, after 20 to 31 s of load.
+The expected rows were computed without Skyshard, and an unsynced control file was empty after the last loss.
+
+After each restart, all earlier acknowledgements held: in the end 844 jobs with their rows, 1,786 deletions and 28 versions. `release verify` passed for the three newest versions each time.
