@@ -16,7 +16,6 @@ from peers import ENUMERATIONS, PeerError, Task, get_thread_count, link_files, w
 from run_files import Catalog, Record, connect_duckdb, describe_columns, quote_text, spell_files
 
 TYPES = {"BOOLEAN": "Bool", "SMALLINT": "Int16", "INTEGER": "Int32", "BIGINT": "Int64", "FLOAT": "Float32", "DOUBLE": "Float64"}
-SORT_KEYS = {"object": "object_id", "detection": "object_id", "visit": "visit_id"}
 PARTITION_COUNT = 8
 VISIT_JOIN = " JOIN visit AS v ON v.visit_id = d.visit_id"
 # The condition cache would remember a predicate's granules from the warm-up.
@@ -29,11 +28,12 @@ SHARDED = f"{WRITTEN_ORDER}, query_plan_join_shard_by_pk_ranges = 1"
 
 
 class ClickHousePeer:
-    """Tables sorted by their join key, with Enum8 strings, Nullable only where needed, and uncompressed floats."""
+    """Tables sorted by their join key and --order-by, with Enum8 strings, Nullable only where needed, and uncompressed floats."""
 
     def __init__(self, catalog: Catalog, directory: Path, arguments: argparse.Namespace) -> None:
         self.memory_bytes: int = arguments.memory_gb * 10**9
         self.thread_count = get_thread_count(arguments)
+        self.sort_keys = {"object": "object_id", "detection": ", ".join(["object_id", *arguments.order_by]), "visit": "visit_id"}
         environment = os.environ | {"UV_THREADPOOL_SIZE": "128", "NODE_PATH": str(arguments.node_modules)}
         self.process = subprocess.Popen(
             ["node", str(Path(__file__).with_name("clickhouse_server.cjs")), str(directory / "clickhouse")],
@@ -61,7 +61,7 @@ class ClickHousePeer:
         partition = f"bitShiftRight(object_id, 57) % {PARTITION_COUNT}"
         conditions = [f"{partition} = {index}" for index in range(PARTITION_COUNT)] if table == "detection" else ["true"]
         self.execute_statements([f"CREATE TABLE {table} ({columns}) ENGINE = MergeTree"
-                                 f" {f'PARTITION BY {partition}' if table == 'detection' else ''} ORDER BY {SORT_KEYS[table]}"])
+                                 f" {f'PARTITION BY {partition}' if table == 'detection' else ''} ORDER BY ({self.sort_keys[table]})"])
         source = f"file({quote_text(link_directory / '*.parquet')}, Parquet)"
         self.send_queries([{"sql": f"INSERT INTO {table} SELECT * FROM {source} WHERE {condition} SETTINGS max_insert_threads = 1,"
                                    " min_insert_block_size_rows = 1000000000, min_insert_block_size_bytes = 0"}

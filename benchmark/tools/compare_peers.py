@@ -112,6 +112,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--repetitions", type=int, default=3, help="the number of timed lists (default: 3)")
     parser.add_argument("--lone-repetitions", type=int, default=3, help="of those, the lists of a peer's lone scans (default: 3)")
     parser.add_argument("--no-mix", action="store_true", help="do not try whether a peer is faster with the classes mixed")
+    parser.add_argument("--order-by", nargs="+", default=[], metavar="COLUMN",
+                        help="the order_by of detection, for ClickHouse's sort key; the other peers keep the files' order")
     parser.add_argument("--node-modules", type=Path, default=Path("node_modules").resolve(), help="the directory with chdb")
     parser.add_argument("--trino-home", type=Path, default=Path("trino-server-476"), help="the unpacked Trino server")
     parser.add_argument("--trino-port", type=int, default=8090, help="a free port on 127.0.0.1 (default: 8090)")

@@ -73,6 +73,8 @@ class MixCluster:
             reports = self.measure_lists(templates)
         print(f"{templates}: seconds of each list:", *(f"{report['scan_seconds']:.2f}" for report in reports), flush=True)
         self.verify_last_list()
+        if self.arguments.alone:
+            print(f"{templates}, alone: {describe_cost(self.measure_lists(templates, concurrency=1))}", flush=True)
         if self.arguments.by_class:
             for classes in (*TIMED_CLASSES, "detection,join"):
                 for mode, concurrency in (("together", SCAN_COUNT), ("alone", 1)):
@@ -107,6 +109,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--repetitions", type=int, default=3, help="timed lists, of which the last is verified")
     parser.add_argument("--seed", type=int, default=1, help="of the first timed list")
     parser.add_argument("--rate", type=float, default=0, help="interactive queries per second")
+    parser.add_argument("--alone", action="store_true", help="also measure the same lists one scan at a time")
     parser.add_argument("--by-class", action="store_true", help="also measure each scan class, together and one scan at a time")
     parser.add_argument("--profile", action="store_true", help="record the timed lists in DIRECTORY/TEMPLATES-WORKER.jfr")
     parser.add_argument("--port", type=int, default=8080, help="of the first coordinator")
