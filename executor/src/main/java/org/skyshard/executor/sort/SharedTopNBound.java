@@ -1,6 +1,7 @@
 package org.skyshard.executor.sort;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.PlanNode;
@@ -15,6 +16,9 @@ public final class SharedTopNBound {
     /** The candidates are in no memory budget. */
     private static final long MAXIMUM_ROW_LIMIT = 1 << 18;
 
+    /** The range that remains after this many passes is sorted, which bounds the cost of bad pivots. */
+    private static final int MAXIMUM_PARTITION_PASS_COUNT = 12;
+
     private final long rowLimit;
 
     /** The N least prefixes, and up to half as many more. */
@@ -22,7 +26,7 @@ public final class SharedTopNBound {
 
     private volatile long limitPrefix = Long.MAX_VALUE;
 
-    private SharedTopNBound(long rowLimit) {
+    SharedTopNBound(long rowLimit) {
         this.rowLimit = rowLimit;
     }
 
@@ -67,9 +71,39 @@ public final class SharedTopNBound {
             }
         }
         if (candidates.size() > rowLimit + rowLimit / 2) {
-            Arrays.sort(candidates.elements(), 0, candidates.size());
+            selectRank(candidates.elements(), candidates.size(), (int) rowLimit - 1);
             candidates.size((int) rowLimit);
             limitPrefix = candidates.getLong(candidates.size() - 1);
+        }
+    }
+
+    /**
+     * Quickselect: reorders {@code values[0, count)} so that no value before index {@code rank} is greater than the one there, and
+     * none after it is less. The other scan threads wait for the lock meanwhile, so a full sort would be a serial step.
+     */
+    private static void selectRank(long[] values, int count, int rank) {
+        int first = 0;
+        int last = count - 1;
+        for (int pass = 0; first < last && pass < MAXIMUM_PARTITION_PASS_COUNT; pass++) {
+            long pivot = values[rank];
+            int left = first;
+            int right = last;
+            while (left <= right) {
+                while (values[left] < pivot) {
+                    left++;
+                }
+                while (values[right] > pivot) {
+                    right--;
+                }
+                if (left <= right) {
+                    LongArrays.swap(values, left++, right--);
+                }
+            }
+            first = right < rank ? left : first;
+            last = rank < left ? right : last;
+        }
+        if (first < last) {
+            Arrays.sort(values, first, last + 1);
         }
     }
 }

@@ -2,21 +2,23 @@ package org.skyshard.executor.window;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
-import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.LongColumn;
+import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.ForwardingOperator;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.sort.ExternalSorter;
 import org.skyshard.executor.sort.RowComparator;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.SortKey;
 import org.skyshard.plan.Window;
 import org.skyshard.plan.WindowCall;
 
@@ -24,6 +26,7 @@ import org.skyshard.plan.WindowCall;
 final class DenseRankOperator extends ForwardingOperator {
     private final ExternalSorter sorter;
     private final RowComparator comparator;
+    private final List<Integer> keyColumns;
     private final ExecutionContext context;
 
     DenseRankOperator(PlanNode node, ExecutionContext context, Operator downstream) {
@@ -31,6 +34,9 @@ final class DenseRankOperator extends ForwardingOperator {
         this.context = context;
         sorter = new ExternalSorter(
                 PlanTypes.getOutputTypes(node.getInputs(0)), node.getWindow().getOrderKeysList(), context);
+        keyColumns = node.getWindow().getOrderKeysList().stream()
+                .map(SortKey::getColumn)
+                .toList();
         comparator = new RowComparator(node.getWindow().getOrderKeysList());
     }
 
@@ -48,7 +54,6 @@ final class DenseRankOperator extends ForwardingOperator {
     @Override
     public void finishUnit() {
         BatchSource sorted = sorter.finish();
-        ColumnBuilder ranks = ColumnBuilder.create(DataType.BIGINT);
         Batch previousRow = null;
         long rank = 0;
         for (Batch batch = sorted.readBatch(); batch != null && !downstream.isSatisfied(); batch = sorted.readBatch()) {
@@ -56,17 +61,22 @@ final class DenseRankOperator extends ForwardingOperator {
             if (batch.rowCount() == 0) {
                 continue;
             }
-            ranks.clear();
-            for (int row = 0; row < batch.rowCount(); row++) {
-                boolean isPeer = row > 0
-                        ? comparator.compare(batch, row - 1, batch, row) == 0
-                        : previousRow != null && comparator.compare(previousRow, 0, batch, 0) == 0;
-                rank += isPeer ? 0 : 1;
-                ranks.appendLong(rank);
+            Segments peerGroups = Segments.createSingle(batch.rowCount())
+                    .splitByKeys(
+                            keyColumns.stream().map(batch::getColumn).toList(),
+                            RowSelection.getIdentity(batch.rowCount()));
+            long[] ranks = new long[batch.rowCount()];
+            for (int group = 1; group < peerGroups.count(); group++) {
+                ranks[peerGroups.offsets()[group]] = 1;
+            }
+            ranks[0] = previousRow != null && comparator.compare(previousRow, 0, batch, 0) == 0 ? 0 : 1;
+            for (int row = 0; row < ranks.length; row++) {
+                rank += ranks[row];
+                ranks[row] = rank;
             }
             previousRow = Batches.copy(Batches.slice(batch, batch.rowCount() - 1, 1));
             List<ColumnVector> columns = new ArrayList<>(batch.columns());
-            columns.add(ranks.build());
+            columns.add(new LongColumn(ranks, null));
             downstream.consume(new PlainRowBatch(new Batch(batch.rowCount(), columns)));
         }
         sorter.reset();

@@ -1,5 +1,6 @@
 package org.skyshard.executor.aggregate.input;
 
+import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
@@ -86,12 +87,38 @@ public record Segments(int[] offsets, int count) {
         return RunKernels.expandValues(values, indexes, offsets, count, output);
     }
 
+    /** A dictionary may repeat a string, so rows with different codes are compared by their bytes. */
+    private static void markStringChanges(BytesColumn key, int[] rows, int count, long[] starts) {
+        int[] codes = key.codes();
+        byte[] data = key.dictionary().data();
+        int[] entryOffsets = key.dictionary().offsets();
+        for (int position = 1; position < count; position++) {
+            int previousCode = codes[rows[position - 1]];
+            int code = codes[rows[position]];
+            if (code != previousCode
+                    && (code == BytesColumn.NULL_CODE
+                            || previousCode == BytesColumn.NULL_CODE
+                            || !Arrays.equals(
+                                    data,
+                                    entryOffsets[code],
+                                    entryOffsets[code + 1],
+                                    data,
+                                    entryOffsets[previousCode],
+                                    entryOffsets[previousCode + 1]))) {
+                Bitmaps.set(starts, position);
+            }
+        }
+    }
+
     private static void markChanges(ColumnVector key, InputRows rows, long[] starts) {
         int count = rows.getCount();
-        if (key instanceof BytesColumn || key instanceof DecimalColumn) {
+        if (key instanceof BytesColumn strings) {
+            markStringChanges(strings, rows.getRows(), count, starts);
+            return;
+        }
+        if (key instanceof DecimalColumn) {
             int[] ids = new int[count];
-            new GroupTable(List.of(key instanceof BytesColumn ? DataType.VARCHAR : DataType.DECIMAL))
-                    .insertRows(List.of(key), rows.getRows(), count, ids);
+            new GroupTable(List.of(DataType.DECIMAL)).insertRows(List.of(key), rows.getRows(), count, ids);
             markChanges(
                     new IntColumn(ids, null),
                     InputRows.createFromSelection(RowSelection.createAll(count), count),

@@ -2,6 +2,7 @@ package org.skyshard.executor.kernel.text;
 
 import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Bitmaps;
@@ -29,6 +30,7 @@ record LikeKernel(boolean ignoresCase) implements Kernel {
         long[] nulls = null;
         Utf8Text text = new Utf8Text();
         int[] tokens = null;
+        ShortSubstring substring = null;
         for (int row = 0, parsedRow = 0; row < rowCount; row++) {
             if (!text.readRow(texts, row)
                     || patternCodes[row] == BytesColumn.NULL_CODE
@@ -42,11 +44,48 @@ record LikeKernel(boolean ignoresCase) implements Kernel {
                 tokens = parsePattern(
                         String.valueOf(arguments[1].getObject(row)),
                         arguments.length > 2 ? String.valueOf(arguments[2].getObject(row)) : "");
+                substring = ShortSubstring.recognizePattern(tokens);
                 parsedRow = row;
             }
-            matches[row >>> 6] |= (matchTokens(text, tokens) ? 1L : 0L) << row;
+            boolean isMatch = substring == null ? matchTokens(text, tokens) : substring.occursInText(text);
+            matches[row >>> 6] |= (isMatch ? 1L : 0L) << row;
         }
         return new BooleanColumn(matches, nulls);
+    }
+
+    /** A pattern of 1 to 8 literal bytes between two {@code %}. {@code word} has them in its low bytes, the last one lowest. */
+    private record ShortSubstring(long word, int byteCount) {
+        /** Returns null for any other pattern. */
+        static @Nullable ShortSubstring recognizePattern(int[] tokens) {
+            int byteCount = tokens.length - 3;
+            if (byteCount < 1
+                    || byteCount > Long.BYTES
+                    || tokens[0] != ANY_SEQUENCE
+                    || tokens[byteCount + 1] != ANY_SEQUENCE) {
+                return null;
+            }
+            long word = 0;
+            for (int index = 1; index <= byteCount; index++) {
+                if (tokens[index] >= ANY_CHARACTER) {
+                    return null;
+                }
+                word = word << Byte.SIZE | tokens[index] & 0xFF;
+            }
+            return new ShortSubstring(word, byteCount);
+        }
+
+        /** Compares a sliding window of bytes, so that a partial match causes no branch misprediction. */
+        boolean occursInText(Utf8Text text) {
+            long mask = -1L >>> Long.SIZE - Byte.SIZE * byteCount;
+            long window = 0;
+            for (int offset = text.start; offset < text.end; offset++) {
+                window = window << Byte.SIZE | text.data[offset] & 0xFF;
+                if ((window & mask) == word && offset + 1 - text.start >= byteCount) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 
     /** Backtracks only to the latest {@code %}, so the time is at most the product of the two lengths. */

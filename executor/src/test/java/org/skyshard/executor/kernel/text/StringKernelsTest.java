@@ -22,6 +22,22 @@ class StringKernelsTest {
     private static final List<String> CHARACTERS = List.of("a", "B", "é", "É", "星", "\uD83C\uDF1F", "%", "_");
 
     @Test
+    void matchesSubstringsOfEveryLength() {
+        String source = "\0\0aab\u00e9aaab\u20acbaabaab";
+        for (int start = 0; start < source.length(); start++) {
+            for (int end = start; end <= source.length(); end++) {
+                String substring = source.substring(start, end);
+                for (int split = 0; split <= source.length(); split++) {
+                    for (String text : new String[] {source.substring(0, split), source.substring(split)}) {
+                        assertThat(applyFunction(Function.LIKE, text, "%" + substring + "%"))
+                                .isEqualTo(text.contains(substring));
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
     void matchesJavaStringsOnMultibyteText() {
         Random random = new Random(1);
         for (int round = 0; round < 5000; round++) {
