@@ -3,13 +3,14 @@ package org.skyshard.executor.sort;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.Sort;
 import org.skyshard.plan.Stages;
 
 /**
- * The N least prefixes of the first sort key among the rows of all threads and partial results of one task. A row with a greater
+ * The N least prefixes of the first sort key among the rows that the threads of one task have added. A row with a greater
  * prefix is not in the query's answer, even if those N rows are lost: their chunks then run again. Thread-safe.
  */
 public final class SharedTopNBound {
@@ -23,6 +24,9 @@ public final class SharedTopNBound {
 
     /** The N least prefixes, and up to half as many more. */
     private final LongArrayList candidates = new LongArrayList();
+
+    /** Guards {@link #candidates}. */
+    private final ReentrantLock lock = new ReentrantLock();
 
     private volatile long limitPrefix = Long.MAX_VALUE;
 
@@ -51,7 +55,7 @@ public final class SharedTopNBound {
         return limitPrefix;
     }
 
-    /** No row may be added twice. */
+    /** No row may be added twice. The prefixes are omitted while another thread adds its own, which only loosens the bound. */
     void addPrefixes(long[] prefixes, int count) {
         // Rows that tie with the limit can be most of the input, and need no lock.
         long limit = limitPrefix;
@@ -59,12 +63,16 @@ public final class SharedTopNBound {
         while (start < count && prefixes[start] >= limit) {
             start++;
         }
-        if (start < count) {
-            addCandidates(prefixes, start, count);
+        if (start < count && lock.tryLock()) {
+            try {
+                addCandidates(prefixes, start, count);
+            } finally {
+                lock.unlock();
+            }
         }
     }
 
-    private synchronized void addCandidates(long[] prefixes, int start, int end) {
+    private void addCandidates(long[] prefixes, int start, int end) {
         for (int index = start; index < end; index++) {
             if (prefixes[index] < limitPrefix) {
                 candidates.add(prefixes[index]);
@@ -79,7 +87,7 @@ public final class SharedTopNBound {
 
     /**
      * Quickselect: reorders {@code values[0, count)} so that no value before index {@code rank} is greater than the one there, and
-     * none after it is less. The other scan threads wait for the lock meanwhile, so a full sort would be a serial step.
+     * none after it is less.
      */
     private static void selectRank(long[] values, int count, int rank) {
         int first = 0;
