@@ -11,7 +11,7 @@ public record ScanSizes(long bufferBytes, int threadCount) {
     /** A slice takes 80 queries about 100 ms: short enough to switch convoys, long enough to amortize its set-up. */
     private static final int PARENT_SLICE_ROW_COUNT = 32_768;
 
-    private static final int CHILD_SLICE_ROW_COUNT = 524_288;
+    private static final int CHILD_SLICE_ROW_COUNT = 262_144;
 
     /** Returns the size of a segment: four fit the buffers, or two if they have hundreds of columns. */
     public long getSegmentBytes(int columnCount) {

@@ -19,9 +19,6 @@ final class Convoy {
     /** A new convoy reads nothing more while requests keep arriving at shorter intervals than this, up to a maximum. */
     private static final long ARRIVAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
-    /** The same for a convoy that needs the disk, which would otherwise be idle. */
-    private static final long UNCACHED_ARRIVAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
     private static final long MAXIMUM_GATHERING_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MINIMUM_GATHERED_REQUEST_COUNT = 3;
     private static final int MAXIMUM_REGIONAL_REQUEST_COUNT = 8;
@@ -93,10 +90,9 @@ final class Convoy {
      * pass over a cached parent table, which takes less time than the burst.
      */
     long getGatheringNanos(long nanos) {
-        long gapNanos = isCached() ? ARRIVAL_GAP_NANOS : UNCACHED_ARRIVAL_GAP_NANOS;
         return requests.size() < MINIMUM_GATHERED_REQUEST_COUNT || !key.readsChildren() && isCached()
                 ? 0
-                : Math.min(arrivalNanos + gapNanos, creationNanos + MAXIMUM_GATHERING_NANOS) - nanos;
+                : Math.min(arrivalNanos + ARRIVAL_GAP_NANOS, creationNanos + MAXIMUM_GATHERING_NANOS) - nanos;
     }
 
     boolean canBeginChunkRead(long nanos) {
