@@ -23,3 +23,15 @@ Version 0.2.0 had 40 to 57% at 300 workers with extractions (34,700 and 50,300 s
 ## Not answered
 No machine was destroyed, and DuckDB checked nothing. The run was interrupted before those steps, and the machines were released with their logs and a coordinator profile still on them.
 The figures come from the summaries that each run printed. Copy the files after each step.
+
+## Plan for a second run
+Is the gap in the cluster or in the clients? And does a query fail, or an answer change, when a machine is lost at the peak?
+
+| change | reason |
+| --- | --- |
+| Eight clients run scans, and two others run lookups. | Downloads may have filled the links that the lookups used. |
+| A run has 1,280 scans instead of 400. | One late extraction can be much of a run of 20 s. |
+| Counters are kept for each worker. | A scan waits for its slowest worker and its download, so the other workers have fewer scans to share a read. The doubled reads may thus be an effect of the gap, and not its cause. This is untested. |
+
+The figures will therefore not compare directly with the first run's. The peak runs twice with the same scans, once with the loss, and DuckDB checks three queries over all chunks.
+A rehearsal had four worker processes on one machine, of which one was killed 2 s before the scans ended. All 480 results were equal, and DuckDB agreed on 39 chunks.
