@@ -31,6 +31,9 @@ The comparison with other programs is in [performance.md](../docs/performance.md
 Beside a period search, two short survey days on 4 shared cores ran 182,000 and 178,000 scans per hour, with a worst interactive p99 of 197 and 410 ms.
 The preceding run without one had 130,000 and 537 ms. That cluster was too small and too cold to test the guards.
 
+In one run on 32 cores and 2 million objects, the worst p99 was 20 ms without a search and 23 ms with one. The other scans lost 35% of their throughput, however,
+far more than the share of one scan in 81. The cause was not investigated. At a tenth of that size, on a busy machine, no loss was visible (233,000 scans per hour without, then 296,000 with).
+
 ## The other aggregates
 - `SKEWNESS`, `KURTOSIS`, `WEIGHTED_AVG` and `REDUCED_CHI2` use exact sums of powers: x² is split into two doubles, whose products the existing adders sum exactly.
   The state is bounded, and a constant column has a variance of exactly 0. DuckDB's floating-point sums give a skewness of -1.2e8 for seven copies of 0.1.

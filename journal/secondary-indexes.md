@@ -25,6 +25,9 @@ The latencies are in docs/loading.md. They are one run each, without an alternat
 - A light curve joined with 20 million rows had a median of 10 ms through an index, 10 ms by page bounds on a sorted table, and 640 ms on an unsorted one without an index.
 - Bytes for each entry: 12.7 to 14.5 for unique keys, 6.7 with 5 rows for each key, and 4.4 with 20.
 
+Beside the survey day, every p99 was 31 to 39 ms in one run at [full size](../docs/performance.md#indexes-and-a-period-search-beside-the-survey-day), and 15 to 26 ms at a tenth of it, so nothing was tuned.
+The first joins after the load had a p99 of 113 and 98 ms at those sizes. That they hardly differ suggests uncompiled code, which was not confirmed by a profile.
+
 ## Open
 - A composite index is not used if a join gives some of its columns and constants give the others.
 - Each index of a replicated table reads that table's input once more, so that its row numbers follow the stored order.
