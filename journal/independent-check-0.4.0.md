@@ -29,6 +29,9 @@ After each run the record was falsified in up to 14 ways, each of which the chec
 | workers of 512 MB | c3331aae | 8103 | 11 | 5,030 | 1,682 | 372 | 0 |
 | 36 workers of 512 MB, all roles | c3331aae | 8104 | 4 | 2,207 | 837 | 165 | 0 |
 
+Members logged `First digest mismatch` six times. The five whose context was read all fell in a catch-up, before the member joined the quorum, as in the
+[known false positive](bugs/digest-mismatch-in-catch-up.md). The trees were not compared. No node logged an `OutOfMemoryError`.
+
 A separate script reproduced the [limit of resumed downloads](bugs/parquet-bytes-changed-under-one-etag.md) during an upgrade from 0.3.0, in two of two runs (WRONG39).
 Both cases returned 206 and a file that pyarrow cannot read; with `If-Range` both returned 200. It stays open. A download that resumes after the upgrade could be refused with
 a new flag in the job's record. One that resumes on 0.3.0 is right only if 0.4.0 sends the old encoding until the upgrade ends.
