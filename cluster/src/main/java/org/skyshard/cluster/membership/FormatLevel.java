@@ -1,6 +1,8 @@
 package org.skyshard.cluster.membership;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -10,13 +12,31 @@ public final class FormatLevel {
     /** Raised once by each version that stores something which its predecessor cannot read. Version 0.3.0 has level 0. */
     public static final int CURRENT = 1;
 
+    /** How long a coordinator remembers an outdated node that has left the membership. */
+    public static final Duration OUTDATED_NODE_RETENTION = Duration.ofMinutes(10);
+
     private static final int MAX_LISTED_NODE_COUNT = 10;
 
     private FormatLevel() {}
 
     /** Throws CONFLICT if a registered node has a lower level. {@code operation} completes the phrase "cannot ...". */
     public static void checkNodes(Membership membership, String operation) {
-        List<NodeInfo> nodes = membership.listOutdatedNodes();
+        refuseOperation(membership.listOutdatedNodes(), operation, "");
+    }
+
+    /** As {@link #checkNodes}, but also counts a node that has recently left without a planned shutdown, since it may only be paused. */
+    public static void checkRecentNodes(Membership membership, Predicate<NodeInfo> wasStopped, String operation) {
+        checkNodes(membership, operation);
+        refuseOperation(
+                membership.listRecentOutdatedNodes().stream()
+                        .filter(wasStopped.negate())
+                        .toList(),
+                operation,
+                "; a node that left without a planned shutdown counts for " + OUTDATED_NODE_RETENTION.toMinutes()
+                        + " minutes");
+    }
+
+    private static void refuseOperation(List<NodeInfo> nodes, String operation, String messageSuffix) {
         if (!nodes.isEmpty()) {
             throw new SkyshardException(
                     ErrorCode.CONFLICT,
@@ -28,7 +48,8 @@ public final class FormatLevel {
                             + (nodes.size() > MAX_LISTED_NODE_COUNT
                                     ? " and " + (nodes.size() - MAX_LISTED_NODE_COUNT) + " more"
                                     : "")
-                            + ", whose version does not read format level " + CURRENT + ", and repeat the request");
+                            + ", whose version does not read format level " + CURRENT + ", and repeat the request"
+                            + messageSuffix);
         }
     }
 }

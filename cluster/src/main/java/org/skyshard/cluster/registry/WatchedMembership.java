@@ -20,12 +20,11 @@ import org.slf4j.LoggerFactory;
 /** The coordinators' {@link Membership}: a complete view that a watch keeps current, at one read per change. */
 public final class WatchedMembership implements Membership, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WatchedMembership.class);
-    private static final Duration OUTDATED_NODE_RETENTION = Duration.ofMinutes(10);
 
     /** The outdated nodes of earlier views, by ID, until they register with the current level. */
     private final Map<String, NodeInfo> formerOutdatedNodes = Caffeine.newBuilder()
             .executor(Runnable::run)
-            .expireAfterWrite(OUTDATED_NODE_RETENTION)
+            .expireAfterWrite(FormatLevel.OUTDATED_NODE_RETENTION)
             .<String, NodeInfo>build()
             .asMap();
 

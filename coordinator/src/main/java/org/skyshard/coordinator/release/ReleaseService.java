@@ -12,6 +12,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.cluster.release.ReleaseStatus;
@@ -29,6 +30,7 @@ public final class ReleaseService implements AutoCloseable {
     private final RpcChannels channels;
     private final ReplicatedFiles replicatedFiles;
     private final ReleaseCatalog catalog;
+    private final PlannedShutdowns shutdowns;
     private final LoadSupervisor loads;
 
     public ReleaseService(
@@ -44,12 +46,13 @@ public final class ReleaseService implements AutoCloseable {
         this.channels = channels;
         this.replicatedFiles = replicatedFiles;
         this.catalog = catalog;
+        shutdowns = new PlannedShutdowns(metadataStore);
         loads = new LoadSupervisor(configuration, localNode, counters, membership, channels, metadataStore, catalog);
     }
 
     /** Starts or resumes a load, which continues in the background; see {@link #getLoadStatus}. */
     public LoadStatus startLoad(LoadRequest request) {
-        FormatLevel.checkNodes(membership, "load a release");
+        checkFormatLevel("load a release");
         String manifest = request.manifest();
         if (manifest == null || manifest.indexOf(0) >= 0 || !Path.of(manifest).isAbsolute()) {
             throw new SkyshardException(
@@ -61,7 +64,7 @@ public final class ReleaseService implements AutoCloseable {
 
     /** Starts or resumes a generation, which continues in the background; see {@link #getLoadStatus}. */
     public LoadStatus startGeneration(GenerateRequest request) {
-        FormatLevel.checkNodes(membership, "generate a release");
+        checkFormatLevel("generate a release");
         String name = Objects.requireNonNullElse(request.release(), "");
         String problem = LoadManifest.findReleaseNameProblem(name);
         if (problem != null) {
@@ -82,7 +85,7 @@ public final class ReleaseService implements AutoCloseable {
     }
 
     public void publishRelease(String name) {
-        FormatLevel.checkNodes(membership, "publish release " + name);
+        checkFormatLevel("publish release " + name);
         catalog.publishRelease(name);
     }
 
@@ -121,6 +124,10 @@ public final class ReleaseService implements AutoCloseable {
     @Override
     public void close() {
         loads.close();
+    }
+
+    private void checkFormatLevel(String operation) {
+        FormatLevel.checkRecentNodes(membership, node -> shutdowns.wasStopped(node.getProcessName()), operation);
     }
 
     private static StoredLoad.Builder encodeOptions(@Nullable LoadOptions requested) {

@@ -42,6 +42,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -112,6 +113,14 @@ class ReleaseLoadTest {
         }
         await().until(() -> coordinator.getMembership().listOutdatedNodes().isEmpty());
         assertThat(coordinator.getMembership().listRecentOutdatedNodes()).hasSize(1);
+        // FAIL39: the node may only be paused.
+        assertThatThrownBy(() -> releases.startLoad(request))
+                .hasMessageContainingAll("upgrade or stop outdated-node,", "left without a planned shutdown");
+        new PlannedShutdowns(coordinator.getMetadataStore())
+                .recordShutdown(
+                        coordinator.getMembership().listRecentOutdatedNodes().getFirst());
+        releases.startLoad(catalog.createRequest("after_planned_shutdown"));
+        assertEqualsReference("after_planned_shutdown");
         byte[] upgradedRegistration = coordinator.getLocalNode().toMessage().toBuilder()
                 .setId("outdated-node")
                 .build()
