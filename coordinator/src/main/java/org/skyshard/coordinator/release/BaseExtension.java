@@ -122,7 +122,11 @@ final class BaseExtension {
 
     /** Runs ROUTE_ROWS, and returns the context of WRITE_CHUNKS. {@code adoptionChunks} are the base's chunks with orphans of new parents. */
     PhaseContext routeRows(
-            PhaseContext context, List<UnitRequest> fileUnits, ChunkMap chunks, Set<Integer> adoptionChunks) {
+            PhaseContext context,
+            List<UnitRequest> fileUnits,
+            ChunkMap chunks,
+            Set<Integer> adoptionChunks,
+            FileDigests digests) {
         ChunkExtensions extensions = new ChunkExtensions(schemas, baseChunks, chunks, this::getPart);
         chunkExtensions = extensions;
         List<UnitRequest> units = new ArrayList<>(fileUnits);
@@ -137,6 +141,7 @@ final class BaseExtension {
         PhaseContext.Builder next = runner
                 .runPhase(Phase.ROUTE_ROWS, routing.build(), units, (unit, result) -> {
                     extensions.addRoutes(units.get(unit), result);
+                    digests.addResult(units.get(unit), result);
                     for (int column = 0; column < result.getNullCountsCount(); column++) {
                         addedNullCounts[units.get(unit).getTable()][column] += result.getNullCounts(column);
                     }
@@ -169,6 +174,7 @@ final class BaseExtension {
                         context.getTables(table).getSchema().getIndexChunkIdsList()));
     }
 
+    /** These units depend on the placement and the live workers, so no written byte may depend on their numbers or boundaries. */
     private void addBaseUnits(
             PhaseContext.Builder context, List<UnitRequest> units, IntFunction<IntStream> selectChunks) {
         int coreCount =

@@ -6,7 +6,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -152,11 +151,6 @@ final class FileSource implements LoadSource {
     @Override
     public WritePlan prepareRows(PhaseRunner runner, LoadSettings settings) {
         List<InspectedTable> inspectedTables = inspectFiles(runner, settings);
-        Map<String, List<Long>> inputDigests = new HashMap<>();
-        for (int table = 0; table < inspectedTables.size(); table++) {
-            String name = manifest.tables().get(table).name().text();
-            inputDigests.put(name, inspectedTables.get(table).appendDigests(getRetainedEntry(name)));
-        }
         InputPlan input = new InputPlan(manifest, inspectedTables, settings, parent, base, runner.getWorkers());
         ChunkMap parentChunks = parent != null
                 ? ChunkMap.fromManifest(parent.getManifest())
@@ -195,15 +189,21 @@ final class FileSource implements LoadSource {
                 .build();
         context = runner.runPhase(Phase.ASSIGN_CHUNKS, context, input.createIdUnits(), (_, _) -> {});
         Long attachedRowCount = keys.getAttachedRowCount();
+        FileDigests inputDigests = new FileDigests();
         if (extension != null) {
-            context = extension.routeRows(context, input.getUnits(), chunks, Set.copyOf(keys.getAdoptionChunksList()));
+            context = extension.routeRows(
+                    context, input.getUnits(), chunks, Set.copyOf(keys.getAdoptionChunksList()), inputDigests);
             attachedRowCount =
                     keys.getAdoptionChunksCount() > 0 ? null : attachedRowCount + extension.countAttachedRows();
         } else {
             // Other files affect a unit's routes only through the parents' positions, so it survives their correction.
             context =
                     context.toBuilder().setInputDigest(keys.getPositionDigest()).build();
-            context = runner.runPhase(Phase.ROUTE_ROWS, context, input.getUnits(), (_, _) -> {});
+            context = runner.runPhase(
+                    Phase.ROUTE_ROWS,
+                    context,
+                    input.getUnits(),
+                    (unit, result) -> inputDigests.addResult(input.getUnits().get(unit), result));
         }
         return new WritePlan(
                 context,

@@ -64,6 +64,6 @@ final class GeneratorSource implements LoadSource {
             }
         }
         return new WritePlan(
-                context.build(), chunks, generator::estimateBytes, List.of(), rowCounts, null, Map.of(), null);
+                context.build(), chunks, generator::estimateBytes, List.of(), rowCounts, null, new FileDigests(), null);
     }
 }

@@ -4,11 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
 import org.skyshard.ingest.proto.FileColumns;
 import org.skyshard.ingest.proto.FileInspection;
 import org.skyshard.ingest.proto.InputSplit;
@@ -18,7 +14,6 @@ import org.skyshard.ingest.reader.input.DeclaredRowCount;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.ingest.unit.InputSplits;
-import org.skyshard.storage.proto.TableEntry;
 
 /** The units of INSPECT for one table, and what they find. Files with equal columns share one layout. For one thread. */
 final class InspectedTable {
@@ -30,9 +25,6 @@ final class InspectedTable {
     private final Map<FileColumns, FileLayout> distinctLayouts = new HashMap<>();
     private final Map<Integer, List<FileLayout>> layoutsByUnit = new TreeMap<>();
     private final Map<Integer, List<InputSplit>> splitsByUnit = new TreeMap<>();
-
-    /** By the digest of their contents, the names of the files that have rows. */
-    private final SortedMap<Long, String> namesByDigest = new TreeMap<>();
 
     private long rowCount;
 
@@ -60,8 +52,6 @@ final class InspectedTable {
                             ? distinctLayouts.computeIfAbsent(inspection.getColumns(), InputSplits::toLayout)
                             : layouts.getLast());
             for (InputSplit split : inspection.getSplitsList()) {
-                namesByDigest.put(
-                        inspection.getDigest(), request.getSplits(file).getName());
                 splits.add(request.getSplits(file).toBuilder().mergeFrom(split).build());
                 rowCount += split.getRowCount();
             }
@@ -84,20 +74,6 @@ final class InspectedTable {
 
     List<InputSplit> getSplits() {
         return splitsByUnit.values().stream().flatMap(List::stream).toList();
-    }
-
-    /** Returns the input digests of {@code base} and of these files. Throws INVALID_INPUT if a file is among the former. */
-    List<Long> appendDigests(TableEntry base) {
-        for (long digest : base.getInputDigestsList()) {
-            if (namesByDigest.containsKey(digest)) {
-                throw new SkyshardException(
-                        ErrorCode.INVALID_INPUT,
-                        namesByDigest.get(digest) + ": the file was already appended: the base's table "
-                                + base.getName() + " has the rows of a file with the same contents");
-            }
-        }
-        return Stream.concat(base.getInputDigestsList().stream(), namesByDigest.keySet().stream())
-                .toList();
     }
 
     long getRowCount() {

@@ -20,7 +20,7 @@ sealed interface LoadSource permits FileSource, GeneratorSource {
      * @param replicatedSplits the input of the replicated tables
      * @param rowCounts by name, for the tables whose size is known
      * @param attachedRowCount the child rows whose parent exists, if they have been counted
-     * @param inputDigests by table name, see {@code TableEntry.input_digests}
+     * @param inputDigests those of the partitioned and child tables; writing the replicated tables adds theirs
      * @param extension null unless the load extends a partitioned table of its base
      */
     record WritePlan(
@@ -30,7 +30,7 @@ sealed interface LoadSource permits FileSource, GeneratorSource {
             List<InputSplit> replicatedSplits,
             Map<String, Long> rowCounts,
             @Nullable Long attachedRowCount,
-            Map<String, List<Long>> inputDigests,
+            FileDigests inputDigests,
             @Nullable BaseExtension extension) {}
 
     String getRelease();

@@ -32,6 +32,7 @@ import org.skyshard.storage.merge.FileParts;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.ChunkTableEntry;
 import org.skyshard.storage.proto.FileEntry;
+import org.skyshard.storage.proto.TableEntry;
 import org.skyshard.storage.release.ManifestBuilder;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.TableEntries;
@@ -116,7 +117,6 @@ final class ReleaseWriter {
             base.describeBase(manifest);
         }
         source.getDefinitions().forEach(manifest::setDefinition);
-        plan.inputDigests().forEach(manifest::setInputDigests);
         BaseExtension extension = plan.extension();
         manifest.setChunkSizes(
                 Objects.requireNonNullElse(source.getOptions().chunkSize(), 0L),
@@ -157,6 +157,10 @@ final class ReleaseWriter {
 
     ReleaseManifest writeRelease() {
         writeReplicatedTables();
+        for (int table = 0; table < tables.size(); table++) {
+            manifest.setInputDigests(
+                    tables.get(table).name(), plan.inputDigests().listDigests(table, getRetainedEntry(table)));
+        }
         if (base != null
                 && basePlacement != null
                 && tables.stream().allMatch(table -> table.kind() == TableKind.REPLICATED)) {
@@ -196,12 +200,7 @@ final class ReleaseWriter {
                                 .filter(split -> split.getTable() == table)
                                 .toList())
                         .addAllReplicas(getReplicas(0))
-                        .setMergedFiles(
-                                base == null
-                                        ? FileEntry.getDefaultInstance()
-                                        : base.getRetainedEntry(
-                                                        tables.get(table).name())
-                                                .getReplicatedFile())
+                        .setMergedFiles(getRetainedEntry(table).getReplicatedFile())
                         .build())
                 .<UnitRequest>mapMulti((rows, consumer) -> {
                     consumer.accept(rows);
@@ -218,6 +217,7 @@ final class ReleaseWriter {
                 manifest.addIndexShard(getTableName(request), request.getIndex(), result.getFile());
             } else {
                 manifest.addReplicatedTable(getTableName(request), result.getFile());
+                plan.inputDigests().addResult(request, result);
             }
         });
     }
@@ -304,6 +304,12 @@ final class ReleaseWriter {
                     FileParts.appendFiles(keptFiles.get(unit), result.getFile()));
             result.getTotalsMap().forEach((sql, total) -> totals.merge(sql, new BigInteger(total), BigInteger::add));
         });
+    }
+
+    private TableEntry getRetainedEntry(int table) {
+        return base == null
+                ? TableEntry.getDefaultInstance()
+                : base.getRetainedEntry(tables.get(table).name());
     }
 
     private String getTableName(UnitRequest unit) {

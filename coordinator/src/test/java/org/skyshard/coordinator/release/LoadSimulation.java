@@ -149,7 +149,7 @@ final class LoadSimulation {
                         List.of(),
                         plan.rowCounts(),
                         null,
-                        Map.of(),
+                        new FileDigests(),
                         null));
         ReleaseManifest manifest = writer.writeRelease();
 

@@ -33,7 +33,9 @@ final class BaseKeyReader {
     private final BaseFiles files;
     private final PositionSampler sampler;
     private long unsampledBytes;
-    private long groupCount;
+
+    /** Numbers the groups within a chunk. The sample decides the splits, so it must not depend on the units, which differ between attempts. */
+    private long groupKey;
 
     BaseKeyReader(LoadPhase phase, UnitRequest unit, BaseFiles files) {
         this.phase = phase;
@@ -81,6 +83,8 @@ final class BaseKeyReader {
                 Arrays.stream(sumChildBytes(chunk)).iterator();
         chunk.readParents(
                 (ids, indexes) -> writeKeys(ids, indexes, _ -> ~(2 * childBytes.nextLong() + 1), partitioner));
+        unsampledBytes = 0;
+        groupKey = chunk.getStartIndex();
         BaseChunk.UnknownParents unknown = chunk.readUnknownParents(this::sampleRow);
         writeKeys(
                 unknown.ids().getVector(),
@@ -104,7 +108,7 @@ final class BaseKeyReader {
     private void sampleRow(long rowBytes, LongSupplier index) {
         unsampledBytes += rowBytes;
         if (unsampledBytes >= phase.getContext().getSampleBytes() / GROUPS_PER_SAMPLE) {
-            sampler.add(InputSplits.getSource(unit.getUnit(), groupCount++), index.getAsLong(), unsampledBytes);
+            sampler.add(groupKey++, index.getAsLong(), unsampledBytes);
             unsampledBytes = 0;
         }
     }

@@ -21,7 +21,6 @@ import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
-import org.skyshard.ingest.reader.column.ColumnTypes;
 import org.skyshard.ingest.shuffle.RowPartitioner;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
 import org.skyshard.storage.merge.ChunkParts;
@@ -61,13 +60,13 @@ final class BaseRowRouter {
         }
         UnitResult.Builder result = UnitResult.newBuilder();
         try (RowPartitioner partitioner =
-                phase.createPartitioner(ColumnTypes.getTypes(table.columns()), 0, output, context)) {
+                phase.createPartitioner(BaseChunkColumn.listRoutedTypes(table, unit), 0, output, context)) {
             for (int baseChunk : unit.getStoredChunksList()) {
                 BaseChunk chunk = new BaseChunk(phase, files, parent, baseChunk);
                 if (!isChild) {
                     routeParents(chunk, partitioner);
                 }
-                result.addUnroutedFileCounts(isChild ? routeChildren(chunk, partitioner) : 0);
+                result.addUnroutedFileCounts(isChild ? routeChildren(baseChunk, chunk, partitioner) : 0);
                 files.close();
             }
             partitioner.finish();
@@ -111,7 +110,7 @@ final class BaseRowRouter {
     }
 
     /** Returns the number of files that stay. */
-    private int routeChildren(BaseChunk chunk, RowPartitioner partitioner) {
+    private int routeChildren(int baseChunk, BaseChunk chunk, RowPartitioner partitioner) {
         ChunkTableEntry part = chunk.getPart(unit.getTable());
         int firstChunk = chunks.findChunk(chunk.getStartIndex());
         boolean isSplit = chunk.containsIndex(chunks.getEnd(firstChunk));
@@ -147,7 +146,7 @@ final class BaseRowRouter {
                 }
                 Arrays.fill(rowChunks, start, end, target);
             });
-            partitioner.addRows(rows, rowChunks);
+            partitioner.addRows(BaseChunkColumn.addColumn(rows, baseChunk), rowChunks);
         });
         return keptFileCount;
     }

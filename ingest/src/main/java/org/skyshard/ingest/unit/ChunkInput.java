@@ -41,7 +41,11 @@ record ChunkInput(LoadPhase phase, UnitRequest request, int chunk, BaseFiles bas
     }
 
     void readRoutedRows(int table, ShuffleReader.BlockConsumer consumer) {
-        phase.readTablePartition(Phase.ROUTE_ROWS, table, chunk, consumer);
+        phase.readTablePartition(
+                Phase.ROUTE_ROWS,
+                table,
+                chunk,
+                (unit, block) -> BaseChunkColumn.splitBlock(phase.getTable(table), unit, block, consumer));
     }
 
     void readMergedRows(int table, ShuffleReader.BlockConsumer consumer) {

@@ -163,10 +163,20 @@ public final class InputSplits {
         return (long) unit << SOURCE_ROW_BITS | unitRow;
     }
 
+    /** Returns the first argument of {@link #getSource}. */
+    static int getSourceUnit(long source) {
+        return (int) (source >>> SOURCE_ROW_BITS);
+    }
+
+    /** Returns the second argument of {@link #getSource}. */
+    static long getSourceRow(long source) {
+        return source & ((1L << SOURCE_ROW_BITS) - 1);
+    }
+
     /** Returns the split that holds a source, with that row as its first row. */
     public static InputSplit findSource(List<UnitRequest> units, long source) {
-        long row = source & ((1L << SOURCE_ROW_BITS) - 1);
-        for (InputSplit split : units.get((int) (source >>> SOURCE_ROW_BITS)).getSplitsList()) {
+        long row = getSourceRow(source);
+        for (InputSplit split : units.get(getSourceUnit(source)).getSplitsList()) {
             if (row < split.getRowCount()) {
                 return split.toBuilder().setFirstRow(split.getFirstRow() + row).build();
             }
@@ -201,9 +211,7 @@ public final class InputSplits {
                     .putAllTypeErrors(layout.typeErrors())
                     .setDerivedColumn(layout.derivedColumn())
                     .build();
-            FileInspection.Builder inspection = result.addFilesBuilder()
-                    .setDigest(readUnchanged(
-                            file, () -> InputDigests.computeDigest(file, ColumnNames.getNames(addedColumns))));
+            FileInspection.Builder inspection = result.addFilesBuilder();
             if (!columns.equals(previousColumns)) {
                 inspection.setColumns(columns);
             }

@@ -81,7 +81,7 @@ final class KeyReader {
         IntArrayList starts = new IntArrayList(rows.rowCount());
         long[] cells = new long[rows.rowCount()];
         long[] lengths = new long[rows.rowCount()];
-        runs.visitRuns(ids, rows.rowCount(), (start, end, isContinued) -> {
+        runs.visitRuns(firstSource, ids, rows.rowCount(), (start, end, isContinued) -> {
             if (runs.isUnattached(ids, start)) {
                 sampler.add(firstSource + start, positions.getUnattachedIndex(firstSource, start), rowBytes);
             } else {

@@ -202,9 +202,9 @@ public final class LoadPhase {
         return input;
     }
 
-    RowSource createRowSource(ExecutionContext resources, BaseFiles baseFiles) {
+    RowSource createRowSource(ExecutionContext resources, BaseFiles baseFiles, InputDigests digests) {
         return context.hasGenerator()
                 ? new GeneratedRows(generator.get(), this)
-                : new ShuffledRows(this, resources, baseFiles);
+                : new ShuffledRows(this, resources, baseFiles, digests);
     }
 }

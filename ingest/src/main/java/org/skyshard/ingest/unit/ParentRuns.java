@@ -25,6 +25,14 @@ final class ParentRuns {
         return ids.isNull(row) || sentinelIds.containsId(ids, row);
     }
 
+    /** Visits the runs of a batch of {@link InputReader}. No run continues into another chunk of the base, so runs do not depend on the units. */
+    void visitRuns(long firstSource, ColumnVector ids, int rowCount, RunVisitor visitor) {
+        if (InputSplits.getSourceRow(firstSource) == 0) {
+            lastId = null;
+        }
+        visitRuns(ids, rowCount, visitor);
+    }
+
     /** Visits the runs of the next batch. An unattached row is a run by itself. */
     void visitRuns(ColumnVector ids, int rowCount, RunVisitor visitor) {
         for (int start = 0, end; start < rowCount; start = end) {

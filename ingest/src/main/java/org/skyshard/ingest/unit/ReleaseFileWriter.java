@@ -21,6 +21,7 @@ final class ReleaseFileWriter {
     private final UnitRequest request;
     private final UnitResources resources;
     private final String directory;
+    private final InputDigests digests;
     private final RowSource source;
 
     ReleaseFileWriter(LoadPhase phase, UnitRequest request, UnitResources resources, BaseFiles baseFiles) {
@@ -28,7 +29,8 @@ final class ReleaseFileWriter {
         this.request = request;
         this.resources = resources;
         directory = phase.getContext().getDirectory();
-        source = phase.createRowSource(resources, baseFiles);
+        digests = new InputDigests(request);
+        source = phase.createRowSource(resources, baseFiles, digests);
     }
 
     UnitResult writeChunk(UnitFileWriter output) {
@@ -104,6 +106,9 @@ final class ReleaseFileWriter {
         TableSchema table = phase.getTable(request.getTable());
         FileEntry file = source.readReplicatedTable(
                 request, rows -> ReleaseFiles.writeReplicatedTable(resources.getDirectory(), directory, table, rows));
-        return UnitResult.newBuilder().setFile(file).build();
+        return UnitResult.newBuilder()
+                .setFile(file)
+                .addAllSplitDigests(digests.getSplitDigests())
+                .build();
     }
 }

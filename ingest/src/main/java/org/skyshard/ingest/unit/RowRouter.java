@@ -17,7 +17,6 @@ import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
-import org.skyshard.ingest.reader.column.ColumnTypes;
 import org.skyshard.ingest.shuffle.RowPartitioner;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
 
@@ -28,6 +27,7 @@ final class RowRouter {
     private final TableSchema table;
     private final ChunkMap chunks;
     private final ParentRuns runs;
+    private final InputDigests digests;
 
     /** Empty unless the table extends the base. The summaries of its new files also count rows of the base, so they cannot give these. */
     private final long[] nullCounts;
@@ -40,6 +40,7 @@ final class RowRouter {
         table = phase.getTable(unit.getTable());
         chunks = phase.getChunks();
         runs = new ParentRuns(table);
+        digests = new InputDigests(unit);
         nullCounts =
                 new long[phase.extendsBase(unit.getTable()) ? table.columns().size() : 0];
     }
@@ -51,7 +52,7 @@ final class RowRouter {
 
     UnitResult routeRows(UnitFileWriter output, ExecutionContext context) throws IOException {
         try (RowPartitioner partitioner = phase.createPartitioner(
-                ColumnTypes.getTypes(table.columns()), InputSplits.countRows(unit), output, context)) {
+                BaseChunkColumn.listRoutedTypes(table, unit), InputSplits.countRows(unit), output, context)) {
             if (table.kind() == TableKind.PARTITIONED) {
                 readRows(context, (_, rows) -> routeParents(rows, partitioner));
             } else {
@@ -59,14 +60,18 @@ final class RowRouter {
                     ParentChunks parents = new ParentChunks(phase, unit, context, arena);
                     readRows(
                             context,
-                            (firstSource, rows) ->
-                                    partitioner.addRows(rows, findChildChunks(firstSource, rows, parents)));
+                            (firstSource, rows) -> partitioner.addRows(
+                                    unit.getStoredChunksCount() == 0
+                                            ? rows
+                                            : BaseChunkColumn.addColumn(rows, InputSplits.getSourceUnit(firstSource)),
+                                    findChildChunks(firstSource, rows, parents)));
                 }
             }
             partitioner.finish();
         }
         return UnitResult.newBuilder()
                 .addAllNullCounts(Longs.asList(nullCounts))
+                .addAllSplitDigests(digests.getSplitDigests())
                 .build();
     }
 
@@ -77,6 +82,9 @@ final class RowRouter {
                 for (int row = 0; row < rows.rowCount(); row++) {
                     nullCounts[column] += values.isNull(row) ? 1 : 0;
                 }
+            }
+            if (unit.getSplitsCount() > 0) {
+                digests.addRows(table, rows);
             }
             consumer.acceptRows(firstSource, rows);
         });
@@ -125,7 +133,7 @@ final class RowRouter {
         ColumnVector ids = rows.getColumn(table.idColumn());
         Positions positions = Positions.getPositions(table, rows);
         int[] rowChunks = new int[rows.rowCount()];
-        runs.visitRuns(ids, rows.rowCount(), (start, end, isContinued) -> {
+        runs.visitRuns(firstSource, ids, rows.rowCount(), (start, end, isContinued) -> {
             if (runs.isUnattached(ids, start)) {
                 runChunk = chunks.findChunk(positions.getUnattachedIndex(firstSource, start));
             } else if (!isContinued) {

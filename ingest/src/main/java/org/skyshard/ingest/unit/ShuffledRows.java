@@ -25,7 +25,8 @@ import org.skyshard.storage.release.ChunkWriter;
 import org.skyshard.storage.release.IdKeys;
 
 /** The rows of input files, as the earlier phases have shuffled them, and of the files of the base that they are merged with. */
-record ShuffledRows(LoadPhase phase, ExecutionContext context, BaseFiles baseFiles) implements RowSource {
+record ShuffledRows(LoadPhase phase, ExecutionContext context, BaseFiles baseFiles, InputDigests digests)
+        implements RowSource {
 
     @Override
     public void writeChunk(UnitRequest unit, int chunk, ChunkWriter writer, UnitFileWriter output) {
@@ -116,6 +117,9 @@ record ShuffledRows(LoadPhase phase, ExecutionContext context, BaseFiles baseFil
     private void readReplicatedRows(UnitRequest unit, Consumer<Batch> consumer) {
         TableSchema table = phase.getTable(unit.getTable());
         baseFiles.readFiles(unit.getMergedFiles(), table.columns().size(), consumer);
-        InputReader.readRows(phase, unit, table, context, (_, rows) -> consumer.accept(rows));
+        InputReader.readRows(phase, unit, table, context, (_, rows) -> {
+            digests.addRows(table, rows);
+            consumer.accept(rows);
+        });
     }
 }

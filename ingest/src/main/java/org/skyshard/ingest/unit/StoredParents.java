@@ -82,8 +82,9 @@ public record StoredParents(WorkerReleases releases, FileStore files) {
         List<Integer> columns = projection.columns().stream()
                 .map(column -> names.indexOf(column.name()))
                 .toList();
-        AtomicLong nextSource = new AtomicLong(InputSplits.getSource(unit.getUnit(), 0));
         for (int chunk : unit.getStoredChunksList()) {
+            // The chunk replaces the unit, whose number may differ between attempts.
+            AtomicLong nextSource = new AtomicLong(InputSplits.getSource(chunk, 0));
             readColumns(
                     manifest,
                     manifest.getChunkTable(manifest.getChunk(chunk), table).getRows(),

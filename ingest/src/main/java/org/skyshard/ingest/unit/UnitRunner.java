@@ -179,7 +179,9 @@ public final class UnitRunner {
                         : phase.isBaseUnit(request)
                                 ? new BaseRowRouter(phase, request, baseFiles).routeRows(output, resources)
                                 : new RowRouter(phase, request).routeRows(output, resources);
-            case GROUP_INDEX -> new ShuffledRows(phase, resources, baseFiles).groupIndexEntries(request, output);
+            case GROUP_INDEX ->
+                new ShuffledRows(phase, resources, baseFiles, new InputDigests(request))
+                        .groupIndexEntries(request, output);
             case WRITE_CHUNKS -> new ReleaseFileWriter(phase, request, resources, baseFiles).writeChunk(output);
             case WRITE_INDEX -> new ReleaseFileWriter(phase, request, resources, baseFiles).writeIndexShard();
             case WRITE_REPLICATED ->
