@@ -1,5 +1,6 @@
 package org.skyshard.storage;
 
+import com.google.common.base.Suppliers;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +13,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.storage.file.FileCache;
@@ -103,9 +105,11 @@ public final class ChunkStore implements AutoCloseable {
                 manifest.getIndexUnit(tableIndex, key),
                 unit -> new IndexShard(
                         FileParts.listFiles(manifest.getIndexShard(unit)).stream()
-                                .map(file -> new IdIndex(openPages(manifest, file, budget), shardCount))
+                                .<Supplier<IdIndex>>map(file -> Suppliers.memoize(
+                                        () -> new IdIndex(openPages(manifest, file, budget), shardCount)))
                                 .toList(),
-                        manifest.getIndexChunks(tableIndex.table())));
+                        manifest.getIndexChunks(tableIndex.table()),
+                        manifest.getIndexShard(unit).getPartsCount() > 0 && tableIndex.hasUniqueKeys(manifest)));
         List<RowLocation> locations = new ArrayList<>();
         for (int first = 0; first < sorted.length; first += MAXIMUM_ADVISED_KEY_COUNT) {
             int end = Math.min(sorted.length, first + MAXIMUM_ADVISED_KEY_COUNT);
