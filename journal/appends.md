@@ -48,8 +48,31 @@ still cached. Code bitmaps are not: a chunk with several files decodes its codes
 and the first added 0.29% of space. A load of that size was not timed; five times that of 20 million is 160 s. The first append after a start mostly compiles code, and **misses the 5%**.
 
 **The survey day's 10% and the p99's 25% were not shown**, and most runs missed them. A lookup reads a page of each column from each file, and searches each file of its index shard: of its 11% more worker time,
-those took about 60% and 40%. Stopping at the first file that has a unique ID, and merging only the selected rows of a sparse read, are the next steps.
+those took about 60% and 40%. The search for an integer ID now ends at the first file with its row; that change's own gain was not measured. Merging only the selected rows of a sparse read was not tried.
+
+Two later pairs of survey days with the present kernel, before that change, gave 0.90 and 1.05 times the scans per hour and 1.06 and 1.03 times the processor time. The machine was too busy to compare p99s:
+that of one row by ID was 39 and 10 ms on the fresh load, and 25 and 8 ms after the appends.
+
+In a profile of warm appends, writing chunks took 70% of a worker's samples, reading the stored IDs 9% and checking them 6%. A filter before the key shuffle could therefore save at most 15%, and was not built.
 
 ## Faults that the tests found
 - The index shards of a derived catalog were placed by their qualified table names, which differ in each version, and so on other workers than their files.
 - INTEGER IDs of the base were copied into a BIGINT buffer. Only one seed in seven has such IDs.
+
+## Attempts that wrote different bytes
+All attempts of a load use the same file names, which is safe only if they write the same bytes: a paused worker may copy its file after the commit. The units that read the base depend on the live workers and the
+placement, and their numbers reached the output in three ways. `DerivedLoadTest` showed different files for another worker count and for another placement; the late copy itself was not reproduced.
+
+| use of the unit's number | now |
+| --- | --- |
+| The sample of unattached rows, and through it the splits and the chunks' numbers | Keyed by the base's chunk |
+| The chunk of a rewritten row without a position | The same |
+| The order of tied rows from several chunks, as when a sentinel ID gets its parent | The rows carry their chunk through the shuffle (`BaseChunkColumn`) |
+
+One unit for each chunk would also be deterministic, but every written chunk reads from every unit. A name for each attempt would leave unlisted files, and repeat finished work.
+An input file that changes between attempts without a new size or modification time still gives different bytes.
+
+## Recognizing a repeated file
+The first digest covered the size, 32 blocks of 8 KiB and the read options. It refused a file of 640 kB that differed in one byte, and accepted the same file again with `header: true`, which doubled its rows.
+Hashing all bytes would read the input twice, and still accept a recompressed file. The digest is now the sum of the rows' hashes, computed where they are decoded anyway. The error therefore comes after the rows are partitioned,
+but before a chunk is written. Its cost for a full load was not measured.

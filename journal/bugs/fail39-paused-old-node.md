@@ -1,4 +1,10 @@
 # FAIL39: a paused 0.3.0 node returns after a derived load
 
-A load checks only registered nodes for its formats. A worker and a coordinator of 0.3.0 that were paused during the first derived load registered again when they resumed.
-Scans then failed with "release catalog has format version 2" until both were upgraded. Nothing was lost. This was seen in one run, and is open.
+**Problem.** A load checked only registered nodes for its formats. A worker and a coordinator of 0.3.0 that were paused during the first derived load registered again when they resumed.
+Scans then failed with "release catalog has format version 2" until both were upgraded. Nothing was lost.
+
+**Fix.** Loads and publications also count an outdated node for 10 minutes after it has left, unless it recorded a planned shutdown, as 0.3.0 does. Stopping the node therefore still unblocks them at once.
+
+**Limit.** After a longer pause, or on a coordinator that started during it, the node counts as down and must be [upgraded before it runs again](fail37-load-during-upgrade.md).
+
+**Test.** `ReleaseLoadTest`, with a simulated registration.
