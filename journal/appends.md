@@ -53,6 +53,8 @@ those took about 60% and 40%. The search for an integer ID now ends at the first
 Two later pairs of survey days with the present kernel, before that change, gave 0.90 and 1.05 times the scans per hour and 1.06 and 1.03 times the processor time. The machine was too busy to compare p99s:
 that of one row by ID was 39 and 10 ms on the fresh load, and 25 and 8 ms after the appends.
 
+Three pairs after that change gave 1.28, 1.05 and 0.73 times the scans per hour, while the fresh load itself varied by a factor of 2.2.
+
 In a profile of warm appends, writing chunks took 70% of a worker's samples, reading the stored IDs 9% and checking them 6%. A filter before the key shuffle could therefore save at most 15%, and was not built.
 
 ## Faults that the tests found
