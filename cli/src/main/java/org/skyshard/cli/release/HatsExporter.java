@@ -127,7 +127,7 @@ final class HatsExporter {
                 export.files().stream()
                         .filter(file -> tableNames.contains(file.table()))
                         .toList(),
-                ExportFile::chunk);
+                file -> file.chunk() % chunks.getChunkCount());
         Map<Integer, ChunkResult> results = runTasks(
                 "writing partitions of " + name,
                 filesByChunk.keySet(),

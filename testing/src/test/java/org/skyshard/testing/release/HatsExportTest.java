@@ -97,6 +97,29 @@ class HatsExportTest {
     }
 
     @Test
+    void nestsTheRowsOfAllAppendedFilesOfAChunk() throws IOException, SQLException {
+        queryFiles("COPY (SELECT * REPLACE (id + 999 AS id) FROM 'star.parquet' WHERE id < 50) TO '"
+                + directory.resolve("new_star.parquet") + "'");
+        queryFiles("COPY (SELECT * REPLACE (serial + 60000 AS serial) FROM 'epoch.parquet' WHERE serial < 2200) TO '"
+                + directory.resolve("new_epoch.parquet") + "'");
+        loadRelease(directory.resolve("appended.yaml"), """
+                release: appended
+                base: source
+                tables:
+                  - {name: star, mode: append, files: [new_star.parquet]}
+                  - {name: epoch, mode: append, files: [new_epoch.parquet]}
+                """);
+
+        assertThat(runExport("appended", "appended").getSuccessfulOutput()).contains("star: 1,048 rows");
+        assertThat(queryFiles("""
+                SELECT COUNT(*), BOOL_AND(_healpix_29 >> (58 - 2 * Norder) = REGEXP_EXTRACT(a.filename, 'Npix=([0-9]+)', 1)::BIGINT),
+                       BOOL_AND(epoch.serial = COALESCE(expected, []))
+                FROM 'appended/star/star/dataset/*/*/*.parquet' a LEFT JOIN (
+                    SELECT id, LIST(serial ORDER BY band, serial) expected
+                    FROM read_parquet(['epoch.parquet', 'new_epoch.parquet']) GROUP BY id) USING (id)""")).containsExactly("1048", "true", "true");
+    }
+
+    @Test
     void nestsOrderedChildrenInThePartitionOfTheirParent() throws SQLException {
         assertThat(queryFiles("""
                 SELECT COUNT(*), BOOL_AND(_healpix_29 >> (58 - 2 * Norder) = REGEXP_EXTRACT(a.filename, 'Npix=([0-9]+)', 1)::BIGINT), SUM(LEN(note.star_id)),
