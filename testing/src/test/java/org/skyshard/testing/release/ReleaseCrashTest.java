@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,7 @@ import org.skyshard.common.client.TapResult;
 import org.skyshard.coordinator.release.GenerateRequest;
 import org.skyshard.coordinator.release.LoadOptions;
 import org.skyshard.coordinator.release.LoadRequest;
+import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.testing.DerivedManifest;
 import org.skyshard.testing.NodeDebugger;
 import org.skyshard.testing.ProcessCluster;
@@ -236,6 +238,29 @@ class ReleaseCrashTest {
                                     || !Arrays.equals(release.list(), new String[] {".placements"}))
                             .hasSizeBetween(1, maximumDirectoryCount));
         }
+        await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(ReleaseCrashTest::checkStoredFiles);
+    }
+
+    /** The workers together must store exactly one manifest and the files that it lists, besides placements. */
+    private static void checkStoredFiles() throws IOException {
+        Map<String, Path> pathsByName = new HashMap<>();
+        for (String workerId : cluster.listNodeIds(NodeRole.WORKER)) {
+            Path root = cluster.getNode(workerId).getDataDirectory().resolve("files");
+            try (Stream<Path> paths = Files.walk(root.resolve("releases"))) {
+                paths.filter(Files::isRegularFile)
+                        .forEach(path -> pathsByName.put(root.relativize(path).toString(), path));
+            }
+        }
+        pathsByName.keySet().removeIf(name -> name.contains("/.placements/"));
+        List<String> manifestNames = pathsByName.keySet().stream()
+                .filter(name -> name.contains("/.manifests/"))
+                .toList();
+        assertThat(manifestNames).hasSize(1);
+        ReleaseManifest manifest =
+                ReleaseManifest.parse(Files.readAllBytes(pathsByName.remove(manifestNames.getFirst())));
+        assertThat(pathsByName.keySet())
+                .hasSameElementsAs(
+                        manifest.streamFiles().map(file -> file.name()).toList());
     }
 
     private static void checkAnswers(List<Answer> answers) {
