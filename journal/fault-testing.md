@@ -280,3 +280,10 @@ The seeds and options are those of the fifth audit, on `82860a8e`. An earlier ru
 A release lives for some 15 s in most runs, and a dropped file counts as repaired, so only the runs with
 `--release-seconds` test chunk repair strictly. A result of several parts counts as repaired when one part is. Faults do not
 overlap, except in `OVERLAP`, for a second killed or paused worker, and for recovery that is still going on.
+
+## Runs on 0.4.0
+On d3a0af3a, three runs with `--faults 70` had no violation: seed 47101 with loaded files and personal tables, 47102 with nondeterministic templates, and 47103 with `--derive`.
+Seed 47203 with `--derive` passed on a7d7a665. The rolling upgrade passed on both commits, and `run_soak.py` on the first, although one worker's heap went from 122 to 155 MB.
+
+A survey day directly after loading 20 million deep detections into a new cluster ran beside those tests. DuckDB confirmed its 80 scans and 1,000 interactive answers, but 5,515 queries failed;
+the ten that the report printed were refused as overloaded. The cause was not isolated. The same procedure passed on a7d7a665.

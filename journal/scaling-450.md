@@ -35,3 +35,4 @@ Is the gap in the cluster or in the clients? And does a query fail, or an answer
 
 The figures will therefore not compare directly with the first run's. The peak runs twice with the same scans, once with the loss, and DuckDB checks three queries over all chunks.
 A rehearsal had four worker processes on one machine, of which one was killed 2 s before the scans ended. All 480 results were equal, and DuckDB agreed on 39 chunks.
+The second run has not taken place.
