@@ -29,16 +29,41 @@ SELECT i AS detection_id, nullif(i // 4, 1210) * 1000003 - 7 AS object_id, ['g',
     "star": f"SELECT 'J' || serial AS name, ra, dec FROM ({OBJECT_ROWS}) LIMIT 150",
     "filter": "SELECT * FROM (VALUES ('g', 480), ('r', 620)) AS t(band, wavelength)",
     "photoz": "SELECT nullif(i, 5) * 1000003 - 7 AS object_id, (i / 512)::DOUBLE AS z FROM range(1210) AS t(i)",
+    # With over 32 columns, its files have a row copy.
+    "wide": f"""
+SELECT i AS wide_id, (20 + i / 64)::DOUBLE AS ra, 0.5::DOUBLE AS dec, [i, NULL, 0.5]::REAL[] AS spectrum,
+    {", ".join(f"(i + {index} / 4)::REAL AS flux_{index}" for index in range(40))} FROM range(300) AS t(i)""",
+    "visit": "SELECT i AS visit_id, 'CIRCLE ICRS ' || (20 + i) || ' 0 0.3' AS outline FROM range(20) AS t(i)",
 }
-MANIFEST = """
-release: dr1
+TABLES |= {
+    "old_object": f"SELECT * FROM ({TABLES['object']}) WHERE serial % 10 <> 3",
+    "new_object": f"SELECT * FROM ({TABLES['object']}) WHERE serial % 10 = 3",
+    "old_detection": f"SELECT * FROM ({TABLES['detection']}) WHERE mjd < 60008",
+    "new_detection": f"SELECT * FROM ({TABLES['detection']}) WHERE mjd >= 60008",
+}
+RELEASE_MANIFESTS = [
+    """
+release: dr0
 tables:
-  - {name: object, kind: partitioned, files: [object.parquet], id_column: object_id, ra_column: ra, dec_column: dec}
-  - {name: detection, kind: child, files: [detection.parquet], parent: object, parent_id_column: object_id,
+  - {name: object, kind: partitioned, files: [old_object.parquet], id_column: object_id, ra_column: ra, dec_column: dec,
+     indexes: [label, [grade, serial]]}
+  - {name: detection, kind: child, files: [old_detection.parquet], parent: object, parent_id_column: object_id,
+     id_column: detection_id, order_by: [band, mjd],
      columns: [{name: flux, unit: nJy, ucd: phot.flux, description: PSF flux}]}
   - {name: star, kind: partitioned, files: [star.parquet], id_column: name, ra_column: ra, dec_column: dec}
+  - {name: wide, kind: partitioned, files: [wide.parquet], id_column: wide_id, ra_column: ra, dec_column: dec}
   - {name: filters, kind: replicated, files: [filter.parquet]}
-"""
+  - {name: visit, kind: replicated, files: [visit.parquet], indexes: [visit_id],
+     columns: [{name: outline, type: REGION}]}
+""",
+    """
+release: dr1
+base: dr0
+tables:
+  - {name: object, mode: append, files: [new_object.parquet]}
+  - {name: detection, mode: append, files: [new_detection.parquet]}
+""",
+]
 CATALOG_MANIFESTS = [
     """
 catalog: gaia
@@ -58,6 +83,7 @@ TABLE_CHANGES = [
     "CREATE TABLE mydb.replaced AS SELECT detection_id, flux FROM detection WHERE detection_id < 50",
     "CREATE TABLE mydb.dropped AS SELECT name FROM star",
     "DROP TABLE mydb.dropped",
+    "CREATE TABLE mydb.typed AS SELECT wide_id, spectrum, outline FROM wide JOIN visit ON visit_id = wide_id",
 ]
 ALL_OBJECTS = "SELECT * FROM object ORDER BY object_id"
 QUERIES = [
@@ -77,6 +103,14 @@ QUERIES = [
     "SELECT * FROM mydb.small ORDER BY object_id",
     "SELECT grade, flag, COUNT(*) FROM mydb.large GROUP BY 1, 2 ORDER BY 1, 2",
     "SELECT * FROM mydb.replaced ORDER BY detection_id",
+    "SELECT * FROM mydb.typed ORDER BY wide_id",
+    "SELECT COUNT(*), SUM(detection_id) FROM dr0.detection",
+    "SELECT object_id FROM object WHERE label = 'é17' ORDER BY object_id",
+    "SELECT object_id FROM object WHERE grade = -2 AND serial = 15739",
+    "SELECT * FROM detection WHERE detection_id IN (3, 36, 4899) ORDER BY detection_id",
+    "SELECT * FROM wide WHERE wide_id = 77",
+    "SELECT * FROM wide ORDER BY wide_id",
+    "SELECT visit_id, COUNT(*) FROM wide JOIN visit ON CONTAINS(POINT(ra, 0), outline) = 1 GROUP BY 1 ORDER BY 1",
     "SELECT table_name FROM TAP_SCHEMA.tables ORDER BY 1",
 ]
 UPLOAD_QUERY = "SELECT o.* FROM object o JOIN TAP_UPLOAD.ids u ON o.object_id = u.id ORDER BY object_id"
@@ -153,9 +187,10 @@ def write_archive(executable: str, port: str, archive_path: str, directory: Path
     cluster = Cluster(executable, port, directory / "cluster")
     cluster.start_nodes()
     try:
-        for text in (MANIFEST, *CATALOG_MANIFESTS):
+        for text in RELEASE_MANIFESTS + CATALOG_MANIFESTS:
             manifest.write_text(text)
-            cluster.run_command("release", "load", str(manifest), "--url", cluster.url, "--grid-order=0", "--publish")
+            options = [] if "base:" in text else ["--grid-order=0"]
+            cluster.run_command("release", "load", str(manifest), "--url", cluster.url, *options, "--publish")
         for sql in TABLE_CHANGES:
             cluster.fetch_answer(sql)
         expected = {"queries": {sql: cluster.fetch_answer(sql) for sql in QUERIES}, "jobs": create_jobs(cluster)}
