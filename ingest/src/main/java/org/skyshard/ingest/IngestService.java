@@ -122,7 +122,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
         RpcErrors.sendResponse(observer, () -> {
             String release = context.getKey().getRelease();
             // An outdated coordinator does not know which formats this worker writes.
-            FormatLevel.checkNodes(membership, "write release " + release);
+            FormatLevel.checkNodes(membership, FormatLevel.CURRENT, "write release " + release);
             retention.registerLoad(release, context.getDirectory());
             ShuffleReader input =
                     new ShuffleReader(localNode, channels, store, context, worker -> isLive(release, worker));

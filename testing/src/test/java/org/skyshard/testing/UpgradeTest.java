@@ -42,7 +42,15 @@ class UpgradeTest {
     record Expected(Map<String, String> queries, List<StoredJob> jobs) {}
 
     @ParameterizedTest
-    @CsvSource({"290be1d, true", "1eedaa4, true", "202bcee, true", "202bcee, false", "295433e3, true", "295433e3, false", "2c5af1cb, true", "2c5af1cb, false"
+    @CsvSource({
+        "290be1d, true",
+        "1eedaa4, true",
+        "202bcee, true",
+        "202bcee, false",
+        "295433e3, true",
+        "295433e3, false",
+        "2c5af1cb, true",
+        "2c5af1cb, false"
     })
     @Timeout(240)
     void opensTheReleaseAndJobsOfAReleasedCommit(String commit, boolean restoresBackup, @TempDir Path directory)

@@ -10,7 +10,10 @@ import org.skyshard.common.SkyshardException;
 /** One number for all the stored formats that a node reads. During a rolling upgrade, it guards the writers of new formats. */
 public final class FormatLevel {
     /** Raised once by each version that stores something which its predecessor cannot read. Version 0.3.0 has level 0. */
-    public static final int CURRENT = 1;
+    public static final int CURRENT = 2;
+
+    /** Version 0.4.0 adds column types, results in row groups, and usage totals. */
+    public static final int VERSION_0_4_0 = 1;
 
     /** How long a coordinator remembers an outdated node that has left the membership. */
     public static final Duration OUTDATED_NODE_RETENTION = Duration.ofMinutes(10);
@@ -19,24 +22,31 @@ public final class FormatLevel {
 
     private FormatLevel() {}
 
-    /** Throws CONFLICT if a registered node has a lower level. {@code operation} completes the phrase "cannot ...". */
-    public static void checkNodes(Membership membership, String operation) {
-        refuseOperation(membership.listOutdatedNodes(), operation, "");
+    /** Throws CONFLICT if a registered node is below {@code level}. {@code operation} completes the phrase "cannot ...". */
+    public static void checkNodes(Membership membership, int level, String operation) {
+        refuseOperation(
+                membership.listOutdatedNodes().stream()
+                        .filter(node -> node.formatLevel() < level)
+                        .toList(),
+                level,
+                operation,
+                "");
     }
 
-    /** As {@link #checkNodes}, but also counts a node that has recently left without a planned shutdown, since it may only be paused. */
+    /** As {@link #checkNodes} for the current level, but also counts a node that has recently left without a planned shutdown, since it may only be paused. */
     public static void checkRecentNodes(Membership membership, Predicate<NodeInfo> wasStopped, String operation) {
-        checkNodes(membership, operation);
+        checkNodes(membership, CURRENT, operation);
         refuseOperation(
-                membership.listRecentOutdatedNodes().stream()
+                membership.listRecentNodesBelow(CURRENT).stream()
                         .filter(wasStopped.negate())
                         .toList(),
+                CURRENT,
                 operation,
                 "; a node that left without a planned shutdown counts for " + OUTDATED_NODE_RETENTION.toMinutes()
                         + " minutes");
     }
 
-    private static void refuseOperation(List<NodeInfo> nodes, String operation, String messageSuffix) {
+    private static void refuseOperation(List<NodeInfo> nodes, int level, String operation, String messageSuffix) {
         if (!nodes.isEmpty()) {
             throw new SkyshardException(
                     ErrorCode.CONFLICT,
@@ -48,7 +58,7 @@ public final class FormatLevel {
                             + (nodes.size() > MAX_LISTED_NODE_COUNT
                                     ? " and " + (nodes.size() - MAX_LISTED_NODE_COUNT) + " more"
                                     : "")
-                            + ", whose version does not read format level " + CURRENT + ", and repeat the request"
+                            + ", whose version does not read format level " + level + ", and repeat the request"
                             + messageSuffix);
         }
     }

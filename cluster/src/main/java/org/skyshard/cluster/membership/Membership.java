@@ -33,6 +33,13 @@ public interface Membership {
         return listOutdatedNodes();
     }
 
+    /** Returns those of {@link #listRecentOutdatedNodes} whose {@link FormatLevel} is below {@code level}. */
+    default List<NodeInfo> listRecentNodesBelow(int level) {
+        return listRecentOutdatedNodes().stream()
+                .filter(node -> node.formatLevel() < level)
+                .toList();
+    }
+
     /** Returns whether this node is connected to a metadata quorum now. */
     boolean isConnected();
 

@@ -9,6 +9,7 @@ import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.file.WholeFileAccess;
+import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
@@ -96,7 +97,7 @@ public final class JobSystem implements AutoCloseable {
         UsageLedger usageLedger = new UsageLedger(
                 metadataStore,
                 store,
-                () -> membership.listRecentOutdatedNodes().stream()
+                () -> membership.listRecentNodesBelow(FormatLevel.VERSION_0_4_0).stream()
                         .anyMatch(node -> node.role() == NodeRole.COORDINATOR));
         this.usageMerging = new BackgroundTask("usage merge", USAGE_MERGE_INTERVAL, usageLedger::mergeChanges);
         ByteQuotas byteQuotas = new ByteQuotas(usageLedger);

@@ -1,6 +1,7 @@
 package org.skyshard.coordinator.job;
 
 import java.util.Iterator;
+import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.rpc.RpcChannels;
@@ -45,7 +46,8 @@ record ResultReader(JobStore store, JobFiles files, Membership membership, RpcCh
     /** Version 0.4.0 is the first to set a write sequence in each record. */
     boolean mayHaveEarlierParquetFile(String jobId) {
         return store.getRecentRecord(jobId).getLastWriteSequence() == WriteSequences.NONE
-                || membership.listRecentOutdatedNodes().stream().anyMatch(node -> node.role() == NodeRole.COORDINATOR);
+                || membership.listRecentNodesBelow(FormatLevel.VERSION_0_4_0).stream()
+                        .anyMatch(node -> node.role() == NodeRole.COORDINATOR);
     }
 
     Iterator<MeasuredRowGroup> measureRowGroups(

@@ -24,6 +24,7 @@ import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.file.RepairOutcome;
 import org.skyshard.cluster.file.ReplicaState;
+import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeRole;
@@ -200,7 +201,7 @@ final class ResultWriter implements AutoCloseable {
         List<List<Partial>> groups = PackingPlan.groupPartials(partials);
         if (groups.isEmpty()
                 || stage == null
-                || !membership.listRecentOutdatedNodes().isEmpty()) {
+                || !membership.listRecentNodesBelow(FormatLevel.VERSION_0_4_0).isEmpty()) {
             return packPartials(partials, excessRowCount);
         }
         List<PendingPart> parts = new ArrayList<>();

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
 import org.skyshard.cluster.concurrent.PollingScheduler;
+import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
@@ -321,7 +322,10 @@ public final class QueryRunner {
                     interactive,
                     query.user(),
                     health.getLocalNode().getProcessName(),
-                    registration.isJob() && membership.listRecentOutdatedNodes().isEmpty());
+                    registration.isJob()
+                            && membership
+                                    .listRecentNodesBelow(FormatLevel.VERSION_0_4_0)
+                                    .isEmpty());
             QueryExecution execution = new QueryExecution(
                     specification,
                     interactive ? settings.withHedgeDelay(Duration.ofNanos(hedgeNanos)) : getScanSettings(query),

@@ -7,7 +7,7 @@ import org.skyshard.cluster.membership.Membership;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.coordinator.protocol.StoredColumn;
 
-/** Lists what {@link FormatLevel} 0 reads of a stored column, so that any later type or field is guarded without a change here. */
+/** Lists what {@link FormatLevel} 0 reads of a stored column. Any other type or field needs level 1. */
 public final class ColumnFormats {
     private static final Set<String> BASE_TYPES = Set.of(
             "BOOLEAN", "SMALLINT", "INTEGER", "BIGINT", "REAL", "DOUBLE", "VARCHAR", "TIMESTAMP", "DECIMAL", "BINARY");
@@ -28,8 +28,8 @@ public final class ColumnFormats {
         columns.stream()
                 .filter(column -> !hasBaseFormat(column))
                 .findFirst()
-                .ifPresent(
-                        column -> FormatLevel.checkNodes(membership, "store the type of column " + column.getName()));
+                .ifPresent(column -> FormatLevel.checkNodes(
+                        membership, FormatLevel.VERSION_0_4_0, "store the type of column " + column.getName()));
     }
 
     private static boolean hasBaseFormat(StoredColumn column) {
