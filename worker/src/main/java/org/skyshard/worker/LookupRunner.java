@@ -34,6 +34,7 @@ import org.skyshard.storage.pruning.SlicePlanner;
 import org.skyshard.storage.release.ChunkRead;
 import org.skyshard.storage.release.LookupPlanner;
 import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.RowLocation;
 
 /** Runs an interactive task outside the convoys, on the calling thread, reading only the pages that it needs. */
 final class LookupRunner implements ChunkTaskRunner {
@@ -194,9 +195,15 @@ final class LookupRunner implements ChunkTaskRunner {
             }
             List<Slice> slices = SlicePlanner.findSlices(
                     chunkRead, stage.getSliceTable(), childTables, constraints, SLICE_ROW_COUNT);
-            return requested != null && childTables.isEmpty() && requested.getRowsCount() <= MAXIMUM_SEPARATE_ROW_COUNT
+            return requested != null && childTables.isEmpty() && listsSeparateRows(requested)
                     ? removeGaps(slices, new TreeSet<>(requested.getRowsList()))
                     : slices;
+        }
+
+        /** A marker stands for rows that are not listed, so the gaps between the listed rows may have matches. */
+        private static boolean listsSeparateRows(ChunkRows requested) {
+            return requested.getRowsCount() <= MAXIMUM_SEPARATE_ROW_COUNT
+                    && requested.getRowsList().stream().noneMatch(RowLocation::isMarker);
         }
 
         private static List<Slice> removeGaps(List<Slice> slices, SortedSet<Integer> rows) {

@@ -61,7 +61,7 @@ public final class RowPruner {
                     if (row == RowLocation.ALL_ROWS) {
                         rows.set(0, parentRowCount + 1);
                     } else {
-                        rows.set(row < 0 ? parentRowCount : row);
+                        rows.set(RowLocation.isMarker(row) ? parentRowCount : row);
                     }
                 }
             }

@@ -18,6 +18,11 @@ public record RowLocation(long key, int chunkId, int row) {
         return ORPHANS - 1 - childRow / ORPHAN_BLOCK_ROW_COUNT;
     }
 
+    /** Returns whether {@code row} stands for a set of rows, and is no row number. */
+    public static boolean isMarker(int row) {
+        return row < 0;
+    }
+
     public static boolean isOrphanBlock(int row) {
         return row < ORPHANS && row != ALL_ROWS;
     }

@@ -120,6 +120,36 @@ class IdColumnsTest {
         }
     }
 
+    /** The key -1 has over 4,096 rows in one chunk, and the 2,500 other keys together have over 100,000. */
+    @Test
+    void findsAllRowsOfFrequentIndexKeys(@TempDir Path directory) throws Exception {
+        writeRows(
+                directory.resolve("source.csv"),
+                "source_id,ra,dec,k",
+                IntStream.range(0, 400_000)
+                        .mapToObj(row -> row < 5000
+                                ? row + ",20.5,20.5,-1"
+                                : Joiner.on(',')
+                                        .join(
+                                                row,
+                                                row * 37 % 360,
+                                                row * 11 % 179 - 89,
+                                                row < 130_000 ? row % 2500 : row)));
+        writeRows(
+                directory.resolve("selected.csv"), "k", IntStream.range(0, 2500).mapToObj(String::valueOf));
+        try (TapClient client = new TapClient(cluster.getUrl(0))) {
+            loadRelease(client, Files.writeString(directory.resolve("release.yaml"), """
+                    release: frequent
+                    tables:
+                      - {name: source, kind: partitioned, files: [source.csv], id_column: source_id, ra_column: ra, dec_column: dec, indexes: [k]}
+                      - {name: selected, kind: replicated, files: [selected.csv]}
+                    """));
+            verifyLookup(client, "SELECT COUNT(*) FROM source WHERE k = -1", "[[5000]]", "index on (k)");
+            verifyLookup(client, "SELECT COUNT(*) FROM source WHERE k IN (-1, 7, 200000)", "[[5051]]", "index on (k)");
+            verifyLookup(client, "SELECT COUNT(*) FROM source JOIN selected USING (k)", "[[125000]]", "by index key");
+        }
+    }
+
     private static void loadRelease(TapClient client, Path manifest) throws IOException {
         ReleaseCommandTest.runRelease(client, "load", manifest.toString(), "--chunk-size", "1MB", "--publish");
     }
