@@ -145,6 +145,28 @@ class SyncQueryTest extends ServerFixture {
     }
 
     @Test
+    void closesTheConnectionAfterAnErrorIfAPipelinedRequestHasLostBytes() throws Exception {
+        backend.results.put("one", new FakeResult(backend.results.get("one").getColumns(), List.of(), false, true));
+        String request = "GET /tap/sync?QUERY=block HTTP/1.1\r\nHost: localhost\r\n\r\n";
+        try (Socket socket = openSocket(request)) {
+            await().until(() -> backend.blockedCount.get() == 1);
+            socket.getOutputStream().write("GET /tap/availability HTTP/1.0\r\n\r\n".getBytes(ISO_8859_1));
+            // The monitor has polled every connection between two detected disconnections.
+            for (int round = 0; round < 3; round++) {
+                try (Socket _ = openSocket(request)) {
+                    await().until(() -> backend.blockedCount.get() == 2);
+                }
+                await().until(() -> backend.blockedCount.get() == 1);
+            }
+            backend.unblockLatch.countDown();
+            assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
+                    .startsWith("HTTP/1.1 503")
+                    .containsOnlyOnce("HTTP/1.")
+                    .contains("Connection: close");
+        }
+    }
+
+    @Test
     void answersAQueryThatOutlastsTheIdleTimeout() throws Exception {
         server.close();
         startServer("idle_timeout_seconds: 1");

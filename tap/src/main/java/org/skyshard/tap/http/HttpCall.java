@@ -58,6 +58,7 @@ public final class HttpCall {
     private @Nullable RequestParameters parameters;
     private @Nullable User user;
     private volatile boolean bodyStarted;
+    private volatile boolean hasDiscardedInput;
     private volatile Runnable lastWriteListener = () -> {};
 
     HttpCall(Request request, Response response, RequestSettings settings) {
@@ -299,6 +300,7 @@ public final class HttpCall {
                     .fill(BufferUtil.allocate(1));
             if (byteCount > 0) {
                 // That byte began a pipelined request, which the client repeats when this connection closes.
+                hasDiscardedInput = true;
                 response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
             }
             return byteCount < 0;
@@ -307,9 +309,20 @@ public final class HttpCall {
         }
     }
 
+    /** Clears the status and the headers, except one that closes a connection whose next request has lost bytes. */
+    void resetResponse() {
+        response.reset();
+        if (hasDiscardedInput) {
+            response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
+        }
+    }
+
     /** Reads the rest of the request: most clients do not read an early error response before they finish sending. */
     public void discardBody() {
-        if (request.getLength() != 0 && request.getLength() <= MAX_DISCARDED_BYTES && getHeader("Expect") == null) {
+        if (!hasDiscardedInput
+                && request.getLength() != 0
+                && request.getLength() <= MAX_DISCARDED_BYTES
+                && getHeader("Expect") == null) {
             try {
                 ByteStreams.exhaust(ByteStreams.limit(openBody(), MAX_DISCARDED_BYTES + 1));
             } catch (IOException | RuntimeException _) {

@@ -157,7 +157,7 @@ public final class Router extends Handler.Abstract {
             return failure;
         }
         try {
-            response.reset();
+            call.resetResponse();
             COMMON_HEADERS.forEach(response.getHeaders()::put);
             call.setStatus(getStatus(error.getCode()));
             call.setHeader(TapHeaders.ERROR_CODE, error.getCode().name());
