@@ -81,7 +81,7 @@ public final class RowPartitioner implements AutoCloseable {
         }
         for (int spill = 0; spill < spills.size(); spill++) {
             spills.get(spill).finish(UnitResult.getDefaultInstance());
-            try (UnitFile file = new UnitFile(spillPaths.get(spill))) {
+            try (UnitFile file = spills.get(spill).openFile()) {
                 for (int bucket = spill; bucket < bucketWidth; bucket += SPILL_FILE_COUNT) {
                     readBucket(file, bucket);
                     // A flush in the middle of the next bucket would cut each of its partitions in two.

@@ -1,5 +1,6 @@
 package org.skyshard.ingest.shuffle;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,32 +19,35 @@ import org.skyshard.ingest.proto.UnitResult;
 /**
  * Reads one unit's output: blocks, then entries whose <em>slots</em> are numbered from the end of the file. Slot 0 is the
  * {@link UnitResult}, slot p + 1 is the first block of partition p, and each entry names the slot of the next block. A
- * block thus costs two reads and no index in memory. An entry's checksum also covers its slot and the format version.
- * Damage is an IOException.
+ * block thus costs two reads and no index in memory. An entry's checksum also covers its slot, the format version and the
+ * file's <em>identity</em>, which is a unit's fingerprint or a random number. Damage, or another identity, is an IOException.
  */
 public final class UnitFile implements AutoCloseable {
     /** {@code length} is 0 for an empty partition, and {@code nextSlot} is 0 for a partition's last block. */
     record Entry(long offset, int length, int checksum, int nextSlot) {
         static final Entry EMPTY = new Entry(0, 0, 0, 0);
 
-        byte[] toBytes(int slot) {
+        byte[] toBytes(long identity, int slot) {
             ByteBuffer bytes = ByteBuffer.allocate(ENTRY_BYTES)
                     .putLong(offset)
                     .putInt(length)
                     .putInt(checksum)
                     .putInt(nextSlot);
-            return bytes.putInt(computeChecksum(bytes.slice(0, bytes.position())) ^ slot ^ FORMAT_VERSION << 24)
+            int checksumMask = (int) HashCommon.murmurHash3(identity) ^ slot ^ FORMAT_VERSION << 24;
+            return bytes.putInt(computeChecksum(bytes.slice(0, bytes.position())) ^ checksumMask)
                     .array();
         }
     }
 
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final int ENTRY_BYTES = Long.BYTES + 4 * Integer.BYTES;
 
     private final FileChannel channel;
+    private final long identity;
     private final long sizeBytes;
 
-    public UnitFile(Path path) throws IOException {
+    public UnitFile(Path path, long identity) throws IOException {
+        this.identity = identity;
         channel = DiskFiles.openChannel(path, IoClass.LOAD, StandardOpenOption.READ);
         sizeBytes = channel.size();
     }
@@ -66,8 +70,9 @@ public final class UnitFile implements AutoCloseable {
         byte[] bytes = readBytes(sizeBytes - (slot + 1L) * ENTRY_BYTES, ENTRY_BYTES);
         ByteBuffer fields = ByteBuffer.wrap(bytes);
         Entry entry = new Entry(fields.getLong(), fields.getInt(), fields.getInt(), fields.getInt());
-        if (!Arrays.equals(bytes, entry.toBytes(slot))) {
-            throw new IOException("slot " + slot + " is damaged or not of format version " + FORMAT_VERSION);
+        if (!Arrays.equals(bytes, entry.toBytes(identity, slot))) {
+            throw new IOException("slot " + slot + " is damaged, belongs to another file, or is not of format version "
+                    + FORMAT_VERSION);
         }
         return entry;
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.skyshard.common.io.DiskFiles;
@@ -24,6 +25,8 @@ public final class UnitFileWriter implements AutoCloseable {
     /** Below half of the smallest G1 region, so that no block is a humongous object. */
     private static final int MAXIMUM_BLOCK_BYTES = 480 << 10;
 
+    private final Path path;
+    private final long identity;
     private final OutputStream output;
     private final BlockCodec codec = new BlockCodec();
     private final List<UnitFile.Entry> slots;
@@ -31,7 +34,14 @@ public final class UnitFileWriter implements AutoCloseable {
     private final long[] rowCounts;
     private long offset;
 
+    /** Creates the writer of a spill file, which {@link #openFile} reads. */
     public UnitFileWriter(Path path, int partitionCount) {
+        this(path, ThreadLocalRandom.current().nextLong(), partitionCount);
+    }
+
+    public UnitFileWriter(Path path, long identity, int partitionCount) {
+        this.path = path;
+        this.identity = identity;
         slots = new ArrayList<>(Collections.nCopies(UnitFile.getFirstSlot(partitionCount), UnitFile.Entry.EMPTY));
         lastSlots = new int[partitionCount];
         rowCounts = new long[partitionCount];
@@ -82,9 +92,14 @@ public final class UnitFileWriter implements AutoCloseable {
     public void finish(UnitResult result) throws IOException {
         slots.set(0, writeData(ByteBuffer.wrap(result.toByteArray())));
         for (int slot = slots.size() - 1; slot >= 0; slot--) {
-            output.write(slots.get(slot).toBytes(slot));
+            output.write(slots.get(slot).toBytes(identity, slot));
         }
         output.close();
+    }
+
+    /** Opens the finished file. */
+    public UnitFile openFile() throws IOException {
+        return new UnitFile(path, identity);
     }
 
     @Override

@@ -61,7 +61,7 @@ public final class UnitStore {
 
     /** Returns null unless the unit has finished here and its result is intact. */
     public @Nullable UnitResult findResult(PhaseKey key, long fingerprint) {
-        try (UnitFile file = new UnitFile(resolvePath(key, fingerprint))) {
+        try (UnitFile file = openFile(key, fingerprint)) {
             return file.readResult();
         } catch (IOException e) {
             return null;
@@ -75,7 +75,7 @@ public final class UnitStore {
         for (int index = request.getFirstIndex(); index < request.getFingerprintsCount(); index++) {
             long fingerprint = request.getFingerprints(index);
             slot = slot == 0 ? UnitFile.getFirstSlot(request.getPartition()) : slot;
-            try (UnitFile file = new UnitFile(resolvePath(request.getKey(), fingerprint))) {
+            try (UnitFile file = openFile(request.getKey(), fingerprint)) {
                 while (slot != 0) {
                     if (byteCount >= PAGE_BYTES) {
                         return response.setNextIndex(index).setNextSlot(slot).build();
@@ -104,6 +104,10 @@ public final class UnitStore {
             }
         }
         return response.build();
+    }
+
+    private UnitFile openFile(PhaseKey key, long fingerprint) throws IOException {
+        return new UnitFile(resolvePath(key, fingerprint), fingerprint);
     }
 
     private static String getName(PhaseKey key, long fingerprint) {

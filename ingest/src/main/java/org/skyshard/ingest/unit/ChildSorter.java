@@ -150,7 +150,7 @@ final class ChildSorter implements AutoCloseable {
         private BatchSource sortRange(int range, int[] offsets) {
             rangeSorter.close();
             rangeSorter = new ChildRangeSorter(table, context);
-            try (UnitFile file = new UnitFile(path)) {
+            try (UnitFile file = writer.openFile()) {
                 file.readPartition(range, ChildSorter.this::addToRange);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

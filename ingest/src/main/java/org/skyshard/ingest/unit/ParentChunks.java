@@ -13,6 +13,8 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
@@ -49,8 +51,9 @@ final class ParentChunks {
         endOffsets = new long[offsets.length];
         int firstUnit = phase.getFirstIdUnit(phase.getTable(unit.getTable()).parent());
         Path path = context.createSpillFile();
-        try (CountingOutputStream output = new CountingOutputStream(
-                new BufferedOutputStream(DiskFiles.newOutputStream(path, IoClass.LOAD), 1 << 18))) {
+        CRC32C checksum = new CRC32C();
+        try (CountingOutputStream output = new CountingOutputStream(new BufferedOutputStream(
+                new CheckedOutputStream(DiskFiles.newOutputStream(path, IoClass.LOAD), checksum), 1 << 18))) {
             phase.getInput()
                     .readPartition(
                             Phase.ASSIGN_CHUNKS,
@@ -62,6 +65,18 @@ final class ParentChunks {
         try (FileChannel channel = FileChannel.open(path)) {
 
             chunks = MappedFiles.mapRange(channel, FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+        }
+        verifyChecksum(path, checksum.getValue());
+    }
+
+    private void verifyChecksum(Path path, long expectedChecksum) {
+        CRC32C checksum = new CRC32C();
+        for (long offset = 0; offset < chunks.byteSize(); offset += Integer.MAX_VALUE / 2) {
+            checksum.update(chunks.asSlice(offset, Math.min(Integer.MAX_VALUE / 2, chunks.byteSize() - offset))
+                    .asByteBuffer());
+        }
+        if (checksum.getValue() != expectedChecksum) {
+            throw new SkyshardException(ErrorCode.CORRUPT_DATA, "checksum mismatch in temporary file " + path);
         }
     }
 

@@ -94,7 +94,8 @@ public final class UnitRunner {
             Path outputPath = resources.createSpillFile();
             UnitResult result;
             computePermits.acquire();
-            try (UnitFileWriter output = new UnitFileWriter(outputPath, phase.countOutputPartitions());
+            try (UnitFileWriter output =
+                            new UnitFileWriter(outputPath, request.getFingerprint(), phase.countOutputPartitions());
                     BaseFiles baseFiles = new BaseFiles(phase, resources)) {
                 result = computeResult(phase, request, resources, baseFiles, output);
                 if (phase.reportsPartitions()) {

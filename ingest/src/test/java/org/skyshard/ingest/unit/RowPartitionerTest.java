@@ -47,7 +47,7 @@ class RowPartitionerTest {
                 .map(row -> random.nextInt(row < 9000 ? 5 : PARTITION_COUNT))
                 .toArray();
         try (UnitResources resources = new UnitResources(new MemoryBudget(0, null), files);
-                UnitFileWriter output = new UnitFileWriter(store.resolvePath(key, 1), PARTITION_COUNT);
+                UnitFileWriter output = new UnitFileWriter(store.resolvePath(key, 1), 1, PARTITION_COUNT);
                 RowPartitioner partitioner =
                         new RowPartitioner(List.of(DataType.INTEGER), partitions.length, 96_000, output, resources)) {
             for (int first = 0; first < partitions.length; first += BATCH_ROW_COUNT) {
