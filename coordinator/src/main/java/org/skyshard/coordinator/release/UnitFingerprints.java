@@ -14,7 +14,7 @@ import org.skyshard.ingest.proto.UnitRequest;
  */
 final class UnitFingerprints {
     /** Increase it whenever a unit's output changes for equal input. */
-    private static final int UNIT_VERSION = 4;
+    private static final int UNIT_VERSION = 5;
 
     private UnitFingerprints() {}
 

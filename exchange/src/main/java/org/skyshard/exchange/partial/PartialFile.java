@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -37,7 +38,7 @@ import org.skyshard.executor.api.FrameCodec;
 public record PartialFile(
         Path path, PartialIndex index, @Nullable ByteString frames) {
     static final String INDEX_SUFFIX = ".index";
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
     private static final int MAXIMUM_JOINED_BYTES = 128 << 10;
 
     static Path getIndexPath(Path path) {
@@ -50,6 +51,10 @@ public record PartialFile(
                     FrameCodec.unwrapBody(ByteBuffer.wrap(Files.readAllBytes(getIndexPath(path)))));
             if (index.getFormatVersion() != FORMAT_VERSION) {
                 throw new IOException("format version is " + index.getFormatVersion() + ", expected " + FORMAT_VERSION);
+            }
+            if (!path.endsWith(index.getPartial().getName())) {
+                throw new IOException(
+                        "the index belongs to " + index.getPartial().getName());
             }
             long byteCount = Files.size(path);
             if (byteCount != index.getPartial().getByteCount()) {
@@ -86,13 +91,15 @@ public record PartialFile(
                     return endOfData();
                 }
                 long offset = index.getExtentOffsets(Objects.requireNonNull(extents.peek()));
+                List<Integer> joinedExtents = new ArrayList<>();
                 int length = 0;
                 while (length < MAXIMUM_JOINED_BYTES
                         && extents.hasNext()
                         && index.getExtentOffsets(Objects.requireNonNull(extents.peek())) == offset + length) {
-                    length += index.getExtentLengths(Objects.requireNonNull(extents.next()));
+                    joinedExtents.add(Objects.requireNonNull(extents.next()));
+                    length += index.getExtentLengths(joinedExtents.getLast());
                 }
-                return readRange(offset, length);
+                return readAdjacentExtents(joinedExtents);
             }
         };
     }
@@ -136,14 +143,16 @@ public record PartialFile(
     }
 
     int estimateHeapBytes() {
-        return 512 + index.getPartial().getUnits().size() + 16 * index.getExtentOffsetsCount();
+        return 512 + index.getPartial().getUnits().size() + 20 * index.getExtentOffsetsCount();
     }
 
     private ByteString readExtent(int extent) {
-        return readRange(index.getExtentOffsets(extent), index.getExtentLengths(extent));
+        return readAdjacentExtents(List.of(extent));
     }
 
-    private ByteString readRange(long offset, int length) {
+    private ByteString readAdjacentExtents(List<Integer> extents) {
+        long offset = index.getExtentOffsets(extents.getFirst());
+        int length = extents.stream().mapToInt(index::getExtentLengths).sum();
         if (frames != null) {
             return frames.substring(Math.toIntExact(offset), Math.toIntExact(offset + length));
         }
@@ -152,7 +161,15 @@ public record PartialFile(
             if (file.read(ByteBuffer.wrap(bytes), offset) != bytes.length) {
                 throw new EOFException("the file ends before byte " + (offset + length));
             }
-            return UnsafeByteOperations.unsafeWrap(bytes);
+            ByteString contents = UnsafeByteOperations.unsafeWrap(bytes);
+            for (int extent : extents) {
+                int start = (int) (index.getExtentOffsets(extent) - offset);
+                if (FrameCodec.computeChecksum(contents.substring(start, start + index.getExtentLengths(extent)))
+                        != index.getExtentChecksums(extent)) {
+                    throw new IOException("checksum mismatch at offset " + (offset + start));
+                }
+            }
+            return contents;
         } catch (IOException e) {
             throw createReadFailure(path, e);
         }

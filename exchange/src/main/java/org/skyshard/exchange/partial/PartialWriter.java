@@ -60,7 +60,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
     private static final int STREAM_BUFFER_BYTES = 128 << 10;
     private static final int MINIMUM_PACKED_ROW_COUNT = 16;
 
-    private record Extent(int partition, long offset, int length) {}
+    private record Extent(int partition, long offset, int length, int checksum) {}
 
     /** Where frames start in a payload of one partition. */
     record Position(long row, long offset) {}
@@ -265,7 +265,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         List<ByteString> contents = new ArrayList<>();
         bufferedFrames.forEach((partition, frames) -> {
             for (ByteString extent : joinFrames(frames)) {
-                addExtent(partition, extent.size());
+                addExtent(partition, extent.size(), 0);
                 contents.add(extent);
             }
         });
@@ -285,7 +285,8 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         for (Extent extent : extents) {
             index.addExtentPartitions(extent.partition())
                     .addExtentOffsets(extent.offset())
-                    .addExtentLengths(extent.length());
+                    .addExtentLengths(extent.length())
+                    .addExtentChecksums(extent.checksum());
         }
         scope.addFile(new PartialFile(sealedPath, index.build(), contents));
     }
@@ -336,7 +337,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
             } else {
                 scope.reserveDisk(extent.size());
             }
-            addExtent(partition, extent.size());
+            addExtent(partition, extent.size(), FrameCodec.computeChecksum(extent));
             // ByteString.writeTo would allocate a copy.
             extent.newInput().transferTo(output);
         }
@@ -356,8 +357,8 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         return joined;
     }
 
-    private void addExtent(int partition, int length) {
-        extents.add(new Extent(partition, fileByteCount, length));
+    private void addExtent(int partition, int length, int checksum) {
+        extents.add(new Extent(partition, fileByteCount, length, checksum));
         fileByteCount += length;
     }
 

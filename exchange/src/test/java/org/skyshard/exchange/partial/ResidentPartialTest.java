@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.IntColumn;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.QueryKey;
 
@@ -79,6 +83,32 @@ class ResidentPartialTest {
                 .isInstanceOfSatisfying(
                         SkyshardException.class,
                         failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.CORRUPT_DATA));
+    }
+
+    @Test
+    void detectsAnIntactFileOrIndexOfAnotherPartial() throws IOException {
+        scope.getResidentMemory().forceReserve(scope.getResidentMemory().getLimitBytes());
+        Partial partial = writeSingleValue(1);
+        Path path = scopes.getFile(QUERY.getId(), partial.getName()).path();
+        Path otherPath =
+                scopes.getFile(QUERY.getId(), writeSingleValue(2).getName()).path();
+        assertThat(scope.selectIntactFiles(partial, PartialFile::verifyFrames)).isEqualTo(partial);
+
+        Files.write(path, Files.readAllBytes(otherPath));
+        assertThatThrownBy(() -> scopes.getFile(QUERY.getId(), partial.getName())
+                        .readPartition(0)
+                        .next())
+                .hasMessageContaining("checksum mismatch");
+
+        Files.write(PartialFile.getIndexPath(path), Files.readAllBytes(PartialFile.getIndexPath(otherPath)));
+        assertThat(scope.selectIntactFiles(partial, PartialFile::verifyFrames)).isEqualTo(Partial.getDefaultInstance());
+    }
+
+    private Partial writeSingleValue(int value) {
+        try (PartialWriter writer = new PartialWriter(scope, 1, false)) {
+            writer.write(0, new Batch(1, List.of(new IntColumn(new int[] {value}, null))));
+            return writer.seal(Partial.newBuilder(), 0).build();
+        }
     }
 
     private Partial writeAndVerifyPartial() {

@@ -29,7 +29,12 @@ public final class FrameCodec {
     private FrameCodec() {}
 
     public static ByteString encodeFrame(Batch batch) {
-        return wrapBody(BatchCodec.encode(batch, null));
+        return encodeFrame(batch, 0);
+    }
+
+    /** Returns a frame that only a reader with the same {@code checksumMask} accepts. */
+    public static ByteString encodeFrame(Batch batch, int checksumMask) {
+        return wrapBody(BatchCodec.encode(batch, null), checksumMask);
     }
 
     /** Returns a frame with bit-packed numbers. It must not become part of a stored result. */
@@ -42,8 +47,13 @@ public final class FrameCodec {
     }
 
     public static ByteString wrapBody(ByteBuffer body) {
-        ByteBuffer header =
-                ByteBuffer.allocate(HEADER_BYTES).putInt(body.remaining()).putInt(computeChecksum(body.duplicate()));
+        return wrapBody(body, 0);
+    }
+
+    private static ByteString wrapBody(ByteBuffer body, int checksumMask) {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES)
+                .putInt(body.remaining())
+                .putInt(computeChecksum(body.duplicate()) ^ checksumMask);
         return UnsafeByteOperations.unsafeWrap(header.array()).concat(UnsafeByteOperations.unsafeWrap(body));
     }
 
@@ -74,12 +84,21 @@ public final class FrameCodec {
 
         /** Returns the next batch, or null if the stream ends at a frame boundary. */
         public @Nullable Batch readFrame(InputStream input) {
-            ByteBuffer verifiedBody = readVerifiedBody(input);
+            return readFrame(input, 0);
+        }
+
+        /** Reads a frame of {@link #encodeFrame(Batch, int)}. */
+        public @Nullable Batch readFrame(InputStream input, int checksumMask) {
+            ByteBuffer verifiedBody = readVerifiedBody(input, checksumMask);
             return verifiedBody == null ? null : decodeBody(verifiedBody);
         }
 
         /** As {@link #readFrame}, but returns the body, which is not empty and which the next call overwrites. */
         public @Nullable ByteBuffer readVerifiedBody(InputStream input) {
+            return readVerifiedBody(input, 0);
+        }
+
+        private @Nullable ByteBuffer readVerifiedBody(InputStream input, int checksumMask) {
             try {
                 ByteBuffer header = ByteBuffer.wrap(input.readNBytes(HEADER_BYTES));
                 if (!header.hasRemaining()) {
@@ -88,7 +107,7 @@ public final class FrameCodec {
                 int length = header.remaining() == HEADER_BYTES ? header.getInt() : -1;
                 if (length <= 0
                         || readBody(input, length) != length
-                        || computeChecksum(ByteBuffer.wrap(body, 0, length)) != header.getInt()) {
+                        || computeChecksum(ByteBuffer.wrap(body, 0, length)) != (header.getInt() ^ checksumMask)) {
                     throw createCorruption();
                 }
                 return ByteBuffer.wrap(body, 0, length);

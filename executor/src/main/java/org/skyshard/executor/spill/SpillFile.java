@@ -2,6 +2,7 @@ package org.skyshard.executor.spill;
 
 import com.google.common.io.CountingInputStream;
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -22,12 +24,13 @@ import org.skyshard.executor.api.FrameCodec;
 
 /**
  * A temporary sequence of batches. One thread appends; after {@link #finishWriting}, any threads may read. The
- * format is {@link FrameCodec}'s. The file is created on the first append.
+ * format is {@link FrameCodec}'s, with checksums that also cover the file's identity and the frame's offset. The file is created on the first append.
  */
 public final class SpillFile implements AutoCloseable {
     private final ExecutionContext context;
     private @Nullable Path path;
     private @Nullable OutputStream output;
+    private long identity = ThreadLocalRandom.current().nextLong();
     private long byteCount;
     private long rowCount;
 
@@ -40,7 +43,7 @@ public final class SpillFile implements AutoCloseable {
             return;
         }
         context.checkCancelled();
-        ByteString frame = FrameCodec.encodeFrame(batch);
+        ByteString frame = FrameCodec.encodeFrame(batch, computeChecksumMask(byteCount));
         context.reserveDisk(frame.size());
         byteCount += frame.size();
         try {
@@ -111,9 +114,14 @@ public final class SpillFile implements AutoCloseable {
             }
             output = null;
             path = null;
+            identity = ThreadLocalRandom.current().nextLong();
             byteCount = 0;
             rowCount = 0;
         }
+    }
+
+    private int computeChecksumMask(long offset) {
+        return (int) HashCommon.murmurHash3(identity + offset);
     }
 
     private SkyshardException createFailure(ErrorCode code, String action, Exception cause) {
@@ -142,7 +150,7 @@ public final class SpillFile implements AutoCloseable {
             }
             context.checkCancelled();
             try {
-                Batch batch = frames.readFrame(input);
+                Batch batch = frames.readFrame(input, computeChecksumMask(offset));
                 if (batch == null) {
                     throw new SkyshardException(ErrorCode.CORRUPT_DATA, "a frame is missing");
                 }

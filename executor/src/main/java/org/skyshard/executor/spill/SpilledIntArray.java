@@ -22,8 +22,7 @@ import org.skyshard.executor.api.ExecutionContext;
 public final class SpilledIntArray extends AbstractIntList implements AutoCloseable {
     public static final int PAGE_SIZE = 256;
 
-    private static final int CHECKSUM_OFFSET = PAGE_SIZE * Integer.BYTES;
-    private static final int PAGE_BYTES = CHECKSUM_OFFSET + Integer.BYTES;
+    private static final int PAGE_BYTES = PAGE_SIZE * Integer.BYTES;
     private static final int MINIMUM_CACHED_PAGE_COUNT = 64;
 
     /** The cache takes at most the memory limit divided by this number. */
@@ -35,6 +34,10 @@ public final class SpilledIntArray extends AbstractIntList implements AutoClosea
     private final Int2ObjectLinkedOpenHashMap<ByteBuffer> pages = new Int2ObjectLinkedOpenHashMap<>();
     private final BitSet modifiedPages = new BitSet();
     private final BitSet writtenPages = new BitSet();
+
+    /** Pages are rewritten, so a checksum inside the file would accept a stale one. */
+    private final int[] pageChecksums;
+
     private final int cachedPageCount;
     private long reservedDiskBytes;
     private @Nullable Path path;
@@ -43,6 +46,7 @@ public final class SpilledIntArray extends AbstractIntList implements AutoClosea
     public SpilledIntArray(int size, ExecutionContext context) {
         this.size = size;
         this.context = context;
+        pageChecksums = new int[Math.ceilDiv(size, PAGE_SIZE)];
         memory = new MemoryReservation(context.getMemory());
         long bytes = Math.min(getFileBytes(), context.getMemory().getLimitBytes() / MEMORY_DIVISOR);
         while (!memory.tryResize(bytes)) {
@@ -130,7 +134,7 @@ public final class SpilledIntArray extends AbstractIntList implements AutoClosea
                         StandardOpenOption.READ,
                         StandardOpenOption.WRITE);
             }
-            page.clear().putInt(CHECKSUM_OFFSET, computeChecksum(pageIndex, page));
+            pageChecksums[pageIndex] = computeChecksum(page.clear());
             while (page.hasRemaining()) {
                 file.write(page, (long) pageIndex * PAGE_BYTES + page.position());
             }
@@ -150,16 +154,16 @@ public final class SpilledIntArray extends AbstractIntList implements AutoClosea
         } catch (IOException failure) {
             throw createFailure(ErrorCode.UNAVAILABLE, "read", failure);
         }
-        if (page.getInt(CHECKSUM_OFFSET) != computeChecksum(pageIndex, page)) {
+        if (pageChecksums[pageIndex] != computeChecksum(page)) {
             throw new SkyshardException(
                     ErrorCode.CORRUPT_DATA, "checksum mismatch in page " + pageIndex + " of spill file " + path);
         }
     }
 
-    private static int computeChecksum(int pageIndex, ByteBuffer page) {
+    private static int computeChecksum(ByteBuffer page) {
         CRC32C checksum = new CRC32C();
-        checksum.update(page.array(), page.arrayOffset(), CHECKSUM_OFFSET);
-        return (int) checksum.getValue() ^ pageIndex;
+        checksum.update(page.array(), page.arrayOffset(), PAGE_BYTES);
+        return (int) checksum.getValue();
     }
 
     private SkyshardException createFailure(ErrorCode code, String action, IOException cause) {

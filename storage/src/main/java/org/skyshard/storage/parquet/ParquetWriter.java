@@ -184,8 +184,11 @@ public final class ParquetWriter {
                 .setDirectoryChecksum(Checksums.computeCrc32(bytes, bytes.length));
         metadata.put(
                 "skyshard.page_directory",
-                "version=" + DirectoryRoot.chooseVersion(childOffsets.length) + ",offset=" + output.getCount()
-                        + ",length=" + bytes.length);
+                "version="
+                        + DirectoryRoot.chooseVersion(
+                                childOffsets.length,
+                                !rowCopyWriter.getIndexBlocks().isEmpty()) + ",offset=" + output.getCount() + ",length="
+                        + bytes.length);
         output.write(bytes);
         writeFooter();
         return entry.setSize(output.getCount());

@@ -14,7 +14,6 @@ import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.storage.parquet.directory.PageDirectory;
 import org.skyshard.storage.parquet.directory.PageDirectory.Extent;
 import org.skyshard.storage.parquet.encoding.Checksums;
-import org.skyshard.storage.parquet.encoding.LittleEndian;
 
 /**
  * The rows of a file, read from its row-major copy. The readers share the records of the range that was last requested,
@@ -110,8 +109,8 @@ final class RowCopy implements TableData {
                 Checksums.verifyChecksum(
                         "row",
                         extent.offset() + start,
-                        LittleEndian.getInt(bytes, start),
-                        Checksums.computeCrc32c(bytes, start + Integer.BYTES, length - Integer.BYTES));
+                        directory.getRecordChecksum(fileRows == null ? row : fileRows[row]),
+                        Checksums.computeCrc32c(bytes, start, length));
                 if (rangeRecords[row - rangeFirstRow] == null) {
                     rangeRecords[row - rangeFirstRow] = RowRecord.parse(bytes, start, widths);
                     loadedCount++;

@@ -22,8 +22,8 @@ import org.skyshard.storage.parquet.encoding.Checksums;
 import org.skyshard.storage.parquet.encoding.LittleEndian;
 
 /**
- * Writes the row-major copy of a table, which {@link RowCopy} reads. A <em>record</em> is a row's CRC-32C, a bitmap of its
- * NULL columns, and its other values. Each page's records are followed by their offsets. For one thread.
+ * Writes the row-major copy of a table, which {@link RowCopy} reads. A <em>record</em> is a bitmap of a row's NULL columns,
+ * and its other values. Each page's records are followed by a block of the page directory with their offsets and checksums. For one thread.
  */
 final class RowCopyWriter {
     /** The records that are transposed together, and stay in the processor's cache. */
@@ -33,7 +33,7 @@ final class RowCopyWriter {
     private final int[] widths;
     private final List<DirectoryBlock> indexBlocks = new ArrayList<>();
     private final ByteSink records = new ByteSink();
-    private final ByteSink offsets = new ByteSink();
+    private final ByteSink rowIndex = new ByteSink();
     private final int[] starts = new int[GROUP_ROW_COUNT + 1];
     private final int[] positions = new int[GROUP_ROW_COUNT];
 
@@ -48,7 +48,7 @@ final class RowCopyWriter {
     }
 
     static int getHeaderBytes(int columnCount) {
-        return Integer.BYTES + Math.ceilDiv(columnCount, Byte.SIZE);
+        return Math.ceilDiv(columnCount, Byte.SIZE);
     }
 
     List<DirectoryBlock> getIndexBlocks() {
@@ -60,24 +60,23 @@ final class RowCopyWriter {
         for (int pageRow = 0; pageRow < rows.rowCount(); pageRow += pageRowCount) {
             int endRow = Math.min(rows.rowCount(), pageRow + pageRowCount);
             long pageOffset = output.getCount();
-            offsets.reset();
-            offsets.writeInt(0);
+            rowIndex.reset();
+            rowIndex.writeInt(0);
             for (int firstRow = pageRow; firstRow < endRow; firstRow += GROUP_ROW_COUNT) {
                 int count = Math.min(GROUP_ROW_COUNT, endRow - firstRow);
                 encodeRecords(rows, firstRow, count);
                 for (int index = 0; index < count; index++) {
                     writeRecord(starts[index], positions[index] - starts[index]);
-                    offsets.writeInt(Math.toIntExact(output.getCount() - pageOffset));
+                    rowIndex.writeInt(Math.toIntExact(output.getCount() - pageOffset));
                 }
             }
-            indexBlocks.add(DirectoryBlock.writeBlock(offsets, output));
+            indexBlocks.add(DirectoryBlock.writeBlock(rowIndex, output));
         }
     }
 
     private void writeRecord(int start, int length) throws IOException {
         byte[] bytes = records.getArray();
-        LittleEndian.putInt(
-                bytes, start, Checksums.computeCrc32c(bytes, start + Integer.BYTES, length - Integer.BYTES));
+        rowIndex.writeInt(Checksums.computeCrc32c(bytes, start, length));
         output.write(bytes, start, length);
     }
 
@@ -117,7 +116,7 @@ final class RowCopyWriter {
                 LittleEndian.putInt(bytes, positions[index], Float.floatToRawIntBits(floats[row]));
                 positions[index] += Float.BYTES;
             } else if (vector.isNull(row)) {
-                bytes[starts[index] + Integer.BYTES + column / Byte.SIZE] |= (byte) (1 << column % Byte.SIZE);
+                bytes[starts[index] + column / Byte.SIZE] |= (byte) (1 << column % Byte.SIZE);
             } else {
                 positions[index] += widths[column] + encodeValue(vector, row, bytes, positions[index]);
             }

@@ -1,6 +1,5 @@
 package org.skyshard.storage.parquet;
 
-import com.google.common.primitives.Ints;
 import java.io.BufferedOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -37,6 +36,9 @@ final class RowGroupSpill {
     /** For each part, the file offset of each column and then of its end. */
     private final List<long[]> partOffsets = new ArrayList<>();
 
+    /** For each part, the CRC-32C of each column. The file is reused, so a checksum inside it would accept stale bytes. */
+    private final List<int[]> partChecksums = new ArrayList<>();
+
     private int rowCount;
 
     RowGroupSpill(FileChannel file, List<DataType> types, int bandBytes) {
@@ -58,15 +60,17 @@ final class RowGroupSpill {
     void addPart(Batch rows) throws IOException {
         long[] offsets = new long[types.size() + 1];
         offsets[0] = file.position();
+        int[] checksums = new int[types.size()];
         ByteBuffer bytes = null;
         for (int column = 0; column < types.size(); column++) {
             bytes = BatchCodec.encode(new Batch(rows.rowCount(), List.of(rows.getColumn(column))), bytes);
-            output.write(Ints.toByteArray(Checksums.computeCrc32c(bytes.array(), bytes.arrayOffset(), bytes.limit())));
+            checksums[column] = Checksums.computeCrc32c(bytes.array(), bytes.arrayOffset(), bytes.limit());
             output.write(bytes.array(), bytes.arrayOffset(), bytes.limit());
-            offsets[column + 1] = offsets[column] + Integer.BYTES + bytes.limit();
+            offsets[column + 1] = offsets[column] + bytes.limit();
         }
         output.flush();
         partOffsets.add(offsets);
+        partChecksums.add(checksums);
         rowCount += rows.rowCount();
     }
 
@@ -82,7 +86,7 @@ final class RowGroupSpill {
                 ColumnBuilder values = ColumnBuilder.create(types.get(column));
                 values.reserve(rowCount + lastPart.rowCount());
                 for (int part = 0; part < bands.size(); part++) {
-                    Batch rows = decodeColumn(bands.get(part), partOffsets.get(part), column);
+                    Batch rows = decodeColumn(bands.get(part), part, column);
                     values.appendRange(rows.getColumn(0), 0, rows.rowCount());
                 }
                 values.appendRange(lastPart.getColumn(column), 0, lastPart.rowCount());
@@ -90,17 +94,18 @@ final class RowGroupSpill {
             }
         }
         partOffsets.clear();
+        partChecksums.clear();
         rowCount = 0;
         file.truncate(0);
     }
 
-    private static Batch decodeColumn(ByteBuffer band, long[] offsets, int column) throws IOException {
-        int expected = band.getInt();
-        int length = (int) (offsets[column + 1] - offsets[column]) - Integer.BYTES;
+    private Batch decodeColumn(ByteBuffer band, int part, int column) throws IOException {
+        long[] offsets = partOffsets.get(part);
+        int length = (int) (offsets[column + 1] - offsets[column]);
         Checksums.verifyChecksum(
                 "temporary file",
                 offsets[column],
-                expected,
+                partChecksums.get(part)[column],
                 Checksums.computeCrc32c(band.array(), band.arrayOffset() + band.position(), length));
         return BatchCodec.decode(band);
     }

@@ -248,7 +248,8 @@ public class ScanStoreTest {
                     .isEqualTo(Arrays.stream(rows)
                             .mapToObj(row -> computeValue("parent", 39, row))
                             .toList());
-            long rowIndexBytes = (long) PARENT_COUNT * Integer.BYTES;
+            // An offset and a checksum for each row of the 29 pages that have a requested row.
+            long rowIndexBytes = 29L * 1024 * 2 * Integer.BYTES;
             assertThat(store.getScanStore().getBytesRead() - rowIndexBytes)
                     .isBetween(rows.length * 300L, rows.length * 350L);
         }

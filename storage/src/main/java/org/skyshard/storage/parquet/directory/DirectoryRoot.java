@@ -17,8 +17,11 @@ import org.skyshard.storage.proto.FileEntryOrBuilder;
  * in docs/storage.md. Immutable.
  */
 public final class DirectoryRoot {
+    /** Moves the checksums of the row copy's records into the row index. */
+    private static final int FORMAT_VERSION = 5;
+
     /** Adds the encodings of child tables: blocks for each parent, unary codes, code bitmaps and shared pages. */
-    private static final int FORMAT_VERSION = 4;
+    private static final int CHILD_ENCODING_VERSION = 4;
 
     private static final int FIRST_BLOCK_VERSION = 3;
 
@@ -77,13 +80,13 @@ public final class DirectoryRoot {
         blockLocations = readBytes(input, input.remaining());
     }
 
-    public static int chooseVersion(int childOffsetCount) {
-        return childOffsetCount > 0 ? FORMAT_VERSION : FIRST_BLOCK_VERSION;
+    public static int chooseVersion(int childOffsetCount, boolean hasRowCopy) {
+        return hasRowCopy ? FORMAT_VERSION : childOffsetCount > 0 ? CHILD_ENCODING_VERSION : FIRST_BLOCK_VERSION;
     }
 
     public static ByteSink encodeRoot(DirectoryShape shape, List<DirectoryBlock> blocks) {
         ByteSink output = new ByteSink();
-        output.writeInt(chooseVersion(shape.childOffsetCount()));
+        output.writeInt(chooseVersion(shape.childOffsetCount(), blocks.size() > shape.getRowIndexBlock(0)));
         for (int[] array : List.of(shape.types(), shape.pageFirstRows(), shape.rowGroupFirstPages())) {
             output.writeInt(array.length);
             Arrays.stream(array).forEach(output::writeInt);
@@ -104,8 +107,9 @@ public final class DirectoryRoot {
         return DirectoryBlock.parse(blockLocations, block * DirectoryBlock.STORED_BYTES);
     }
 
+    /** An earlier version's row copy is not read: a record of another file or row would pass its checksum. */
     boolean hasRowCopy() {
-        return residentBlocks.isEmpty() && getBlockCount() > shape.getRowIndexBlock(0);
+        return version >= FORMAT_VERSION && getBlockCount() > shape.getRowIndexBlock(0);
     }
 
     private static int[] readInts(ByteBuffer input) {

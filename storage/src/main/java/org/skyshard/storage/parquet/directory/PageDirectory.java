@@ -20,6 +20,9 @@ import org.skyshard.storage.parquet.encoding.PageEntry;
 public final class PageDirectory {
     private static final DataType[] TYPES = DataType.values();
 
+    /** A record's offset and checksum. */
+    private static final int ROW_INDEX_ENTRY_BYTES = 2 * Integer.BYTES;
+
     /** Bytes {@code [offset, offset + length)} of a file. */
     public record Extent(long offset, long length) {
         public long getEnd() {
@@ -157,12 +160,20 @@ public final class PageDirectory {
         int page = findPage(firstRow);
         int block = shape.getRowIndexBlock(page);
         byte[] offsets = blocks.getBlock(block);
-        int start = LittleEndian.getInt(offsets, (firstRow - getFirstRow(page)) * Integer.BYTES);
-        int end = LittleEndian.getInt(offsets, (endRow - getFirstRow(page)) * Integer.BYTES);
+        int start = LittleEndian.getInt(offsets, (firstRow - getFirstRow(page)) * ROW_INDEX_ENTRY_BYTES);
+        int end = LittleEndian.getInt(offsets, (endRow - getFirstRow(page)) * ROW_INDEX_ENTRY_BYTES);
         // A page's records end where its row index starts.
         long pageOffset =
                 root.locateBlock(block).offset() - LittleEndian.getInt(offsets, offsets.length - Integer.BYTES);
         return new Extent(pageOffset + start, (long) end - start);
+    }
+
+    /** Returns the CRC-32C of a row's record in the row copy. */
+    public int getRecordChecksum(int row) {
+        int page = findPage(row);
+        return LittleEndian.getInt(
+                blocks.getBlock(shape.getRowIndexBlock(page)),
+                (row - getFirstRow(page)) * ROW_INDEX_ENTRY_BYTES + Integer.BYTES);
     }
 
     /** Returns the mean size of the row copy's records in the first page, which starts the file. It reads nothing. */

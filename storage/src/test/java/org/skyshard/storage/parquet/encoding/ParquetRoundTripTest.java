@@ -299,7 +299,7 @@ class ParquetRoundTripTest {
         FileEntry.Builder entry = writeIndexed(generateTable(new Random(3), 2), output, new Random(3));
         byte[] file = output.toByteArray();
         PageDirectory.Extent records = openTable(file, entry).getDirectory().findRowExtent(0, 2);
-        int indexBytes = 3 * Integer.BYTES;
+        int indexBytes = 5 * Integer.BYTES;
         for (int offset = (int) records.offset(); offset < records.getEnd() + indexBytes; offset++) {
             file[offset] ^= 1;
             assertThatThrownBy(() ->
@@ -307,6 +307,29 @@ class ParquetRoundTripTest {
                     .hasMessageContaining("checksum mismatch");
             file[offset] ^= 1;
         }
+    }
+
+    @Test
+    void detectsAnIntactRecordOfAnotherRow() throws IOException {
+        Table table = new Table(
+                List.of(new ColumnSchema("id", DataType.BIGINT)),
+                new Batch(2, List.of(new LongColumn(new long[] {7, 8}, null))));
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        FileEntry.Builder entry = writeIndexed(table, output, new Random(3));
+        byte[] file = output.toByteArray();
+        PageDirectory.Extent second = openTable(file, entry).getDirectory().findRowExtent(1, 2);
+        System.arraycopy(
+                file, (int) second.offset(), file, (int) (second.offset() - second.length()), (int) second.length());
+
+        assertThat(openTable(file, entry)
+                        .openRowCopy(new int[] {1})
+                        .openColumn(0)
+                        .read(0, 1)
+                        .getObject(0))
+                .isEqualTo(8L);
+        assertThatThrownBy(
+                        () -> openTable(file, entry).openRowCopy().openColumn(0).read(0, 1))
+                .hasMessageContaining("checksum mismatch");
     }
 
     @Test
@@ -339,10 +362,10 @@ class ParquetRoundTripTest {
 
     @Test
     void refusesAnUnknownDirectoryVersion() {
-        byte[] root = {5, 0, 0, 0};
+        byte[] root = {6, 0, 0, 0};
         FileEntry.Builder entry =
                 FileEntry.newBuilder().setDirectoryChecksum(Checksums.computeCrc32(root, root.length));
-        assertThatThrownBy(() -> new DirectoryRoot(root, entry)).hasMessageContaining("page directory version 5");
+        assertThatThrownBy(() -> new DirectoryRoot(root, entry)).hasMessageContaining("page directory version 6");
     }
 
     @Test
