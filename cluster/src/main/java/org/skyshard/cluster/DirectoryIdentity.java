@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.skyshard.cluster.file.DataDirectory;
 import org.skyshard.cluster.file.DurableFiles;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.node.NodeRole;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public record DirectoryIdentity(NodeRole role, String nodeId, String directoryId, long clusterId) {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryIdentity.class);
-    private static final String FILE_NAME = "skyshard-node";
+    private static final String FILE_NAME = DataDirectory.IDENTITY_FILE_NAME;
 
     /** Holds the node ID under which the directory was refused, so that a restart does not take it when its holder next stops. */
     private static final String REFUSAL_FILE_NAME = "skyshard-refused-id";

@@ -37,6 +37,7 @@ final class DiskWatchdog implements Subscription {
 
     private void writeProbe() {
         directory.writeProbe();
+        directory.readProbe();
         probeReturned = true;
     }
 

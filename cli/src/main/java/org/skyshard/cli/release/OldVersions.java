@@ -15,12 +15,12 @@ final class OldVersions {
     private OldVersions() {}
 
     /**
-     * Returns the names to drop, oldest first.
+     * Returns the versions to drop, oldest first.
      *
      * @param name one of the versions, or null for the current release
      * @param noticeListener receives a line for each old version that stays, and one if nothing is dropped
      */
-    static List<String> selectNames(
+    static List<ReleaseStatus> selectVersions(
             List<ReleaseStatus> statuses, @Nullable String name, int keptCount, Consumer<String> noticeListener) {
         List<ReleaseStatus> releases = statuses.stream()
                 .filter(release -> release.state() == ReleaseState.STAGED || release.state() == ReleaseState.PUBLISHED)
@@ -38,7 +38,7 @@ final class OldVersions {
         List<ReleaseStatus> versions = releases.stream()
                 .filter(release -> release.lineage().equals(named.lineage()))
                 .toList();
-        List<String> droppedNames = new ArrayList<>();
+        List<ReleaseStatus> droppedVersions = new ArrayList<>();
         for (ReleaseStatus version : versions.subList(0, Math.max(0, versions.size() - keptCount))) {
             List<String> catalogNames = releases.stream()
                     .filter(release -> release.parentHash().equals(version.manifestHash()))
@@ -50,12 +50,12 @@ final class OldVersions {
                 noticeListener.accept("Kept " + version.name() + ", which is the parent of the value-added tables of "
                         + String.join(", ", catalogNames) + ".");
             } else {
-                droppedNames.add(version.name());
+                droppedVersions.add(version);
             }
         }
-        if (droppedNames.isEmpty()) {
+        if (droppedVersions.isEmpty()) {
             noticeListener.accept("No version of " + named.name() + " was dropped; it has " + versions.size() + ".");
         }
-        return droppedNames;
+        return droppedVersions;
     }
 }

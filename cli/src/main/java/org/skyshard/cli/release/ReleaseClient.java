@@ -73,6 +73,13 @@ public final class ReleaseClient implements AutoCloseable {
                 .deleted();
     }
 
+    /** As {@link #dropRelease}, but fails with CONFLICT if {@code version} has become current, or its name was reused. */
+    public boolean dropOldVersion(ReleaseStatus version) {
+        String path =
+                getPath(version.name()) + "?unless_current=true&manifest_hash=" + encodeSegment(version.manifestHash());
+        return sendRequest("DELETE", path, null, ReleaseRoutes.Deletion.class).deleted();
+    }
+
     ReleaseContents.Export planExport(String name) {
         return sendRequest("GET", getPath(name) + "/export", null, ReleaseContents.Export.class);
     }

@@ -208,19 +208,34 @@ public final class ReleaseCommand {
                     ErrorCode.INVALID_INPUT, "give a release's NAME, or --keep N with N of at least 1");
         }
         try (ReleaseClient client = new ReleaseClient(connection.createClient())) {
-            List<String> droppedNames = keptCount == null
-                    ? List.of(requireNonNull(name))
-                    : OldVersions.selectNames(client.listReleases(), name, keptCount, System.out::println);
-            for (String droppedName : droppedNames) {
-                System.out.println("Dropped " + droppedName
-                        + (client.dropRelease(droppedName)
-                                ? "."
-                                : "; its files are deleted when its running queries end."));
+            if (keptCount == null) {
+                printDrop(requireNonNull(name), client.dropRelease(name));
+            } else {
+                OldVersions.selectVersions(client.listReleases(), name, keptCount, System.out::println)
+                        .forEach(version -> dropOldVersion(client, version));
             }
             if (client.listReleases().stream().noneMatch(ReleaseStatus::current)) {
                 System.out.println("No release is current, so unqualified table names fail until one is published.");
             }
         }
+    }
+
+    /** The drops before this one may have waited for queries, while other commands changed the catalog. */
+    private static void dropOldVersion(ReleaseClient client, ReleaseStatus version) {
+        try {
+            printDrop(version.name(), client.dropOldVersion(version));
+        } catch (SkyshardException failure) {
+            switch (failure.getCode()) {
+                case CONFLICT -> System.out.println("Kept " + version.name() + ": " + failure.getMessage() + ".");
+                case NOT_FOUND -> System.out.println(version.name() + " was already dropped.");
+                default -> throw failure;
+            }
+        }
+    }
+
+    private static void printDrop(String name, boolean isDeleted) {
+        System.out.println(
+                "Dropped " + name + (isDeleted ? "." : "; its files are deleted when its running queries end."));
     }
 
     private static void runLoad(

@@ -3,12 +3,15 @@ package org.skyshard.cluster.file;
 import com.google.common.io.MoreFiles;
 import java.io.File;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Objects;
+import org.skyshard.common.io.DiskFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +23,11 @@ public final class DataDirectory {
     private static final String TEMPORARY_PREFIX = "skyshard-";
 
     public static final String JOBS_DIRECTORY = "jobs";
+
+    /** Names the node that uses the directory. */
+    public static final String IDENTITY_FILE_NAME = "skyshard-node";
+
+    private static final int DIRECT_READ_BYTES = 4096;
 
     private static final String TEMPORARY_NAME_PATTERN = "[1-9][0-9]*|probe";
 
@@ -33,6 +41,7 @@ public final class DataDirectory {
     private final Path temporaryDirectory;
     private final Path path;
     private volatile boolean writable = true;
+    private volatile boolean readable = true;
     private volatile boolean hung;
     private volatile long repairReserveBytes;
 
@@ -136,13 +145,50 @@ public final class DataDirectory {
         }
     }
 
+    /** Makes a small read that bypasses the page cache, from which a file system reports the sizes of files after its device has failed. */
+    public void readProbe() {
+        Path file = path.resolve(IDENTITY_FILE_NAME);
+        boolean wasReadable = readable;
+        try {
+            readUncached(file);
+            readable = true;
+        } catch (IOException failure) {
+            readable = !isDeviceError(failure);
+            if (wasReadable && !readable) {
+                LOG.warn("data directory {} is not readable: {}", path, failure.toString());
+            }
+        }
+    }
+
+    /** Uses the page cache if the file system supports no direct reads. */
+    private static void readUncached(Path file) throws IOException {
+        try (Arena arena = Arena.ofConfined();
+                FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, DiskFiles.DIRECT)) {
+            channel.read(arena.allocate(DIRECT_READ_BYTES, DIRECT_READ_BYTES).asByteBuffer(), 0);
+        } catch (IOException | UnsupportedOperationException failure) {
+            if (isDeviceError(failure)) {
+                throw failure;
+            }
+            var _ = Files.readAllBytes(file);
+        }
+    }
+
+    /** Java has no exception type for EIO. */
+    private static boolean isDeviceError(Exception failure) {
+        return String.valueOf(failure.getMessage()).contains("Input/output error");
+    }
+
     /** Accesses the disk. */
     public boolean isPresent() {
         return Files.isDirectory(temporaryDirectory);
     }
 
     boolean isWritable() {
-        return writable;
+        return writable && readable;
+    }
+
+    boolean isReadable() {
+        return readable;
     }
 
     public boolean isHung() {
@@ -155,7 +201,7 @@ public final class DataDirectory {
     }
 
     public boolean isHealthy() {
-        return writable && !hung;
+        return isWritable() && !hung;
     }
 
     /**

@@ -28,6 +28,9 @@ public interface FileStore {
     /** Renames a file at or under a temporary path to {@code name}, without making it durable. */
     void moveFile(Path temporaryPath, String name) throws IOException;
 
+    /** As {@link #moveFile}, but syncs the contents before the rename, and the directories after it. */
+    void moveFileDurably(Path temporaryPath, String name) throws IOException;
+
     /** Checksums a file written at a temporary path and commits it under {@code name}. */
     FileInfo commitFile(Path temporaryPath, String name);
 

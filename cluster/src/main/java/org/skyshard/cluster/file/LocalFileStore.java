@@ -44,9 +44,12 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.common.io.LoadCalls;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** {@link FileStore} in one or more data directories. A file stays on the disk on which it was written. */
 public final class LocalFileStore implements FileStore {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalFileStore.class);
     private static final int MAXIMUM_MOVE_ATTEMPT_COUNT = 4;
 
     private final List<DataDirectory> directories;
@@ -284,11 +287,16 @@ public final class LocalFileStore implements FileStore {
     }
 
     @Override
+    public void moveFileDurably(Path temporaryPath, String name) throws IOException {
+        syncPath(temporaryPath);
+        moveDurably(temporaryPath, name);
+    }
+
+    @Override
     public FileInfo commitFile(Path temporaryPath, String name) {
         try {
             FileInfo file = readFileInfo(name, temporaryPath, IoClass.RESULT, _ -> {});
-            syncPath(temporaryPath);
-            moveDurably(temporaryPath, name);
+            moveFileDurably(temporaryPath, name);
             return file;
         } catch (IOException failure) {
             throw convertFailure(name, failure);
@@ -304,7 +312,7 @@ public final class LocalFileStore implements FileStore {
         }
     }
 
-    /** Returns whether the file exists with the expected size. */
+    /** Returns whether a {@linkplain #listReplicaDirectories working disk} has the file with the expected size. */
     public boolean hasExpectedSize(FileInfo expected) {
         return selectCopy(expected.name(), path -> hasSize(path, expected.sizeBytes()));
     }
@@ -338,11 +346,12 @@ public final class LocalFileStore implements FileStore {
 
     /** Returns whether a disk has a copy of {@code name} that {@code isExpected} accepts, and makes it the one that is read. */
     private boolean selectCopy(String name, Predicate<Path> isExpected) {
+        List<DataDirectory> candidates = listReplicaDirectories();
         Path preferredPath = findPath(name);
-        if (isExpected.test(preferredPath)) {
+        if (candidates.contains(findDirectory(preferredPath)) && isExpected.test(preferredPath)) {
             return true;
         }
-        for (DataDirectory directory : listResponsiveDirectories()) {
+        for (DataDirectory directory : candidates) {
             Path path = resolvePath(directory, name);
             if (!path.equals(preferredPath) && isExpected.test(path)) {
                 currentDirectories.put(name, directory);
@@ -372,7 +381,7 @@ public final class LocalFileStore implements FileStore {
     private void syncContents(FileInfo file) {
         try {
             if (failedSyncNames.contains(file.name())) {
-                rewriteFile(file);
+                rewriteFile(file, findPath(file.name()), IoClass.LOAD);
                 failedSyncNames.remove(file.name());
             } else {
                 Path path = findPath(file.name());
@@ -387,10 +396,31 @@ public final class LocalFileStore implements FileStore {
         }
     }
 
-    private void rewriteFile(FileInfo file) throws IOException {
-        try (CheckedInputStream input = new CheckedInputStream(
-                        DiskFiles.newInputStream(findPath(file.name()), IoClass.LOAD), new CRC32C());
-                PendingFile copy = createFile(file.name(), IoClass.LOAD)) {
+    /** Copies a file from a disk that has become read-only to a healthy one. Returns false if no such disk has it intact. */
+    public boolean restoreFromReadOnlyDisk(FileInfo file, IoClass ioClass) {
+        for (DataDirectory directory : listReadOnlyDirectories()) {
+            Path source = resolvePath(directory, file.name());
+            try {
+                if (hasSize(source, file.sizeBytes()) && getRepairBytes() >= file.sizeBytes()) {
+                    rewriteFile(file, source, ioClass);
+                    return true;
+                }
+            } catch (IOException | SkyshardException failure) {
+                LOG.warn("cannot copy {} to another disk: {}", source, failure.toString());
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@link #restoreFromReadOnlyDisk} has a disk to read from. */
+    public boolean hasReadOnlyDisk() {
+        return !listReadOnlyDirectories().isEmpty();
+    }
+
+    private void rewriteFile(FileInfo file, Path source, IoClass ioClass) throws IOException {
+        try (CheckedInputStream input =
+                        new CheckedInputStream(DiskFiles.newInputStream(source, ioClass), new CRC32C());
+                PendingFile copy = createFile(file.name(), ioClass)) {
             long sizeBytes = input.transferTo(copy);
             file.checkContent(new FileInfo(
                     file.name(), sizeBytes, (int) input.getChecksum().getValue()));
@@ -500,6 +530,26 @@ public final class LocalFileStore implements FileStore {
             }
         }
         return chosen;
+    }
+
+    /** Detects a failed device now, instead of at the next periodic probe. */
+    public void probeDisks() {
+        directories.stream().filter(directory -> !directory.isHung()).forEach(DataDirectory::readProbe);
+    }
+
+    /** Returns the disks whose files count as replicas: the healthy ones, or if there is none, those that can still be read. */
+    public List<DataDirectory> listReplicaDirectories() {
+        return listHealthyDirectories().stream()
+                .filter(DataDirectory::isReadable)
+                .toList();
+    }
+
+    /** Returns the readable disks whose files do not count, because another disk is healthy. */
+    private List<DataDirectory> listReadOnlyDirectories() {
+        List<DataDirectory> healthy = listHealthyDirectories();
+        return listResponsiveDirectories().stream()
+                .filter(directory -> directory.isReadable() && !healthy.contains(directory))
+                .toList();
     }
 
     private List<DataDirectory> listHealthyDirectories() {

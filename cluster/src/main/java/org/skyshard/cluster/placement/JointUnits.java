@@ -5,6 +5,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,8 +88,8 @@ public final class JointUnits {
     }
 
     /**
-     * Returns the index in which a worker has a joint unit if it has that unit of every member. A member's unit of which no worker has a
-     * replica is ignored, so that its loss does not stop the repair of the others.
+     * Returns the index in which a worker has a joint unit if it has that unit of every member. A member's unit that cannot be
+     * restored is ignored, so that its loss does not stop the repair of the others.
      */
     public ReplicaIndex intersectIndexes(List<ReplicaIndex> memberIndexes) {
         if (memberIndexes.size() == 1 && jointUnits.getFirst().length == unitBytes.length) {
@@ -101,7 +102,7 @@ public final class JointUnits {
             ReplicaIndex index = memberIndexes.get(member);
             int[] units = jointUnits.get(member);
             for (int unit = 0; unit < units.length; unit++) {
-                memberCounts[units[unit]] += index.countHolders(unit) > 0 ? 1 : 0;
+                memberCounts[units[unit]] += index.isRestorable(unit) ? 1 : 0;
                 for (String workerId : index.listHolders(unit)) {
                     storedUnits
                             .computeIfAbsent(workerId, _ -> HashMultiset.create())
@@ -126,6 +127,10 @@ public final class JointUnits {
                     });
             replicasByWorker.put(workerId, replicas.build());
         });
-        return new ReplicaIndex(unitBytes.length, replicasByWorker);
+        BitSet restorableUnits = new BitSet();
+        IntStream.range(0, memberCounts.length)
+                .filter(unit -> memberCounts[unit] > 0)
+                .forEach(restorableUnits::set);
+        return new ReplicaIndex(unitBytes.length, replicasByWorker, restorableUnits);
     }
 }

@@ -101,13 +101,13 @@ public final class MovePlanner {
         return !incompleteSinceNanos.isEmpty();
     }
 
-    /** Units without any holder are ignored, so after an outage of all workers the delay starts with the first return. */
+    /** Units that cannot be restored are ignored, so after an outage of all workers the delay starts with the first return. */
     private void updateFailedWorkers(Placement placement, Inputs inputs, long nowNanos) {
         Set<String> incompleteIds = new HashSet<>();
         for (int unit = 0; unit < placement.getUnitCount(); unit++) {
             for (int rank = 0; rank < placement.getReplicaCount(); rank++) {
                 String workerId = placement.getWorkerId(unit, rank);
-                if (inputs.index().countHolders(unit) > 0 && !inputs.index().hasReplica(unit, workerId)) {
+                if (inputs.index().isRestorable(unit) && !inputs.index().hasReplica(unit, workerId)) {
                     incompleteIds.add(workerId);
                 }
             }

@@ -19,7 +19,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 
 /**
  * Builds a target placement that differs from the current one as little as possible. A move of the previous target is
- * kept if its reason still holds, and is otherwise omitted, which cancels it. A unit without a verified replica does not
+ * kept if its reason still holds, and is otherwise omitted, which cancels it. A unit with a file that no worker has does not
  * move, and no move reduces the number of a unit's failure domains.
  *
  * <p>A <em>slot</em> is one replica of one unit. Units of one copyset move to the same worker until that one has its
@@ -286,7 +286,7 @@ final class PlacementRebalancer {
 
     private IntStream streamMovableSlots() {
         return IntStream.range(0, slots.length)
-                .filter(slot -> slots[slot] != UNASSIGNED && index.countHolders(slot / replicaCount) > 0);
+                .filter(slot -> slots[slot] != UNASSIGNED && index.isRestorable(slot / replicaCount));
     }
 
     private IntStream streamSlotsOf(Set<String> ids) {

@@ -2,8 +2,11 @@ package org.skyshard.cluster.placement;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.skyshard.cluster.proto.PartialReplica;
 import org.skyshard.cluster.proto.VerifiedReplicas;
 
 /** The workers that have reported a verified replica of each unit of one release. Immutable. */
@@ -14,7 +17,15 @@ public final class ReplicaIndex {
     private final String[] holderIds;
     private final BitSet surplusEntries = new BitSet();
 
+    /** The units of which each file has a verified copy, although perhaps no single worker has all. */
+    private final BitSet dispersedUnits;
+
     public ReplicaIndex(int unitCount, Map<String, VerifiedReplicas> replicasByWorker) {
+        this(unitCount, replicasByWorker, findDispersedUnits(replicasByWorker.values()));
+    }
+
+    ReplicaIndex(int unitCount, Map<String, VerifiedReplicas> replicasByWorker, BitSet dispersedUnits) {
+        this.dispersedUnits = dispersedUnits;
         offsets = new int[unitCount + 1];
         for (VerifiedReplicas replicas : replicasByWorker.values()) {
             replicas.getAssignedUnitsList().forEach(unit -> offsets[unit]++);
@@ -31,6 +42,27 @@ public final class ReplicaIndex {
                 surplusEntries.set(offsets[unit]);
             }
         });
+    }
+
+    private static BitSet findDispersedUnits(Collection<VerifiedReplicas> reports) {
+        Map<Integer, BitSet> lostFilesByUnit = new HashMap<>();
+        for (VerifiedReplicas report : reports) {
+            for (PartialReplica replica : report.getPartialReplicasList()) {
+                BitSet unverifiedFiles =
+                        BitSet.valueOf(replica.getUnverifiedFiles().toByteArray());
+                lostFilesByUnit
+                        .computeIfAbsent(replica.getUnit(), _ -> unverifiedFiles)
+                        .and(unverifiedFiles);
+            }
+        }
+        BitSet units = new BitSet();
+        lostFilesByUnit.forEach((unit, lostFiles) -> units.set(unit, lostFiles.isEmpty()));
+        return units;
+    }
+
+    /** Returns whether a worker can fetch every file of the unit, from one holder or from several. */
+    public boolean isRestorable(int unit) {
+        return countHolders(unit) > 0 || dispersedUnits.get(unit);
     }
 
     /** Returns the workers that the unit can be copied from, including those to which it is no longer assigned. */

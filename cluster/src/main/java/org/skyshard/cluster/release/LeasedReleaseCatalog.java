@@ -248,8 +248,8 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     }
 
     @Override
-    public boolean dropRelease(String name, Duration timeout) {
-        boolean deleted = transitions.dropRelease(name, timeout);
+    public boolean dropRelease(String name, DropCondition condition, Duration timeout) {
+        boolean deleted = transitions.dropRelease(name, condition, timeout);
         lease.awaitRenewal();
         return deleted;
     }

@@ -94,7 +94,12 @@ public interface ReleaseCatalog {
      * @return whether the release was deleted within {@code timeout}, so that its name is free
      * @throws SkyshardException CONFLICT while a catalog has value-added tables of the release
      */
-    boolean dropRelease(String name, Duration timeout);
+    default boolean dropRelease(String name, Duration timeout) {
+        return dropRelease(name, DropCondition.NONE, timeout);
+    }
+
+    /** As {@link #dropRelease(String, Duration)}, but fails with CONFLICT unless {@code condition} holds in the commit. */
+    boolean dropRelease(String name, DropCondition condition, Duration timeout);
 
     /** As {@link #dropRelease}, but only while the release is LOADING into {@code directory}, since its name may be reused. */
     void abortLoad(String name, String directory, Duration timeout);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.skyshard.cluster.concurrent.Concurrency;
@@ -95,8 +96,14 @@ final class ReleaseTransitions {
                 : Optional.of(snapshot.putRelease(changeState(catalog, ReleaseState.PUBLISHED)));
     }
 
-    boolean dropRelease(String name, Duration timeout) {
-        String directory = store.readLatestCatalog().getByName(name).getDirectory();
+    boolean dropRelease(String name, DropCondition condition, Duration timeout) {
+        ReleaseRecord named = store.readLatestCatalog().getByName(name);
+        condition.checkIdentity(named);
+        String directory = named.getDirectory();
+        BiFunction<CatalogSnapshot, ReleaseRecord, CatalogRecord.Builder> marker = (snapshot, release) -> {
+            condition.checkCurrentName(snapshot, release);
+            return markDropping(snapshot, release);
+        };
         // Identified by its directory, because the name may be reused as soon as the release is deleted.
         Function<CatalogSnapshot, Optional<ReleaseRecord>> finder = snapshot -> snapshot.findByName(name)
                 .filter(release -> release.getDirectory().equals(directory));
@@ -106,14 +113,14 @@ final class ReleaseTransitions {
                         !snapshot.catalog().getPendingSwitch().getReleaseName().equals(name))
                 .filter(release -> CatalogSnapshot.getState(release) == ReleaseState.LOADING
                         || CatalogSnapshot.getState(release) == ReleaseState.STAGED)
-                .map(release -> snapshot.createUpdate(markDropping(snapshot, release)))
+                .map(release -> snapshot.createUpdate(marker.apply(snapshot, release)))
                 .stream()
                 .toList());
         switchCatalog(
                 name,
                 snapshot -> finder.apply(snapshot)
                         .filter(release -> CatalogSnapshot.getState(release) != ReleaseState.DROPPING)
-                        .map(release -> markDropping(snapshot, release)));
+                        .map(release -> marker.apply(snapshot, release)));
         return awaitDeletion(finder, timeout);
     }
 

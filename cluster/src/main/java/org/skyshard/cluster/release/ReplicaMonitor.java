@@ -49,7 +49,7 @@ final class ReplicaMonitor {
                                     || dependents.stream()
                                             .map(this::getIndex)
                                             .allMatch(index -> index.hasAssignedReplica(unit, workerId)
-                                                    || index.countHolders(unit) == 0))
+                                                    || !index.isRestorable(unit)))
                             .toList())
                     .build());
             return new ReplicaIndex(release.getUnitCount(), replicasByWorker);

@@ -20,11 +20,13 @@ import org.skyshard.cluster.placement.ReplicaMoves;
 import org.skyshard.cluster.placement.ReplicaPolicy;
 import org.skyshard.cluster.proto.DegradedUnit;
 import org.skyshard.cluster.proto.EmptyMessage;
+import org.skyshard.cluster.proto.PartialReplica;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReleaseReplication;
 import org.skyshard.cluster.proto.ReplicaStatus;
 import org.skyshard.cluster.proto.ReplicationReport;
 import org.skyshard.cluster.proto.ReplicationServiceGrpc;
+import org.skyshard.cluster.proto.VerifiedReplicas;
 import org.skyshard.cluster.proto.WorkerReplication;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.SkyshardException;
@@ -218,13 +220,29 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
                                 worker.getMissingUnitCount() + (index.hasReplica(unit, worker.getId()) ? 0 : 1));
             }
         }
-        poll.selectReplicas(release).forEach((workerId, replicas) -> {
-            int requiredCount = (int) replicas.getSurplusUnitsList().stream()
+        Map<String, VerifiedReplicas> replicasByWorker = poll.selectReplicas(release);
+        for (NodeInfo node : poll.statuses().keySet()) {
+            VerifiedReplicas replicas = replicasByWorker.get(node.id());
+            // A worker that has not loaded the release may have files of any unit.
+            IntStream surplusUnits = replicas == null
+                    ? IntStream.range(0, unitBytes.length).filter(unit -> !placement.isAssigned(unit, node.id()))
+                    : streamSurplusUnits(replicas);
+            int requiredCount = (int) surplusUnits
                     .filter(unit -> index.countPlacedReplicas(unit, placement) < placement.getReplicaCount())
                     .count();
-            WorkerReplication.Builder worker = getWorker(workers, workerId);
+            WorkerReplication.Builder worker = getWorker(workers, node.id());
             worker.setRequiredSurplusCount(worker.getRequiredSurplusCount() + requiredCount)
-                    .setLacksReplicatedTables(worker.getLacksReplicatedTables() || replicas.getLacksReplicatedTables());
-        });
+                    .setLacksReplicatedTables(worker.getLacksReplicatedTables()
+                            || (replicas != null && replicas.getLacksReplicatedTables()));
+        }
+    }
+
+    /** Includes the units of which the worker has only some files. */
+    private static IntStream streamSurplusUnits(VerifiedReplicas replicas) {
+        return IntStream.concat(
+                replicas.getSurplusUnitsList().stream().mapToInt(Integer::intValue),
+                replicas.getPartialReplicasList().stream()
+                        .filter(PartialReplica::getIsSurplus)
+                        .mapToInt(PartialReplica::getUnit));
     }
 }

@@ -99,8 +99,11 @@ final class CopyScheduler implements AutoCloseable {
                     Copy copy = createCopy(inventory, replica, liveIds.get());
                     boolean hasSource = !copy.sourceIds().isEmpty()
                             || replica.getUnit() == LocalReplica.REPLICATED_TABLES
-                            || inventory.mayHaveUnlistedSources();
-                    if (replica.hasFile(ReplicaFile.State.SUSPECT) || (replica.isAssigned() && hasSource)) {
+                            || inventory.mayHaveUnlistedSources()
+                            || services.files().hasReadOnlyDisk();
+                    if (replica.hasFile(ReplicaFile.State.SUSPECT)
+                            || (replica.isAssigned() && hasSource)
+                            || inventory.needsSurplusRepair(replica)) {
                         copies.put(replica, copy);
                     }
                 }

@@ -1,9 +1,11 @@
 package org.skyshard.cluster.replica;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.proto.PartialReplica;
 import org.skyshard.cluster.release.CatalogFiles;
 import org.skyshard.storage.release.ReleaseManifest;
 
@@ -17,14 +19,18 @@ final class LocalReplica {
 
     private final int unit;
     private final List<ReplicaFile> files;
-    private volatile @Nullable Long surplusSinceNanos;
+    private volatile boolean assigned;
 
-    LocalReplica(ReplicaFiles sharedFiles, ReleaseManifest manifest, int unit) {
+    LocalReplica(ReplicaFiles sharedFiles, ReleaseManifest manifest, int unit, boolean assigned) {
+        this.assigned = assigned;
         this.unit = unit;
         files = (unit == REPLICATED_TABLES ? manifest.getReplicatedFiles() : manifest.getUnitFiles(unit))
                 .stream()
                         .map(file -> sharedFiles.getFile(CatalogFiles.describeFile(file)))
                         .toList();
+        if (!assigned) {
+            files.forEach(ReplicaFile::startSurplusTime);
+        }
     }
 
     int getUnit() {
@@ -47,18 +53,45 @@ final class LocalReplica {
         return Iterables.all(files, file -> file.getState() == ReplicaFile.State.MISSING);
     }
 
-    boolean isAssigned() {
-        return surplusSinceNanos == null;
+    boolean hasLostFile() {
+        return Iterables.any(files, ReplicaFile::isLost);
     }
 
-    void setAssigned(boolean assigned) {
-        if (assigned != isAssigned()) {
-            surplusSinceNanos = assigned ? null : System.nanoTime();
+    /** Returns whether one of the files is, or may prove to be, a source for a repair. */
+    boolean hasUsableFile() {
+        return hasFile(ReplicaFile.State.VERIFIED) || hasFile(ReplicaFile.State.SUSPECT);
+    }
+
+    PartialReplica describePartialReplica() {
+        BitSet unverifiedFiles = new BitSet();
+        for (int index = 0; index < files.size(); index++) {
+            unverifiedFiles.set(index, !files.get(index).isVerified());
         }
+        return PartialReplica.newBuilder()
+                .setUnit(unit)
+                .setIsSurplus(!assigned)
+                .setUnverifiedFiles(ByteString.copyFrom(unverifiedFiles.toByteArray()))
+                .build();
     }
 
+    boolean isAssigned() {
+        return assigned;
+    }
+
+    void setAssigned(boolean isAssigned) {
+        if (assigned && !isAssigned) {
+            files.forEach(ReplicaFile::resetSurplusTime);
+        }
+        assigned = isAssigned;
+    }
+
+    /** The time belongs to the stored files, so that a new version of the release does not start it again. */
     boolean isSurplusFor(Duration duration) {
-        Long sinceNanos = surplusSinceNanos;
-        return sinceNanos != null && System.nanoTime() - sinceNanos >= duration.toNanos();
+        boolean isAbsent = isAbsent();
+        return !assigned
+                && Iterables.all(
+                        files,
+                        file -> file.isSurplusFor(duration)
+                                || (!isAbsent && file.getState() == ReplicaFile.State.MISSING));
     }
 }

@@ -10,8 +10,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.release.ReleaseServices;
@@ -40,7 +42,8 @@ final class ReplicaFetcher {
     }
 
     /**
-     * Checksums the suspect files and, while the replica is assigned, fetches those that are not intact.
+     * Checksums the suspect files and, while the replica is assigned, fetches those that are not intact. Of a surplus replica it
+     * fetches only lost files that are still needed.
      *
      * @param preferredIds the sources to try first, the one with the fewest running transfers before the others
      * @param progressListener receives the size of each block that was read
@@ -55,14 +58,17 @@ final class ReplicaFetcher {
         }
         // One file without a source must not block the others: each replica may have lost a different file.
         SkyshardException lastFailure = null;
+        boolean repairsSurplus = inventory.needsSurplusRepair(replica);
+        Predicate<ReplicaFile> isNeeded = file -> replica.isAssigned() || (repairsSurplus && file.isLost());
         for (ReplicaFile file : replica.getFiles()) {
             try {
-                if (!file.isVerified() && replica.isAssigned()) {
+                if (!file.isVerified() && isNeeded.test(file)) {
                     fetchFile(
                             file.getInfo(),
                             preferredIds,
                             inventory.iterateSources(replica.getUnit()),
-                            byteCount -> throttleBlock(replica, byteCount, progressListener));
+                            byteCount ->
+                                    throttleBlock(replica, () -> isNeeded.test(file), byteCount, progressListener));
                     invalidationListener.accept(file.getInfo().name());
                     file.markVerified();
                 }
@@ -84,6 +90,12 @@ final class ReplicaFetcher {
 
     private void fetchFile(
             FileInfo file, List<String> preferredIds, Iterator<NodeInfo> otherSources, IntConsumer throttle) {
+        if (services.files().isReadOnly()) {
+            throw new SkyshardException(ErrorCode.RESOURCE_EXHAUSTED, "no disk is writable for " + file.name());
+        }
+        if (services.files().restoreFromReadOnlyDisk(file, IoClass.REPAIR)) {
+            return;
+        }
         if (services.files().getRepairBytes() < file.sizeBytes()) {
             throw new SkyshardException(ErrorCode.RESOURCE_EXHAUSTED, "the disk has no space for " + file.name());
         }
@@ -127,12 +139,13 @@ final class ReplicaFetcher {
     }
 
     /** Waits in short steps, so that a low rate limit neither delays a cancellation nor looks like a stall. */
-    private void throttleBlock(LocalReplica replica, int byteCount, IntConsumer progressListener) {
+    private void throttleBlock(
+            LocalReplica replica, BooleanSupplier isNeeded, int byteCount, IntConsumer progressListener) {
         int stepBytes = (int) Math.max(1, rateLimiter.getRate() * CANCELLATION_CHECK_INTERVAL.toMillis() / 1000);
         for (int remainingBytes = byteCount; remainingBytes > 0; remainingBytes -= stepBytes) {
             rateLimiter.acquire(Math.min(remainingBytes, stepBytes));
             progressListener.accept(Math.min(remainingBytes, stepBytes));
-            if (!replica.isAssigned() || Thread.currentThread().isInterrupted()) {
+            if (!isNeeded.getAsBoolean() || Thread.currentThread().isInterrupted()) {
                 throw new SkyshardException(
                         ErrorCode.CANCELLED, "the copy of unit " + replica.getUnit() + " was cancelled");
             }

@@ -1,7 +1,9 @@
 package org.skyshard.cluster.replica;
 
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.SkyshardException;
@@ -30,6 +32,11 @@ final class ReplicaFile {
     private final FileInfo info;
     private volatile State state;
 
+    /** Whether this process has seen the file, and has not deleted it since. */
+    private volatile boolean wasStored;
+
+    private volatile @Nullable Long surplusSinceNanos;
+
     /** Guarded by {@code this}. */
     private boolean hasMarker;
 
@@ -37,6 +44,7 @@ final class ReplicaFile {
         this.store = store;
         this.info = info;
         state = store.hasExpectedSize(info) ? State.VERIFIED : State.MISSING;
+        wasStored = isVerified();
     }
 
     /** Returns the name of the file that a marker belongs to, and any other name unchanged. */
@@ -56,10 +64,38 @@ final class ReplicaFile {
         return state == State.VERIFIED;
     }
 
+    /** Returns whether the file was stored here, and is damaged or missing now. */
+    boolean isLost() {
+        return wasStored && (state == State.DAMAGED || state == State.MISSING);
+    }
+
+    /** Starts the deletion delay again. */
+    void resetSurplusTime() {
+        surplusSinceNanos = System.nanoTime();
+    }
+
+    /** Starts the deletion delay, unless another release has started it. */
+    synchronized void startSurplusTime() {
+        if (surplusSinceNanos == null) {
+            resetSurplusTime();
+        }
+    }
+
+    boolean isSurplusFor(Duration duration) {
+        Long sinceNanos = surplusSinceNanos;
+        return sinceNanos != null && System.nanoTime() - sinceNanos >= duration.toNanos();
+    }
+
+    synchronized void recordDeletion() {
+        wasStored = false;
+        checkSize();
+    }
+
     synchronized void checkSize() {
         if (!store.hasExpectedSize(info)) {
             state = State.MISSING;
         } else if (state == State.MISSING) {
+            wasStored = true;
             state = State.SUSPECT;
         }
     }
@@ -96,6 +132,7 @@ final class ReplicaFile {
     }
 
     synchronized void markVerified() {
+        wasStored = true;
         state = State.VERIFIED;
         updateMarker();
     }

@@ -24,11 +24,16 @@ import org.skyshard.cluster.proto.VerifiedReplicas;
 import org.skyshard.cluster.release.CatalogFiles;
 import org.skyshard.cluster.release.CatalogSnapshot;
 import org.skyshard.cluster.release.ReleaseServices;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.StoredFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The replicas of one release that this worker stores or must store. Thread-safe; only changes wait for the disk. */
 final class ReplicaInventory {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaInventory.class);
+
     private final ReleaseServices services;
     private final CatalogFiles catalogFiles;
 
@@ -113,6 +118,8 @@ final class ReplicaInventory {
                 verified.addAssignedUnits(replica.getUnit());
             } else if (replica.isVerified()) {
                 verified.addSurplusUnits(replica.getUnit());
+            } else if (replica.hasUsableFile()) {
+                verified.addPartialReplicas(replica.describePartialReplica());
             }
         }
         return verified.build();
@@ -124,6 +131,16 @@ final class ReplicaInventory {
         return Stream.concat(moves.current().getReplicas(unit).reversed().stream(), moves.listReceivers(unit).stream())
                 .filter(id -> !id.equals(services.localNode().id()))
                 .toList();
+    }
+
+    /** Returns whether a surplus replica has lost a file that it may keep in place of a worker that is down. */
+    boolean needsSurplusRepair(LocalReplica replica) {
+        return mayHaveUnlistedSources()
+                && !replica.isAssigned()
+                && replica.getUnit() != LocalReplica.REPLICATED_TABLES
+                && replica.hasLostFile()
+                && moves.current().getReplicas(replica.getUnit()).stream()
+                        .anyMatch(id -> services.membership().findNode(id).isEmpty());
     }
 
     /** Returns the registered nodes that should hold the unit. */
@@ -149,7 +166,7 @@ final class ReplicaInventory {
         for (int unit = 0; unit < manifest.getUnitCount() && !unassignedNames.isEmpty(); unit++) {
             if (unassignedNames.removeAll(
                     manifest.getUnitFiles(unit).stream().map(StoredFile::name).collect(Collectors.toSet()))) {
-                addReplica(manifest, unit).setAssigned(false);
+                addReplica(manifest, unit, false);
             }
         }
         for (String name : unassignedNames) {
@@ -157,8 +174,21 @@ final class ReplicaInventory {
             if (markedFile != null && name.endsWith(ReplicaFile.MARKER_SUFFIX)) {
                 markedFile.adoptMarker();
             } else if (isOwnFile(name)) {
-                services.files().deleteByPrefix(name);
+                deleteUnlistedFile(name);
             }
+        }
+    }
+
+    /** A worker with a read-only disk must still report its replicas. */
+    private void deleteUnlistedFile(String name) {
+        try {
+            services.files().deleteByPrefix(name);
+        } catch (SkyshardException failure) {
+            LOG.warn(
+                    "cannot delete {}, which release {} does not list: {}",
+                    name,
+                    release.getName(),
+                    failure.getMessage());
         }
     }
 
@@ -193,7 +223,7 @@ final class ReplicaInventory {
                 filesByName.remove(name);
                 if (!isRetained.test(name)) {
                     services.files().deleteByPrefix(name);
-                    file.checkSize();
+                    file.recordDeletion();
                     deletionListener.accept(name);
                 }
             }
@@ -209,15 +239,14 @@ final class ReplicaInventory {
                 Ints.asList(moves.target().findUnits(services.localNode().id())));
         assignedUnits.stream()
                 .filter(unit -> !replicasByUnit.containsKey(unit))
-                .forEach(unit -> addReplica(manifest.get(), unit));
+                .forEach(unit -> addReplica(manifest.get(), unit, true));
         getReplicas().forEach(replica -> replica.setAssigned(assignedUnits.contains(replica.getUnit())));
     }
 
-    private LocalReplica addReplica(ReleaseManifest manifest, int unit) {
-        LocalReplica replica = new LocalReplica(sharedFiles, manifest, unit);
+    private void addReplica(ReleaseManifest manifest, int unit, boolean isAssigned) {
+        LocalReplica replica = new LocalReplica(sharedFiles, manifest, unit, isAssigned);
         replica.getFiles().forEach(file -> filesByName.put(file.getInfo().name(), file));
         replicasByUnit.put(unit, replica);
-        return replica;
     }
 
     /** Tolerates directories that disappear, because the load deletes its temporary files at the same time. */

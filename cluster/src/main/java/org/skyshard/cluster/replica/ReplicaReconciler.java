@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.file.DataDirectory;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.ReplicaStatus;
@@ -69,6 +70,9 @@ final class ReplicaReconciler implements AutoCloseable {
     /** The disks that did not hang at the last {@link #loadCatalogChanges}. Guarded by {@code this}. */
     private List<Path> responsiveDirectories = List.of();
 
+    /** The disks whose files counted at the last full pass. Used by the task's thread only. */
+    private List<DataDirectory> replicaDirectories;
+
     private volatile CatalogSnapshot snapshot;
     private volatile boolean firstPassFinished;
     private long nextFullPassNanos = System.nanoTime() + FULL_PASS_INTERVAL.toNanos();
@@ -85,6 +89,7 @@ final class ReplicaReconciler implements AutoCloseable {
         store = new CatalogStore(services.metadata());
         catalogFiles = new CatalogFiles(services);
         sharedFiles = new ReplicaFiles(services.files());
+        replicaDirectories = services.files().listReplicaDirectories();
         collector = new DroppedFileCollector(
                 services.metadata(),
                 services.files(),
@@ -100,7 +105,7 @@ final class ReplicaReconciler implements AutoCloseable {
         });
         scrubber = new ReplicaScrubber(
                 services,
-                () -> streamAssignedFiles()
+                () -> streamFiles()
                         .filter(ReplicaFile::isVerified)
                         .map(ReplicaFile::getInfo)
                         .toList(),
@@ -160,6 +165,7 @@ final class ReplicaReconciler implements AutoCloseable {
         // Read before and after the check, during which a disk can fail or return.
         boolean hadFailedDisk = hasFailedDisk.getAsBoolean();
         if (request.getRefresh()) {
+            services.files().probeDisks();
             loadCatalogChanges();
             checkFileSizes();
             task.requestRun();
@@ -206,9 +212,7 @@ final class ReplicaReconciler implements AutoCloseable {
     /** Returns the files that have failed a read or their checksum. It waits for no lock. */
     Set<String> listSuspectNames() {
         Set<String> names = new HashSet<>(inheritedSuspectNames);
-        inventoriesByHash.values().stream()
-                .flatMap(inventory -> inventory.getReplicas().stream())
-                .flatMap(replica -> replica.getFiles().stream())
+        streamFiles()
                 .filter(file -> !file.isVerified() && file.getState() != ReplicaFile.State.MISSING)
                 .forEach(file -> names.add(file.getInfo().name()));
         return names;
@@ -233,6 +237,13 @@ final class ReplicaReconciler implements AutoCloseable {
                 .findAny();
     }
 
+    private Stream<ReplicaFile> streamFiles() {
+        return inventoriesByHash.values().stream()
+                .flatMap(inventory -> inventory.getReplicas().stream())
+                .flatMap(replica -> replica.getFiles().stream())
+                .distinct();
+    }
+
     private Stream<ReplicaFile> streamAssignedFiles() {
         return inventoriesByHash.values().stream()
                 .flatMap(ReplicaInventory::streamAssignedFiles)
@@ -253,7 +264,9 @@ final class ReplicaReconciler implements AutoCloseable {
     }
 
     private void runPass() {
-        if (System.nanoTime() - nextFullPassNanos >= 0) {
+        List<DataDirectory> directories = services.files().listReplicaDirectories();
+        if (System.nanoTime() - nextFullPassNanos >= 0 || !directories.equals(replicaDirectories)) {
+            replicaDirectories = directories;
             nextFullPassNanos = System.nanoTime() + FULL_PASS_INTERVAL.toNanos();
             catalogChangeCount.incrementAndGet();
             checkFileSizes();

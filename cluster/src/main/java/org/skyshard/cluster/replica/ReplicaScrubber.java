@@ -38,7 +38,7 @@ final class ReplicaScrubber implements AutoCloseable {
 
     ReplicaScrubber(
             ReleaseServices services,
-            Supplier<List<FileInfo>> assignedFiles,
+            Supplier<List<FileInfo>> verifiedFiles,
             Consumer<String> damageListener,
             Runnable catalogScrub) {
         this.damageListener = damageListener;
@@ -47,7 +47,7 @@ final class ReplicaScrubber implements AutoCloseable {
         scrubbedBytes = services.counters().getCounter("scrubbed_bytes");
         task = new BackgroundTask("replica-scrubber", services.settings().getValue(NodeSettings.SCRUB_INTERVAL), () -> {
             catalogScrub.run();
-            scrubFiles(assignedFiles.get());
+            scrubFiles(verifiedFiles.get());
         });
         task.start();
     }

@@ -175,7 +175,10 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
             return VerifyReplicasResponse.getDefaultInstance();
         }
         if (services.files().isIntact(file, IoClass.LOAD, _ -> {})) {
-            services.files().syncFiles(List.of(file));
+            // A sync can fail on a read-only disk, whose files were synced when they were stored.
+            if (!services.files().isReadOnly()) {
+                services.files().syncFiles(List.of(file));
+            }
             durableFiles.add(file);
             return VerifyReplicasResponse.getDefaultInstance();
         }

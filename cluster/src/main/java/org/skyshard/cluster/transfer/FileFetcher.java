@@ -38,6 +38,9 @@ public final class FileFetcher {
      * @param throttle receives the size of each transferred block, and may block
      */
     public void fetchFile(FileInfo file, Iterator<NodeInfo> sources, IoClass ioClass, IntConsumer throttle) {
+        if (store.restoreFromReadOnlyDisk(file, ioClass)) {
+            return;
+        }
         var _ = readFirstSource(file, sources, source -> {
             copyFromSource(file, source, ioClass, throttle);
             return source;

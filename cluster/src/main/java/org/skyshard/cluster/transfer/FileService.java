@@ -222,7 +222,10 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
             boolean intact = request.getVerifyChecksum()
                     ? store.isIntact(file, parseIoClass(request.getIoClass()), _ -> {})
                     : store.hasExpectedSize(file) && !markers.isMarked(file.name());
-            if (request.getVerifyChecksum()) {
+            // It may be the last replica, and a repair reads only from holders that report theirs as intact.
+            boolean isRestored = !intact && store.restoreFromReadOnlyDisk(file, IoClass.REPAIR);
+            intact |= isRestored;
+            if (request.getVerifyChecksum() || isRestored) {
                 markers.recordCheck(file.name(), intact);
             }
             return VerifyFileResponse.newBuilder()

@@ -1,10 +1,12 @@
 package org.skyshard.cluster.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,11 +18,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cluster.ClusterAdministration;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.InProcessCluster;
 import org.skyshard.cluster.file.LocalFileStore;
@@ -175,6 +179,87 @@ class SharedFileTest {
                 }))
                 .isFalse();
         assertThat(deletedNames).noneMatch(name -> name.contains("chunk") || name.contains("visit"));
+    }
+
+    @Test
+    void dropsOnlyTheVersionThatTheConditionDescribes() throws IOException {
+        startCluster(2, 2, Map.of());
+        DropCondition condition = new DropCondition(versions.getFirst().getHash(), true);
+        catalog.publishRelease("v0");
+        assertThatThrownBy(() -> catalog.dropRelease("v0", condition, TIMEOUT)).hasMessage("release v0 is current");
+
+        deriveVersion("v1", versions.getFirst(), _ -> false);
+        catalog.publishRelease("v1");
+        assertThat(catalog.dropRelease("v0", condition, TIMEOUT)).isTrue();
+
+        deriveVersion("v0", versions.getLast(), _ -> false);
+        assertThatThrownBy(() -> catalog.dropRelease("v0", condition, TIMEOUT)).hasMessageContaining("is not the one");
+        assertThat(catalog.listReleases()).hasSize(2);
+    }
+
+    @Test
+    void requiresAndRepairsTheCopiesOfAppendedFilesForAnAbsentWorker() throws IOException {
+        startCluster(3, 2, Map.of("scrub.interval", "100ms"));
+        int unit = findSharedUnit("worker-0", "worker-1");
+        stopWorker("worker-0");
+        appendVersion("v1");
+        StoredFile file = versions.getLast().getUnitFiles(unit).getLast();
+        Path copy = directory.resolve("worker-2/files").resolve(file.name());
+        byte[] expectedBytes = Files.readAllBytes(copy);
+
+        try (ClusterAdministration administration = new ClusterAdministration(cluster.getMetadataAddresses(), null)) {
+            IntSupplier requiredCount =
+                    () -> administration.fetchReplicationReport().getWorkers(2).getRequiredSurplusCount();
+            assertThat(requiredCount.getAsInt()).isPositive();
+
+            cluster.corruptFile("worker-2", file.name());
+            await().atMost(TIMEOUT).untilAsserted(() -> assertThat(copy).hasBinaryContent(expectedBytes));
+            Files.delete(copy);
+            await().atMost(TIMEOUT).until(() -> requiredCount.getAsInt() > 0 && Files.exists(copy));
+
+            cluster.startNode("worker-0");
+            await().atMost(TIMEOUT).until(() -> requiredCount.getAsInt() == 0);
+        }
+    }
+
+    @Test
+    void repairsAUnitWhoseFilesAreOnDifferentWorkers() throws IOException {
+        startCluster(3, 2, Map.of("repair.delay", "10s"));
+        int unit = findSharedUnit("worker-0", "worker-1");
+        stopWorker("worker-0");
+        appendVersion("v1");
+        dropVersion(0);
+        stopWorker("worker-1");
+        // worker-0 returns with the old files, and cannot store the new ones, which only worker-2 has.
+        cluster.startNode("worker-0", Map.of("disk.reserved_bytes", Long.toString(Long.MAX_VALUE / 2)));
+
+        await().atMost(TIMEOUT).until(() -> getPlacement(versions.getFirst()).isAssigned(unit, "worker-2"));
+    }
+
+    @Test
+    void deletesMovedReplicasWhileNewVersionsArrive() throws IOException {
+        startCluster(3, 2, Map.of("repair.deletion_delay", "5s"));
+        new CatalogStore(cluster.getNode("coordinator-0").getMetadataStore()).setDraining("worker-0", true);
+        await().atMost(TIMEOUT).until(() -> getPlacement(versions.getFirst()).findUnits("worker-0").length == 0);
+
+        await().pollInterval(Duration.ofSeconds(1)).atMost(TIMEOUT).until(() -> {
+            deriveVersion("v" + versions.size(), versions.getLast(), _ -> false);
+            return listStoredNames("worker-0").stream().noneMatch(name -> name.contains("chunk"));
+        });
+    }
+
+    private int findSharedUnit(String firstId, String secondId) {
+        Placement placement = getPlacement(versions.getLast());
+        return Arrays.stream(placement.findUnits(firstId))
+                .filter(unit -> placement.isAssigned(unit, secondId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void appendVersion(String name) {
+        Placement placement = getPlacement(versions.getLast());
+        versions.add(TestReleases.writeAppendedRelease(cluster, name, versions.getLast(), placement));
+        catalog.stageRelease(versions.getLast(), placement, catalog::getPlacementWorkers);
     }
 
     private void stopWorker(String workerId) {

@@ -84,6 +84,20 @@ public final class TestReleases {
         return ReleaseManifest.parse(entry.build().toByteArray());
     }
 
+    /** Begins the load of a release that adds one file to each unit of {@code base}. */
+    static ReleaseManifest writeAppendedRelease(
+            InProcessCluster cluster, String name, ReleaseManifest base, Placement placement) {
+        ReleaseManifest replaced = writeDerivedRelease(cluster, name, base, placement, _ -> true);
+        ManifestEntry.Builder entry = replaced.getEntry().toBuilder().clearChunks();
+        for (int unit = 0; unit < base.getChunkCount(); unit++) {
+            entry.addChunks(base.getChunk(unit).toBuilder()
+                    .addTables(replaced.getChunk(unit).getTables(0))
+                    .build()
+                    .toByteString());
+        }
+        return ReleaseManifest.parse(entry.build().toByteArray());
+    }
+
     /** Begins the load of a release that keeps the files of {@code base}, except in the units that {@code isReplaced} accepts. */
     static ReleaseManifest writeDerivedRelease(
             InProcessCluster cluster, String name, ReleaseManifest base, Placement placement, IntPredicate isReplaced) {

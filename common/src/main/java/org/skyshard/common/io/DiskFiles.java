@@ -16,7 +16,8 @@ import java.util.List;
 
 /** Opens files whose reads and writes pass through their disk's {@link IoScheduler}. */
 public final class DiskFiles {
-    private static final OpenOption DIRECT = findDirectOption();
+    /** Bypasses the page cache. */
+    public static final OpenOption DIRECT = findDirectOption();
 
     private DiskFiles() {}
 

@@ -13,6 +13,7 @@ import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.registry.PlannedShutdowns;
+import org.skyshard.cluster.release.DropCondition;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseState;
 import org.skyshard.cluster.release.ReleaseStatus;
@@ -96,10 +97,16 @@ public final class ReleaseService implements AutoCloseable {
 
     /** Also cancels a load, or deletes what a failed one has left. Returns false if queries still use the release, which is then deleted after them. */
     public boolean dropRelease(String name) {
+        return dropRelease(name, DropCondition.NONE);
+    }
+
+    /** As {@link #dropRelease(String)}, but fails with CONFLICT unless {@code condition} holds in the commit. */
+    public boolean dropRelease(String name, DropCondition condition) {
         try {
-            return catalog.dropRelease(name, DROP_TIMEOUT);
+            return catalog.dropRelease(name, condition, DROP_TIMEOUT);
         } catch (SkyshardException e) {
             if (e.getCode() == ErrorCode.NOT_FOUND
+                    && condition.manifestHash() == null
                     && LoadManifest.findNameProblem(name) == null
                     && LoadJob.retainUnits(membership, channels, name, false)) {
                 return true;

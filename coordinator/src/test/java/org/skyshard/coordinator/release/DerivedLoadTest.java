@@ -13,6 +13,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -133,6 +135,29 @@ class DerivedLoadTest {
                     .extracting(LoadStatus::state, LoadStatus::message)
                     .containsExactly(LoadStatus.State.STAGED, "");
         }
+    }
+
+    /** Staging does not sync a file again that a later attempt has replaced, nor one of a worker that is down by then. */
+    @Test
+    void syncsEachFileBeforeItHasItsName() throws IOException {
+        Path recordingPath = directory.resolve("syncs.jfr");
+        ReleaseManifest manifest;
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold().withoutStackTrace();
+            recording.start();
+            manifest = cluster.readRelease(
+                            deriveRelease("base_2", "detection", "append", "night.csv", BASE_CHUNK_BYTES))
+                    .manifest();
+            recording.dump(recordingPath);
+        }
+
+        List<String> temporaryPaths = RecordingFile.readAllEvents(recordingPath).stream()
+                .map(event -> String.valueOf(event.getString("path")))
+                .filter(path -> path.contains("/tmp/skyshard-") && !path.contains("/files/"))
+                .toList();
+        assertThat(manifest.streamFiles().filter(file -> manifest.isOwnFile(file.name())))
+                .isNotEmpty()
+                .allSatisfy(file -> assertThat(temporaryPaths).anyMatch(path -> path.endsWith(file.name())));
     }
 
     /** Returns the name within the release's directory, the size and the checksum of each file that the load wrote. */

@@ -8,7 +8,6 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileStore;
-import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.file.RemoteFiles;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.Counters;
@@ -34,12 +33,6 @@ import org.skyshard.storage.release.StoredFile;
  * A unit that finished here before is not repeated, which is how loads resume. Thread-safe.
  */
 public final class UnitRunner {
-    /**
-     * A unit that writes this much fsyncs its files at once, so that the disk works while other units compute. Otherwise
-     * the kernel would write the older shuffle files first, which need never reach the disk.
-     */
-    private static final long EARLY_SYNC_BYTES = 4 << 20;
-
     private final NodeInfo localNode;
     private final Counters counters;
     private final RemoteFiles remoteFiles;
@@ -86,7 +79,7 @@ public final class UnitRunner {
         counters.getCounter("ingest_units_reused").increment();
     }
 
-    /** The unit's release files are checksummed and made durable later, when the release is staged. */
+    /** A release file is durable before it has its name, because it may replace one that was staged, and this worker may miss the staging. */
     public UnitResult runUnit(LoadPhase phase, UnitRequest request) throws IOException, InterruptedException {
         MemoryBudget memory = sortMemory.createBudget(sortBytes, MemoryPriority.LOW);
         try (UnitResources resources = new UnitResources(memory, files)) {
@@ -112,17 +105,9 @@ public final class UnitRunner {
             } finally {
                 computePermits.release();
             }
-            List<FileInfo> releaseFiles = getReleaseFiles(phase.getContext(), result);
-            boolean isLarge =
-                    releaseFiles.stream().mapToLong(FileInfo::sizeBytes).sum() >= EARLY_SYNC_BYTES;
-            for (FileInfo file : releaseFiles) {
+            for (FileInfo file : getReleaseFiles(phase.getContext(), result)) {
                 resources.checkCancelled();
-
-                Path temporaryPath = resources.getDirectory().resolve(file.name());
-                if (isLarge) {
-                    LocalFileStore.syncPath(temporaryPath);
-                }
-                files.moveFile(temporaryPath, file.name());
+                files.moveFileDurably(resources.getDirectory().resolve(file.name()), file.name());
             }
             resources.checkCancelled();
             store.addOutput(outputPath, phase.getContext().getKey(), request.getFingerprint());

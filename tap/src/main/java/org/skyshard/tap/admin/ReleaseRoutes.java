@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import org.skyshard.cluster.release.DropCondition;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.release.GenerateRequest;
@@ -76,7 +77,11 @@ public final class ReleaseRoutes implements Routes {
                 "POST",
                 "/admin/releases/{name}/verify",
                 call -> new Verification(releases.verifyRelease(getName(call))));
-        addRoute(router, "DELETE", "/admin/releases/{name}", call -> new Deletion(releases.dropRelease(getName(call))));
+        addRoute(
+                router,
+                "DELETE",
+                "/admin/releases/{name}",
+                call -> new Deletion(releases.dropRelease(getName(call), readDropCondition(call))));
         router.addRoute("GET", "/admin/releases/{name}/export/{table}/{chunk}", Access.OPERATOR, this::sendFile);
     }
 
@@ -97,6 +102,15 @@ public final class ReleaseRoutes implements Routes {
     private static <T> T readBody(HttpCall call, Class<T> type) throws IOException {
         return Optional.ofNullable(call.readJson(type))
                 .orElseThrow(() -> new SkyshardException(ErrorCode.INVALID_INPUT, "the JSON body is null"));
+    }
+
+    private static DropCondition readDropCondition(HttpCall call) throws IOException {
+        String unlessCurrent = Objects.requireNonNullElse(call.getParameters().getValue("UNLESS_CURRENT"), "false");
+        if (!unlessCurrent.matches("(?i)true|false")) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "UNLESS_CURRENT must be true or false, but is '" + unlessCurrent + "'");
+        }
+        return new DropCondition(call.getParameters().getValue("MANIFEST_HASH"), Boolean.parseBoolean(unlessCurrent));
     }
 
     private static String getName(HttpCall call) {

@@ -25,6 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cli.release.ReleaseExporter;
 import org.skyshard.cluster.release.ReleaseStatus;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.coordinator.release.LoadOptions;
 import org.skyshard.coordinator.release.LoadRequest;
@@ -123,6 +125,14 @@ class DerivedReleaseTest {
 
         assertThat(runCommand("drop", "--keep", "1"))
                 .contains("Dropped night_0.", "Kept night_1, which is the parent", "Dropped night_2.");
+        assertThatThrownBy(() -> releases.dropOldVersion(releases.listReleases().stream()
+                        .filter(ReleaseStatus::current)
+                        .findAny()
+                        .orElseThrow()))
+                .isInstanceOfSatisfying(
+                        SkyshardException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.CONFLICT))
+                .hasMessageContaining("night_3 is current");
 
         loadManifest(manifest);
         assertThat(releases.listReleases())
