@@ -1,5 +1,7 @@
 package org.skyshard.ingest.reader.page;
 
+import dev.hardwood.internal.compression.DecompressorFactory;
+import dev.hardwood.internal.compression.libdeflate.LibdeflatePool;
 import dev.hardwood.internal.compression.lz4.Lz4RawDecompressor;
 import dev.hardwood.internal.encoding.ValueDecoder;
 import dev.hardwood.internal.reader.HardwoodContextImpl;
@@ -18,12 +20,13 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
- * Corrects the classes of Hardwood 1.0.1 that return wrong values or hang. The library has no hook for them, and no release has all
+ * Corrects the classes of Hardwood 1.0.1 that return wrong values, hang or leak memory. The library has no hook for them, and no release has all
  * corrections (journal/bugs/wrong20-parquet-library-misreads.md). {@code HardwoodPatchesTest} shows whether another version needs them.
  */
 public final class HardwoodPatches {
@@ -34,7 +37,15 @@ public final class HardwoodPatches {
 
     /** Call this once, before the library decodes a page; afterwards it throws a LinkageError. */
     public static void applyPatches() {
-        defineClass(ValueDecoder.class, "RleBitPackingHybridDecoder", transformMethod("<init>", createMaskPatch()));
+        defineClass(
+                ValueDecoder.class,
+                "RleBitPackingHybridDecoder",
+                transformMethod("<init>", createMaskPatch()),
+                createBufferPatch());
+        for (String codec : List.of("Uncompressed", "Snappy", "Zstd", "Gzip")) {
+            defineClass(DecompressorFactory.class, codec + "Decompressor", createBufferPatch());
+        }
+        defineClass(LibdeflatePool.class, "LibdeflateDecompressor", createBufferPatch());
         defineClass(
                 HardwoodContextImpl.class,
                 "NestedLevelComputer",
@@ -55,6 +66,22 @@ public final class HardwoodPatches {
             }
             code.with(element);
         };
+    }
+
+    /** The library keeps a thread-local buffer of the largest page's size for the life of each thread. */
+    private static ClassTransform createBufferPatch() {
+        return ClassTransform.transformingMethodBodies((code, element) -> {
+            if (element instanceof InvokeInstruction call
+                    && call.owner().name().equalsString("java/lang/ThreadLocal")
+                    && call.name().equalsString("set")) {
+                code.invokestatic(
+                        ClassDesc.of(DecoderBuffers.class.getName()),
+                        "retainBuffer",
+                        MethodTypeDesc.ofDescriptor("(Ljava/lang/ThreadLocal;Ljava/lang/Object;)V"));
+            } else {
+                code.with(element);
+            }
+        });
     }
 
     /** An empty list of a repeated group has a definition level that is one below the group's. */
@@ -133,11 +160,14 @@ public final class HardwoodPatches {
     }
 
     /** Loads the transformed class {@code simpleName} of the package of {@code packageMember}. */
-    private static void defineClass(Class<?> packageMember, String simpleName, ClassTransform transform) {
+    private static void defineClass(Class<?> packageMember, String simpleName, ClassTransform... transforms) {
         try (InputStream original = Objects.requireNonNull(packageMember.getResourceAsStream(simpleName + ".class"))) {
             ClassFile classFile = ClassFile.of();
-            MethodHandles.privateLookupIn(packageMember, MethodHandles.lookup())
-                    .defineClass(classFile.transformClass(classFile.parse(original.readAllBytes()), transform));
+            byte[] bytes = original.readAllBytes();
+            for (ClassTransform transform : transforms) {
+                bytes = classFile.transformClass(classFile.parse(bytes), transform);
+            }
+            MethodHandles.privateLookupIn(packageMember, MethodHandles.lookup()).defineClass(bytes);
         } catch (IOException | IllegalAccessException e) {
             throw new LinkageError("cannot patch Hardwood's class " + simpleName, e);
         }
