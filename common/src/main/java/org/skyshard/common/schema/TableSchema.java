@@ -75,11 +75,16 @@ public record TableSchema(
 
     /** Returns the table with {@code addedColumns} after its own. It must have no statistics. */
     public TableSchema withAddedColumns(List<ColumnSchema> addedColumns) {
+        return withColumns(
+                Stream.concat(columns.stream(), addedColumns.stream()).toList());
+    }
+
+    public TableSchema withColumns(List<ColumnSchema> newColumns) {
         return new TableSchema(
                 name,
                 kind,
                 description,
-                Stream.concat(columns.stream(), addedColumns.stream()).toList(),
+                newColumns,
                 idColumn,
                 raColumn,
                 decColumn,

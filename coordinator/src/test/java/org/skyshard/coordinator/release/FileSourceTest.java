@@ -34,7 +34,7 @@ class FileSourceTest {
                         null,
                         null,
                         null,
-                        List.of(new LoadManifest.Column(name, DataType.REAL, null, null, null, null, null)),
+                        List.of(new LoadManifest.Column(name, DataType.REAL, null, null, null, null, null, false)),
                         null,
                         false,
                         List.of(),

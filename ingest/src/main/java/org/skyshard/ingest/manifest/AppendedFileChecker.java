@@ -3,7 +3,9 @@ package org.skyshard.ingest.manifest;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,9 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.geometry.BoundsColumns;
 import org.skyshard.common.schema.AngleUnit;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.FrameName;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.column.ColumnTypes;
 import org.skyshard.ingest.reader.input.FileLayout;
@@ -27,6 +31,15 @@ final class AppendedFileChecker {
 
     private final List<String> names;
 
+    /** The indexes in the base of the columns that {@code ra_column} and {@code dec_column} name. */
+    private final List<Integer> position;
+
+    /** The frame in which the base's rows of those columns are read. */
+    private final FrameName positionFrame;
+
+    /** By column name, the first unit that an appended file gives a column that has none in the base. */
+    private final Map<String, String> addedUnits = new HashMap<>();
+
     AppendedFileChecker(LoadManifest.Table table, TableSchema base) {
         this.table = table;
         this.base = base;
@@ -39,12 +52,18 @@ final class AppendedFileChecker {
                     List.of(base.columns().get(base.raColumn()), base.columns().get(base.decColumn())));
         }
         names = ColumnNames.getNames(columns);
+        List<Integer> sources = base.findPositionSources();
+        position = sources.isEmpty() ? List.of(base.raColumn(), base.decColumn()) : sources;
+        positionFrame = sources.isEmpty()
+                ? FrameName.ICRS
+                : base.columns().get(sources.getFirst()).getCoordinate().frame();
     }
 
-    /** {@code layouts} has one element for each of the table's files. */
-    void checkFiles(List<FileLayout> layouts) {
+    /** {@code layouts} has one element for each of the table's files. Returns the base's table with the units that only they give. */
+    TableSchema checkFiles(List<FileLayout> layouts) {
         checkDefinition();
-        table.columns().forEach(this::checkDeclaration);
+        table.columns().stream().filter(declared -> !declared.isInherited()).forEach(this::checkDeclaration);
+        checkStoredFrame();
         Set<FileLayout> checkedLayouts = Sets.newIdentityHashSet();
         for (int file = 0; file < layouts.size(); file++) {
             FileLayout layout = layouts.get(file);
@@ -54,13 +73,36 @@ final class AppendedFileChecker {
                         ColumnNames.find(names, layout.derivedColumn()) < 0 ? layout.withoutDerivedColumn() : layout);
             }
         }
+        return base.withColumns(base.columns().stream()
+                .map(column -> addedUnits.containsKey(column.name())
+                        ? Units.replaceUnit(column, addedUnits.get(column.name()))
+                        : column)
+                .toList());
+    }
+
+    /** Versions before 0.4.0 stored every position as ICRS, whatever its UCD. */
+    private void checkStoredFrame() {
+        for (ColumnSchema column : columns) {
+            Coordinate coordinate = column.getCoordinate();
+            if (isPosition(column)
+                    && coordinate.isDeclared()
+                    && !coordinate.getEffectiveFrame().equals(positionFrame)
+                    && !isDeclaredByEntry(column, LoadManifest.Column::frame)) {
+                throw table.name()
+                        .createError("the column " + column.name() + " has the frame " + coordinate.frame()
+                                + ", but the base stores its positions as " + positionFrame
+                                + "; replace the table with all its files");
+            }
+        }
+    }
+
+    private boolean isPosition(ColumnSchema column) {
+        return position.contains(base.columns().indexOf(column));
     }
 
     /** The manifest may repeat keys of the base's definition, but not change them. */
     private void checkDefinition() {
-        List<Integer> position = base.findPositionSources().isEmpty()
-                ? List.of(base.raColumn(), base.decColumn())
-                : base.findPositionSources();
+
         List<List<Integer>> indexes = table.indexes().stream()
                 .map(index -> Lists.transform(index, this::findColumn))
                 .filter(index -> !index.equals(List.of(base.idColumn())) && !index.equals(List.of(base.ownIdColumn())))
@@ -102,14 +144,24 @@ final class AppendedFileChecker {
                         && (declared.type() != column.type() || declared.geometryType() != column.geometryType()))
                 || (declared.unit() != null
                         && !declared.unit().isEmpty()
+                        && AngleUnit.isSpecified(column.unit())
                         && !Units.isSameUnit(declared.unit(), column.unit()))
-                || (declared.frame() != null
-                        && !declared.frame().equals(column.getCoordinate().frame())
-                        && !declared.frame().equals(column.getCoordinate().getEffectiveFrame()))) {
+                || (declared.frame() != null && !hasFrame(column, declared.frame()))) {
             throw declared.name()
                     .createError("the column '" + column.name()
                             + "' has another type, unit or frame in the base, which an append cannot change");
         }
+        if (declared.unit() != null
+                && AngleUnit.isSpecified(declared.unit())
+                && !AngleUnit.isSpecified(column.unit())) {
+            addedUnits.put(column.name(), declared.unit());
+        }
+    }
+
+    private boolean hasFrame(ColumnSchema column, FrameName frame) {
+        FrameName storedFrame =
+                isPosition(column) ? positionFrame : column.getCoordinate().getEffectiveFrame();
+        return frame.equals(storedFrame) || frame.isAlignedWithIcrs() && storedFrame.isAlignedWithIcrs();
     }
 
     private void checkFile(TableFile file, FileLayout layout) {
@@ -134,8 +186,23 @@ final class AppendedFileChecker {
                         + column.type() + " in the base; to convert its values, declare that type under 'columns'");
             }
             checkUnit(file, fileColumn, column);
-            if (!isDeclared(column, LoadManifest.Column::frame)) {
+            // The base's declaration replaces a frame that names or defaults give, but not one that this file states.
+            boolean isOverridden = isDeclaredByEntry(column, LoadManifest.Column::frame)
+                    || isDeclared(column, LoadManifest.Column::frame)
+                            && !fileColumn.getCoordinate().isDeclared();
+            if (isOverridden) {
+                continue;
+            }
+            if (!isPosition(column)) {
                 PositionColumns.checkSameFrame(file, fileColumn, column);
+            } else if (fileColumn.coordinate() != null
+                    || !fileColumn.ucd().isEmpty()
+                    || !isDeclared(column, LoadManifest.Column::ucd)) {
+                int otherIndex =
+                        position.get(1 - position.indexOf(base.columns().indexOf(column)));
+                ColumnSchema other = base.columns().get(otherIndex);
+                PositionColumns.checkPositionFrame(
+                        file, fileColumn, new ColumnSchema(other.name(), other.type()), positionFrame);
             }
         }
     }
@@ -153,16 +220,29 @@ final class AppendedFileChecker {
                 : ColumnTypes.widen(fileType, column.type()) == column.type();
     }
 
+    /** The base's declaration replaces a missing or unconfirmed unit such as {@code h?}, but not one that this file states. */
     private void checkUnit(TableFile file, ColumnSchema fileColumn, ColumnSchema column) {
-        String unit =
-                AngleUnit.isSpecified(fileColumn.unit()) ? fileColumn.unit() : column.isPositionSource() ? "deg" : "";
-        if (!unit.isEmpty()
-                && AngleUnit.isSpecified(column.unit())
-                && !isDeclared(column, LoadManifest.Column::unit)
-                && !Units.isSameUnit(unit, column.unit())) {
-            throw file.createError("the column " + column.name() + " has the unit " + unit + ", but " + column.unit()
-                    + " in the base; convert it or, if they are the same, declare its unit in the manifest");
+        boolean isSpecified = AngleUnit.isSpecified(fileColumn.unit());
+        String unit = isSpecified ? fileColumn.unit() : isPosition(column) ? "deg" : "";
+        if (unit.isEmpty()
+                || isDeclaredByEntry(column, LoadManifest.Column::unit)
+                || isDeclared(column, LoadManifest.Column::unit)
+                        && (!isSpecified || unit.endsWith("?") || !AngleUnit.isSpecified(column.unit()))) {
+            return;
         }
+        boolean hasBaseUnit = AngleUnit.isSpecified(column.unit());
+        String expected = hasBaseUnit
+                ? column.unit()
+                : isPosition(column) ? "deg" : addedUnits.computeIfAbsent(column.name(), _ -> unit);
+        if (!Units.isSameUnit(unit, expected)) {
+            throw file.createError("the column " + column.name() + " has the unit " + unit + ", but " + expected
+                    + (hasBaseUnit ? " in the base" : " in the files before it")
+                    + "; convert it or, if they are the same, declare its unit in the manifest");
+        }
+    }
+
+    private boolean isDeclaredByEntry(ColumnSchema column, Function<LoadManifest.Column, @Nullable Object> attribute) {
+        return isDeclared(column, declared -> declared.isInherited() ? null : attribute.apply(declared));
     }
 
     private boolean isDeclared(ColumnSchema column, Function<LoadManifest.Column, @Nullable Object> attribute) {

@@ -1,14 +1,15 @@
 package org.skyshard.ingest.manifest;
 
 import java.io.StringReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.reader.input.ReadOptions;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.nodes.Node;
 
 /** Completes the tables of a derived release's manifest with their definitions in the base. */
 record BaseDefinitions(ReleaseManifest base) {
@@ -29,11 +30,12 @@ record BaseDefinitions(ReleaseManifest base) {
 
     /**
      * Adds the keys that a table without {@code kind} lacks. Read options describe the files together, so a table that has one inherits none.
+     * An appended table gets {@code columns} from {@link #listColumnDeclarations} instead, besides its own.
      *
      * @return the table whose columns stand in for the key {@code columns} if the base has no stored definition, otherwise null
      */
     @Nullable
-    TableSchema completeTable(YamlMapping table, List<String> allowedKeys) {
+    TableSchema completeTable(YamlMapping table, LoadManifest.Mode mode, List<String> allowedKeys) {
         if (table.containsKey("kind")) {
             return null;
         }
@@ -41,24 +43,45 @@ record BaseDefinitions(ReleaseManifest base) {
         TableSchema schema = findTable(name.text())
                 .orElseThrow(() -> name.createError("the base " + base.getName() + " has no table '" + name.text()
                         + "'; a new table has a full definition and no mode"));
-        Function<String, YamlMapping> parser = text -> new YamlMapping(
-                "the definition of table " + schema.name() + " in " + base.getName(),
-                new Yaml().compose(new StringReader(text)),
-                "a table",
-                allowedKeys);
-        YamlMapping described = parser.apply(ManifestFormatter.formatDefinition(base.getSchema(), schema));
-        String definition = base.getTableEntry(schema.name()).getDefinition();
+        YamlMapping described =
+                parseDefinition(name.text(), ManifestFormatter.formatDefinition(base.getSchema(), schema), allowedKeys);
+        String definition = getDefinition(name.text());
         if (definition.isEmpty()) {
             table.addDefaults(described, List.of());
             return schema;
         }
-        table.addDefaults(
-                parser.apply(definition),
-                ReadOptions.KEYS.stream().anyMatch(table::containsKey) ? ReadOptions.KEYS : List.of());
+        List<String> excludedKeys =
+                new ArrayList<>(ReadOptions.KEYS.stream().anyMatch(table::containsKey) ? ReadOptions.KEYS : List.of());
+        if (mode == LoadManifest.Mode.APPEND) {
+            excludedKeys.add("columns");
+        }
+        table.addDefaults(parseDefinition(name.text(), definition, allowedKeys), excludedKeys);
         table.addDefaults(
                 described,
                 allowedKeys.stream().filter(key -> !key.equals("parent")).toList());
         return null;
+    }
+
+    /** Returns the stored definition, which is empty if the base lacks the table or its definition. */
+    String getDefinition(String simpleName) {
+        return findTable(simpleName)
+                .map(table -> base.getTableEntry(table.name()).getDefinition())
+                .orElse("");
+    }
+
+    List<Node> listColumnDeclarations(String simpleName, List<String> allowedKeys) {
+        String definition = getDefinition(simpleName);
+        return definition.isEmpty()
+                ? List.of()
+                : parseDefinition(simpleName, definition, allowedKeys).findItems("columns");
+    }
+
+    private YamlMapping parseDefinition(String simpleName, String definition, List<String> allowedKeys) {
+        return new YamlMapping(
+                "the definition of table " + simpleName + " in " + base.getName(),
+                new Yaml().compose(new StringReader(definition)),
+                "a table",
+                allowedKeys);
     }
 
     private String getSimpleName(TableSchema table) {

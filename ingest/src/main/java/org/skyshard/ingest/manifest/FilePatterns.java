@@ -59,6 +59,9 @@ final class FilePatterns {
                         + e.toString().lines().findFirst().orElse(""));
             }
         }
+        HatsCatalog.checkMargins(
+                patterns.getFirst(),
+                files.values().stream().map(TableFile::path).toList());
         return List.copyOf(files.values());
     }
 

@@ -26,6 +26,7 @@ import org.skyshard.ingest.reader.input.TableFile;
 final class HatsCatalog {
     static final String PARTITION_LIST_NAME = "partition_info.csv";
 
+    private static final List<String> PROPERTIES_NAMES = List.of("hats.properties", "properties");
     private static final Pattern DATA_PATH =
             Pattern.compile("(.*)/Norder=(\\d{1,2})/(?:Dir=\\d+/)?Npix=(\\d{1,18})(\\D.*)?");
 
@@ -59,6 +60,34 @@ final class HatsCatalog {
             }
         }
         return List.copyOf(catalogs.values());
+    }
+
+    /** Rejects the files of a margin cache beside any other of a table's {@code paths}, whose rows they repeat. */
+    static void checkMargins(ManifestValue location, List<Path> paths) {
+        for (HatsCatalog catalog : findCatalogs(paths)) {
+            if (catalog.pathsByPartition.values().stream().mapToInt(List::size).sum() < paths.size()
+                    && catalog.isMargin(location)) {
+                throw location.createError(
+                        "the files include the HATS margin cache " + catalog.catalogDirectory
+                                + ", which repeats rows of its catalog; name the directory of the collection or of its main catalog");
+            }
+        }
+    }
+
+    private boolean isMargin(ManifestValue location) {
+        try {
+            for (String name : PROPERTIES_NAMES) {
+                if (readProperties(catalogDirectory.resolve(name))
+                        .getProperty("dataproduct_type", "")
+                        .strip()
+                        .equals("margin")) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException e) {
+            throw location.createError("cannot read the properties of " + catalogDirectory + ": " + e);
+        }
     }
 
     /** The result is empty if the file does not exist. */
@@ -111,7 +140,7 @@ final class HatsCatalog {
     }
 
     private @Nullable DeclaredRowCount findRowCount() throws IOException {
-        for (String name : List.of("hats.properties", "properties")) {
+        for (String name : PROPERTIES_NAMES) {
             Path path = catalogDirectory.resolve(name);
             String rowCount = readProperties(path).getProperty("hats_nrows", "").strip();
             // Writers use 0 for a count that they have not computed.

@@ -51,7 +51,7 @@ public record LoadManifest(
      * @param generatesIds true if the load adds {@code idColumn} to the files' columns
      * @param orderColumns the columns that sort the child rows of one parent
      * @param indexes the columns of each secondary index
-     * @param definition the table's YAML without its files, which a derived release inherits
+     * @param definition the table's YAML without its files, which a derived release inherits; for an appended table, that of the base
      * @param columnDefaults the base's table if that has no stored definition
      */
     public record Table(
@@ -96,7 +96,11 @@ public record LoadManifest(
         }
     }
 
-    /** Null components keep what the files say. */
+    /**
+     * Null components keep what the files say.
+     *
+     * @param isInherited true if an appended table has the declaration from its definition in the base
+     */
     public record Column(
             ManifestValue name,
             @Nullable DataType type,
@@ -104,7 +108,8 @@ public record LoadManifest(
             @Nullable String ucd,
             @Nullable String description,
             @Nullable FrameName frame,
-            @Nullable GeometryType geometryType) {
+            @Nullable GeometryType geometryType,
+            boolean isInherited) {
         /** Omits an absent frame or geometry type, for the reason that {@link Table#toString} gives. */
         @Override
         public String toString() {

@@ -174,7 +174,7 @@ public final class ManifestParser {
                         table,
                         definitions == null || mode == LoadManifest.Mode.NEW
                                 ? null
-                                : definitions.completeTable(table, TABLE_KEYS));
+                                : definitions.completeTable(table, mode, TABLE_KEYS));
             }
         }
         columnDefaults.keySet().forEach(table -> resolveNestedChild(table, tablesByName, tablePrefix));
@@ -264,6 +264,14 @@ public final class ManifestParser {
             case REPLICATED, ATTACHED, RESULT -> null;
         };
         boolean hasPosition = table.findScalar("ra_column") != null || table.findScalar("dec_column") != null;
+        List<LoadManifest.Column> columns = new ArrayList<>();
+        table.findItems("columns").forEach(item -> columns.add(parseColumn(item, false)));
+        String definition = columnDefaults == null ? table.formatYaml(BaseDefinitions.UNSTORED_KEYS) : "";
+        if (definitions != null && parseMode(table) == LoadManifest.Mode.APPEND) {
+            String name = table.getScalar("name").text();
+            definition = definitions.getDefinition(name);
+            definitions.listColumnDeclarations(name, TABLE_KEYS).forEach(item -> columns.add(parseColumn(item, true)));
+        }
         return new LoadManifest.Table(
                 resolveName(table.getScalar("name"), tablePrefix),
                 kind,
@@ -273,7 +281,7 @@ public final class ManifestParser {
                 hasPosition ? table.getScalar("ra_column") : null,
                 hasPosition ? table.getScalar("dec_column") : null,
                 kind == TableKind.CHILD ? findParent(table.getScalar("parent"), tablesByName, tablePrefix) : null,
-                table.findItems("columns").stream().map(this::parseColumn).toList(),
+                columns,
                 kind == TableKind.CHILD ? table.findScalar("id_column") : null,
                 table.findScalar("generated_id_column") != null,
                 parseOrderColumns(table, kind),
@@ -281,7 +289,7 @@ public final class ManifestParser {
                         .map(item -> table.toScalars(item, "a column of an index"))
                         .toList(),
                 parseMode(table),
-                columnDefaults == null ? table.formatYaml(BaseDefinitions.UNSTORED_KEYS) : "",
+                definition,
                 columnDefaults);
     }
 
@@ -376,7 +384,7 @@ public final class ManifestParser {
         return resolveName(new ManifestValue(parent.getScalar("name").text(), name.location()), tablePrefix);
     }
 
-    private LoadManifest.Column parseColumn(Node node) {
+    private LoadManifest.Column parseColumn(Node node, boolean isInherited) {
         YamlMapping column = new YamlMapping(fileName, node, "a column", COLUMN_KEYS);
         ManifestValue type = column.findScalar("type");
         ManifestValue frame = column.findScalar("frame");
@@ -391,7 +399,8 @@ public final class ManifestParser {
                 column.findText("ucd"),
                 column.findText("description"),
                 frame == null ? null : PositionColumns.parseFrame(frame),
-                geometryType);
+                geometryType,
+                isInherited);
     }
 
     private static DataType parseType(ManifestValue value) {

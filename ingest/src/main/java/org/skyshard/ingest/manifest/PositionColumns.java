@@ -102,6 +102,18 @@ record PositionColumns(int raColumn, int decColumn) {
         }
     }
 
+    /** Rejects a {@code column} of {@code file} whose metadata, or name beside {@code other}, gives a position another frame than {@code tableFrame}. */
+    static void checkPositionFrame(TableFile file, ColumnSchema column, ColumnSchema other, FrameName tableFrame) {
+        Coordinate coordinate = CoordinateNames.resolvePairedCoordinate(column, other);
+        // Only equatorial frames share their columns' names, so a file without metadata can be in any other frame.
+        if ((coordinate.hasFrame() || tableFrame.isEquatorial())
+                && !coordinate.getEffectiveFrame().equals(tableFrame)) {
+            throw file.createError("the column " + column.name() + " has the frame " + coordinate.frame()
+                    + ", but the table's earlier rows are read as " + tableFrame
+                    + "; convert it, replace the table or, if they are the same, declare its frame in the manifest");
+        }
+    }
+
     private static ColumnSchema markSource(ColumnSchema column, FrameName frame, Axis axis) {
         Coordinate coordinate =
                 new Coordinate(frame, axis, column.getCoordinate().unit(), Evidence.POSITION_SOURCE);

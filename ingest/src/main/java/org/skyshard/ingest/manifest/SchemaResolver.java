@@ -21,6 +21,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AngleUnit;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.Coordinate;
+import org.skyshard.common.schema.CoordinateNames;
 import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.schema.ObsCore;
 import org.skyshard.common.schema.TableKind;
@@ -33,6 +34,8 @@ import org.skyshard.ingest.reader.input.TableFile;
 /** Derives the tables' schemas from their files' columns and the manifest's overrides. */
 public final class SchemaResolver {
     static final String GENERATED_ID_DESCRIPTION = "Row number in the input files";
+    private static final String RA_UCD = "pos.eq.ra;meta.main";
+    private static final String DEC_UCD = "pos.eq.dec;meta.main";
     private static final Set<DataType> ID_TYPES =
             Set.of(DataType.SMALLINT, DataType.INTEGER, DataType.BIGINT, DataType.VARCHAR);
 
@@ -87,9 +90,12 @@ public final class SchemaResolver {
         if (overriddenColumns.add(index)) {
             column = column.withType(base.type()).withGeometryType(base.geometryType());
         }
+        // The load gave a position these UCDs by default, before version 0.4.0 even one in another frame.
+        boolean isDefaultUcd = base.coordinate() == null
+                && (base.ucd().equals(RA_UCD) || base.ucd().equals(DEC_UCD));
         ColumnSchema annotated = column.withAnnotations(
                 column.unit().isEmpty() ? base.unit() : column.unit(),
-                column.ucd().isEmpty() ? base.ucd() : column.ucd(),
+                column.ucd().isEmpty() && !isDefaultUcd ? base.ucd() : column.ucd(),
                 column.description().isEmpty() ? base.description() : column.description());
         Coordinate coordinate = base.coordinate();
         boolean inheritsFrame = coordinate != null
@@ -131,17 +137,21 @@ public final class SchemaResolver {
         });
     }
 
-    /** {@code layouts} has, for each table, one element for each file. {@code storedParents} has each of {@link LoadManifest#listStoredParents}, and the base's table for each appended one, which is its result. */
+    /** {@code layouts} has, for each table, one element for each file. {@code storedParents} has each of {@link LoadManifest#listStoredParents}, and the base's table for each appended one. */
     public static List<TableSchema> resolveSchemas(
             LoadManifest manifest, List<List<FileLayout>> layouts, Map<String, TableSchema> storedParents) {
         Map<String, SchemaResolver> resolvers = new LinkedHashMap<>();
+        Map<String, TableSchema> appendedTables = new HashMap<>();
         for (int index = 0; index < layouts.size(); index++) {
             LoadManifest.Table table = manifest.tables().get(index);
             if (table.mode() == LoadManifest.Mode.APPEND) {
-                new AppendedFileChecker(
-                                table,
-                                requireNonNull(storedParents.get(table.name().text())))
-                        .checkFiles(layouts.get(index));
+                appendedTables.put(
+                        table.name().text(),
+                        new AppendedFileChecker(
+                                        table,
+                                        requireNonNull(
+                                                storedParents.get(table.name().text())))
+                                .checkFiles(layouts.get(index)));
                 continue;
             }
             resolvers.put(
@@ -159,7 +169,7 @@ public final class SchemaResolver {
                 .map(table -> {
                     SchemaResolver resolver = resolvers.get(table.name().text());
                     if (resolver == null) {
-                        return requireNonNull(storedParents.get(table.name().text()));
+                        return requireNonNull(appendedTables.get(table.name().text()));
                     }
                     TableSchema parent = storedParents.get(resolver.getParent());
                     if (parent == null) {
@@ -257,11 +267,23 @@ public final class SchemaResolver {
     }
 
     private void checkFrames(TableFile file, FileLayout layout, FileLayout firstLayout) {
+        List<Integer> position = List.of(findColumn(table.raColumn()), findColumn(table.decColumn()));
         for (ColumnSchema column : layout.columns()) {
             int index = ColumnNames.find(names, column.name());
-            if (!declaredFrameColumns.contains(index)) {
-                PositionColumns.checkSameFrame(
-                        file, column, firstLayout.columns().get(index));
+            if (declaredFrameColumns.contains(index)) {
+                continue;
+            }
+            PositionColumns.checkSameFrame(file, column, firstLayout.columns().get(index));
+            if (position.contains(index)
+                    && column.getCoordinate().hasFrame()
+                    && !firstLayout.columns().get(index).getCoordinate().hasFrame()) {
+                ColumnSchema other = columns.get(position.get(1 - position.indexOf(index)));
+                PositionColumns.checkPositionFrame(
+                        file,
+                        column,
+                        other,
+                        CoordinateNames.resolvePairedCoordinate(columns.get(index), other)
+                                .getEffectiveFrame());
             }
         }
     }
@@ -280,8 +302,13 @@ public final class SchemaResolver {
                 throw file.createError(
                         describeCoordinateUnit(column) + "; convert it, or declare its unit in the manifest");
             }
-            String previous = fileUnits.computeIfAbsent(index, _ -> unit);
-            if (!Units.isSameUnit(previous, unit)) {
+            String previous = fileUnits.putIfAbsent(index, unit);
+            if (previous == null) {
+                if (!coordinates.contains(index)
+                        && !unit.equals(columns.get(index).unit())) {
+                    columns.set(index, Units.replaceUnit(columns.get(index), unit));
+                }
+            } else if (!Units.isSameUnit(previous, unit)) {
                 throw file.createError(
                         "the column " + column.name() + " has the unit " + unit + ", but " + previous
                                 + " in the files before it; convert it or, if they are the same, declare its unit in the manifest");
@@ -392,8 +419,8 @@ public final class SchemaResolver {
         }
         GeometrySchemas.appendBounds(columns, table.name());
         applyDefaults(idColumn, "", table.kind() == TableKind.CHILD ? "meta.id.parent" : "meta.id;meta.main");
-        applyDefaults(raColumn, "deg", "pos.eq.ra;meta.main");
-        applyDefaults(decColumn, "deg", "pos.eq.dec;meta.main");
+        applyDefaults(raColumn, "deg", RA_UCD);
+        applyDefaults(decColumn, "deg", DEC_UCD);
         return new TableSchema(
                 table.name().text(),
                 table.kind(),

@@ -23,6 +23,7 @@ import org.skyshard.ingest.reader.csv.CsvRow;
 import org.skyshard.ingest.reader.csv.CsvRows;
 import org.skyshard.ingest.reader.csv.CsvSplitter;
 import org.skyshard.ingest.reader.csv.EcsvHeader;
+import org.skyshard.ingest.reader.frame.KeywordFrames;
 import org.skyshard.ingest.reader.input.DateOrder;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
@@ -47,7 +48,9 @@ final class EcsvFormat implements TableFormat {
             }
         }
         return new FileLayout(
-                header.masks().getDataColumns(), Set.of(), splitter.createSplits(rowCount, false, DateOrder.UNKNOWN));
+                KeywordFrames.annotateColumns(header.keywords(), header.masks().getDataColumns()),
+                Set.of(),
+                splitter.createSplits(rowCount, false, DateOrder.UNKNOWN));
     }
 
     @Override

@@ -6,27 +6,22 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import org.skyshard.common.schema.ColumnSchema;
-import org.skyshard.ingest.reader.frame.FitsFrames;
 import org.skyshard.ingest.reader.input.TableFile;
 import uk.ac.starlink.table.StarTable;
 import uk.ac.starlink.table.TableSink;
 
 /** FITS ASCII table extensions. STIL parses only the header, because it rounds narrow fields and turns malformed ones into NULL. */
 final class FitsAsciiFormat extends StilFormat {
-    private final FitsTable firstTable;
-
-    FitsAsciiFormat(FitsTable firstTable) {
-        this.firstTable = firstTable;
-    }
+    private List<FitsTable> tables = List.of();
 
     @Override
-    List<ColumnSchema> declareFrames(TableFile file, List<ColumnSchema> columns) {
-        return FitsFrames.annotateColumns(file, firstTable.header(), firstTable.dataOffset(), columns);
+    List<ColumnSchema> declareFrames(TableFile file, List<ColumnSchema> columns) throws IOException {
+        return FitsExtensions.declareFrames(file, tables, _ -> columns);
     }
 
     @Override
     void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException {
-        List<FitsTable> tables = FitsExtensions.listTables(file);
+        tables = FitsExtensions.listTables(file);
         try (StarTable metadata = tables.getFirst().createAsciiMetadata()) {
             sink.acceptMetadata(metadata);
         }

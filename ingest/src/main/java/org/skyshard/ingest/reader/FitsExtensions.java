@@ -11,6 +11,9 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.ingest.reader.frame.FitsFrames;
+import org.skyshard.ingest.reader.frame.FrameDeclarations;
 import org.skyshard.ingest.reader.input.TableFile;
 import uk.ac.starlink.fits.FitsHeader;
 import uk.ac.starlink.fits.FitsUtil;
@@ -19,7 +22,24 @@ import uk.ac.starlink.fits.FitsUtil;
 final class FitsExtensions {
     private static final String EXTENSION_SIGNATURE = "XTENSION";
 
+    interface ColumnDescriber {
+        List<ColumnSchema> describeColumns(FitsTable table) throws IOException;
+    }
+
     private FitsExtensions() {}
+
+    /** Returns the columns of the first of {@code tables} with their frames, which the others must have too. */
+    static List<ColumnSchema> declareFrames(TableFile file, List<FitsTable> tables, ColumnDescriber describer)
+            throws IOException {
+        List<ColumnSchema> firstColumns = List.of();
+        for (FitsTable table : tables) {
+            List<ColumnSchema> columns = FitsFrames.annotateColumns(
+                    file, table.header(), table.extensionIndex(), table.dataOffset(), describer.describeColumns(table));
+            firstColumns = firstColumns.isEmpty() ? columns : firstColumns;
+            FrameDeclarations.checkSameFrames(file, "FITS extension " + table.extensionIndex(), columns, firstColumns);
+        }
+        return firstColumns;
+    }
 
     static FitsTable findFirstTable(TableFile file) throws IOException {
         return scanFile(file, null, 0, 0, false).getFirst();
@@ -49,7 +69,7 @@ final class FitsExtensions {
             long offset = startOffset;
             long listedRowCount = 0;
             FitsTable first = firstTable;
-            for (int index = 0; tables.isEmpty() || hasExtension(stream); index++) {
+            for (int index = 0; tables.isEmpty() || hasExtension(file, stream); index++) {
                 stream.mark(Integer.MAX_VALUE);
                 FitsHeader header = FitsUtil.readHeader(stream);
                 stream.reset();
@@ -83,12 +103,32 @@ final class FitsExtensions {
         return tables;
     }
 
-    /** The standard allows other records after the last extension. */
-    private static boolean hasExtension(InputStream stream) throws IOException {
+    private static boolean hasExtension(TableFile file, InputStream stream) throws IOException {
         stream.mark(EXTENSION_SIGNATURE.length());
         String signature = new String(stream.readNBytes(EXTENSION_SIGNATURE.length()), US_ASCII);
         stream.reset();
-        return signature.equals(EXTENSION_SIGNATURE);
+        if (signature.equals(EXTENSION_SIGNATURE)) {
+            return true;
+        }
+        checkTrailingData(file, stream);
+        return false;
+    }
+
+    /** Accepts blank padding, and the whole special records that the standard allows after the last extension. */
+    private static void checkTrailingData(TableFile file, InputStream stream) throws IOException {
+        for (byte[] bytes = stream.readNBytes(FitsUtil.BLOCK_LENG);
+                bytes.length > 0;
+                bytes = stream.readNBytes(FitsUtil.BLOCK_LENG)) {
+            String block = new String(bytes, US_ASCII);
+            if (block.contains("SIMPLE  =") || block.contains(EXTENSION_SIGNATURE + "=")) {
+                throw file.createError(
+                        "the FITS file has another header after the last extension, as concatenated files do; list each file by itself");
+            }
+            if (block.length() < FitsUtil.BLOCK_LENG && block.chars().anyMatch(character -> character > ' ')) {
+                throw file.createError(
+                        "the FITS file has data after the last extension; if files were concatenated, list each by itself");
+            }
+        }
     }
 
     /** Excludes the binary tables that hold a tile-compressed image or Source Extractor's copy of an image header. */

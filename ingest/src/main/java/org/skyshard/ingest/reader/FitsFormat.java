@@ -14,7 +14,6 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.ingest.reader.column.AstropyMasks;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.column.RowCollector;
-import org.skyshard.ingest.reader.frame.FitsFrames;
 import org.skyshard.ingest.reader.input.DateOrder;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
@@ -35,7 +34,7 @@ final class FitsFormat implements TableFormat {
 
     static TableFormat detectFormat(TableFile file) throws IOException {
         FitsTable table = FitsExtensions.findFirstTable(file);
-        return table.isBinary() ? new FitsFormat(table) : new FitsAsciiFormat(table);
+        return table.isBinary() ? new FitsFormat(table) : new FitsAsciiFormat();
     }
 
     @Override
@@ -47,7 +46,8 @@ final class FitsFormat implements TableFormat {
     public FileLayout inspect(TableFile file) throws IOException {
         List<FileSplit> splits = new ArrayList<>();
         long firstRow = 0;
-        for (FitsTable table : FitsExtensions.listTables(file)) {
+        List<FitsTable> tables = FitsExtensions.listTables(file);
+        for (FitsTable table : tables) {
             boolean isFirst = table.extensionIndex() == firstTable.extensionIndex();
             long splitRowCount = Math.ceilDiv(SPLIT_BYTES, table.rowBytes() + 1L);
             for (long row = 0; row < table.rowCount(); row += splitRowCount) {
@@ -66,11 +66,10 @@ final class FitsFormat implements TableFormat {
             firstRow += table.rowCount();
         }
         return new FileLayout(
-                FitsFrames.annotateColumns(
+                FitsExtensions.declareFrames(
                         file,
-                        firstTable.header(),
-                        firstTable.dataOffset(),
-                        findMasks(firstTable, firstTable.describeColumns()).getDataColumns()),
+                        tables,
+                        table -> findMasks(firstTable, table.describeColumns()).getDataColumns()),
                 Set.of(),
                 file.isCompressed() && splits.size() > 1 ? List.of(createWholeSplit(firstRow)) : splits);
     }

@@ -21,6 +21,7 @@ import org.skyshard.ingest.reader.column.MalformedValueDetector.MalformedValue;
 import org.skyshard.ingest.reader.column.RowCollector;
 import org.skyshard.ingest.reader.column.TextValues;
 import org.skyshard.ingest.reader.column.TypeInference;
+import org.skyshard.ingest.reader.frame.KeywordFrames;
 import org.skyshard.ingest.reader.input.DateOrder;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
@@ -71,7 +72,11 @@ final class IpacFormat implements TableFormat {
                 columns.add(new ColumnSchema(
                         names.get(column), type == null ? inferredType : type, rows.getUnit(column), "", ""));
             }
-            return new FileLayout(columns, Set.of(), typeErrors, List.of(FileSplit.createWholeFile(rowCount)));
+            return new FileLayout(
+                    KeywordFrames.annotateColumns(rows.getKeywords(), columns),
+                    Set.of(),
+                    typeErrors,
+                    List.of(FileSplit.createWholeFile(rowCount)));
         }
     }
 

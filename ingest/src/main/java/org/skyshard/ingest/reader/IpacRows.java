@@ -4,7 +4,12 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -12,11 +17,13 @@ import org.skyshard.ingest.reader.input.TableFile;
 /** The lines of an IPAC table: comments after a backslash, header lines whose bars bound the columns, and data. */
 final class IpacRows {
     static final int MAXIMUM_HEADER_LINE_COUNT = 4;
+    private static final Pattern KEYWORD = Pattern.compile("\\\\([\\w-]+) *= *[\"']? *([^\\s\"']+)");
     private static final Splitter HEADER_SPLITTER = Splitter.on('|').trimResults();
 
     private final TableFile file;
     private final FixedWidthLines text;
     private final List<List<String>> headerRows = new ArrayList<>();
+    private final Map<String, String> keywords = new HashMap<>();
     private final int[] barOffsets;
     private @Nullable String line;
 
@@ -34,6 +41,11 @@ final class IpacRows {
                     line.substring(1).stripTrailing().replaceFirst("\\|$", "")));
             line = readLine(text);
         }
+    }
+
+    /** Returns the first word of each keyword's value by uppercase name. */
+    Map<String, String> getKeywords() {
+        return keywords;
     }
 
     int getHeaderLineCount() {
@@ -102,11 +114,14 @@ final class IpacRows {
                 : "";
     }
 
-    private static @Nullable String readLine(FixedWidthLines text) throws IOException {
-        String line;
-        do {
-            line = text.readLine();
-        } while (line != null && (line.isBlank() || line.startsWith("\\")));
-        return line;
+    private @Nullable String readLine(FixedWidthLines text) throws IOException {
+        String next;
+        while ((next = text.readLine()) != null && (next.isBlank() || next.startsWith("\\"))) {
+            Matcher keyword = KEYWORD.matcher(next);
+            if (headerRows.isEmpty() && keyword.lookingAt()) {
+                keywords.put(keyword.group(1).toUpperCase(Locale.ROOT), keyword.group(2));
+            }
+        }
+        return next;
     }
 }

@@ -10,6 +10,7 @@ import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.column.RowCollector;
+import org.skyshard.ingest.reader.frame.KeywordFrames;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -68,7 +69,10 @@ final class MrtFormat implements TableFormat {
                 throw file.createError("the ReadMe declares " + recordCount + " records, but the file holds " + rowCount
                         + " rows; copy the file again or, if it was changed on purpose, update the File Summary");
             }
-            return new FileLayout(rows.getColumns(), Set.of(), List.of(FileSplit.createWholeFile(rowCount)));
+            return new FileLayout(
+                    KeywordFrames.annotateExplanations(rows.getColumns()),
+                    Set.of(),
+                    List.of(FileSplit.createWholeFile(rowCount)));
         }
     }
 

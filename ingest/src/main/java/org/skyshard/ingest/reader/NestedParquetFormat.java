@@ -2,6 +2,7 @@ package org.skyshard.ingest.reader;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReader;
@@ -10,7 +11,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -46,13 +49,13 @@ final class NestedParquetFormat implements TableFormat {
     @Override
     public FileLayout inspect(TableFile file) throws IOException {
         Fields fields;
-        List<FileSplit> parentSplits = new ParquetFormat().inspect(file).splits();
+        FileLayout parents = new ParquetFormat().inspect(file);
         try (ParquetFileReader reader = ParquetFormat.open(file)) {
             fields = findFields(file, reader);
         }
         List<FileSplit> splits = new ArrayList<>();
         AtomicLong endRow = new AtomicLong();
-        for (FileSplit split : parentSplits) {
+        for (FileSplit split : parents.splits()) {
             long firstRow = endRow.get();
             read(file, split, List.of(), rows -> endRow.addAndGet(rows.rowCount()));
             long rowCount = endRow.get() - firstRow;
@@ -64,7 +67,7 @@ final class NestedParquetFormat implements TableFormat {
                     firstRow, rowCount, split.startByte(), split.endByte(), false, DateOrder.UNKNOWN, rowCount));
         }
         return new FileLayout(
-                fields.columns,
+                annotateFields(fields, parents.columns()),
                 IntStream.range(0, fields.columns.size())
                         .filter(column -> fields.leafIndexes.get(column) != RANGE_INDEX
                                 && fields.leaves
@@ -73,6 +76,20 @@ final class NestedParquetFormat implements TableFormat {
                         .boxed()
                         .collect(Collectors.toSet()),
                 splits);
+    }
+
+    /** Gives each field the annotations and the frame that it has as one of {@code parentColumns}. */
+    private static List<ColumnSchema> annotateFields(Fields fields, List<ColumnSchema> parentColumns) {
+        Map<String, ColumnSchema> sources = new HashMap<>();
+        parentColumns.forEach(column -> sources.put(column.name(), column));
+        return Streams.zip(fields.columns.stream(), fields.leafIndexes.stream(), (column, leaf) -> {
+                    ColumnSchema source = leaf == RANGE_INDEX
+                            ? column
+                            : sources.getOrDefault(fields.leaves.get(leaf).getName(), column);
+                    return column.withAnnotations(source.unit(), source.ucd(), source.description())
+                            .withCoordinate(source.coordinate());
+                })
+                .toList();
     }
 
     @Override

@@ -10,6 +10,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.ingest.reader.csv.EcsvHeader;
+import org.skyshard.ingest.reader.frame.KeywordFrames;
 import org.skyshard.ingest.reader.input.TableFile;
 
 /** The units, UCDs and descriptions that Arrow, astropy and the VOParquet convention store in a Parquet file's key-value metadata. */
@@ -24,7 +25,11 @@ final class ParquetAnnotations {
             TableFile file, List<ColumnSchema> columns, Map<String, String> metadata) {
         Map<String, ColumnSchema> annotations = new HashMap<>();
         addAnnotations(annotations, metadata.get(ARROW_METADATA_KEY), ArrowDurations::parseColumns);
-        addAnnotations(annotations, metadata.get(ASTROPY_METADATA_KEY), yaml -> EcsvHeader.parseColumns(file, yaml));
+        addAnnotations(
+                annotations,
+                metadata.get(ASTROPY_METADATA_KEY),
+                yaml -> KeywordFrames.annotateColumns(
+                        EcsvHeader.parseKeywords(file, yaml), EcsvHeader.parseColumns(file, yaml)));
         addAnnotations(annotations, metadata.get(VOTABLE_METADATA_KEY), xml -> {
             TableFile document = TableFile.wrapBytes(xml.getBytes(StandardCharsets.UTF_8), file.name());
             return TableFiles.inspect(document).columns();

@@ -40,6 +40,7 @@ import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.ScheduledInputFile;
 import org.skyshard.ingest.reader.input.TableFile;
+import org.skyshard.ingest.reader.page.ConcatenatedParquet;
 import org.skyshard.ingest.reader.page.HardwoodPatches;
 import org.skyshard.ingest.reader.page.RepagedInputFile;
 
@@ -90,7 +91,10 @@ public final class ParquetFormat implements TableFormat {
 
     @Override
     public FileLayout inspect(TableFile file) throws IOException {
-        try (ParquetFileReader reader = open(file)) {
+        try (InputFile input = openInput(file);
+                ParquetFileReader reader = ParquetFileReader.open(input, DECODER_POOL)) {
+            ConcatenatedParquet.checkSingleFile(
+                    file, input, reader.getFileMetaData().rowGroups());
             isTruncatedResult = "OVERFLOW"
                     .equals(reader.getFileMetaData().keyValueMetadata().get("skyshard.query_status"));
             checkRowCounts(

@@ -34,8 +34,8 @@ abstract sealed class StilFormat implements TableFormat permits FitsAsciiFormat,
     /** Passes the file's table to the sink. */
     abstract void streamTable(TableFile file, InputStream stream, TableSink sink) throws IOException;
 
-    /** Returns {@code columns} with their frames. It is called when {@link #streamTable} passes the metadata to its sink. */
-    abstract List<ColumnSchema> declareFrames(TableFile file, List<ColumnSchema> columns);
+    /** Returns {@code columns} with their frames. It is called after {@link #streamTable}. */
+    abstract List<ColumnSchema> declareFrames(TableFile file, List<ColumnSchema> columns) throws IOException;
 
     @Override
     public final FileLayout inspect(TableFile file) throws IOException {
@@ -44,7 +44,7 @@ abstract sealed class StilFormat implements TableFormat permits FitsAsciiFormat,
             columns.addAll(fileColumns);
             return _ -> {};
         });
-        return new FileLayout(columns, Set.of(), List.of(FileSplit.createWholeFile(rowCount)));
+        return new FileLayout(declareFrames(file, columns), Set.of(), List.of(FileSplit.createWholeFile(rowCount)));
     }
 
     @Override
@@ -67,7 +67,7 @@ abstract sealed class StilFormat implements TableFormat permits FitsAsciiFormat,
                 },
                 consumer);
         TableFiles.checkColumns(file, columns);
-        return columns;
+        return declareFrames(file, columns);
     }
 
     private void readRows(
@@ -103,11 +103,9 @@ abstract sealed class StilFormat implements TableFormat permits FitsAsciiFormat,
             @Override
             public void acceptMetadata(StarTable table) {
                 expectedRowCount = table.getRowCount();
-                visitor = createVisitor.apply(declareFrames(
-                        file,
-                        IntStream.range(0, table.getColumnCount())
-                                .mapToObj(index -> describeColumn(table.getColumnInfo(index), index))
-                                .toList()));
+                visitor = createVisitor.apply(IntStream.range(0, table.getColumnCount())
+                        .mapToObj(index -> describeColumn(table.getColumnInfo(index), index))
+                        .toList());
             }
 
             @Override

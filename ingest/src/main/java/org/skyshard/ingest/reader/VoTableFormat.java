@@ -46,7 +46,7 @@ final class VoTableFormat extends StilFormat {
 
     @Override
     List<ColumnSchema> declareFrames(TableFile file, List<ColumnSchema> columns) {
-        return frames.annotateColumns(columns);
+        return frames.annotateColumns(file, columns);
     }
 
     @Override
@@ -333,6 +333,7 @@ final class VoTableFormat extends StilFormat {
                 super.endElement(uri, "DATA", "DATA");
             }
             super.endElement(uri, localName, name);
+            frames.closeElement(localName);
             if (localName.equals("TR")) {
                 cells.clear();
             } else if (localName.startsWith("BINARY") && rowCounter != null) {
@@ -385,7 +386,7 @@ final class VoTableFormat extends StilFormat {
                 declaredRowCount = table.getRowCount();
                 if (!hasTable) {
                     schemaDeclaration = declaration;
-                    frames.selectFields(declaration.fields());
+                    frames.selectFields("TABLE " + tableCount, declaration.fields());
                     sink.acceptMetadata(table);
                 }
                 hasTable = true;
@@ -417,6 +418,7 @@ final class VoTableFormat extends StilFormat {
                                 .getSignature()
                                 .continuesTable(file, earlier.getSignature(), "TABLE " + tableCount);
                     }
+                    frames.selectFields("TABLE " + tableCount, declaration.fields());
                 }
                 rowCount++;
                 correctCells(row);

@@ -44,6 +44,16 @@ class FileSelectionTest {
         assertThatThrownBy(() -> loadRows(pattern)).hasMessageContaining("Npix=5, which has no file");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"**/Npix=*.csv", "*/dataset/**/*.csv"})
+    void refusesAMarginCacheBesideItsCatalog(String pattern) throws IOException {
+        writeFile(writeHatsCatalog(".csv").formatted(4).replace("main", "margin"), "id\n5\n");
+        writeFile("margin/hats.properties", "dataproduct_type=margin\n");
+        assertThatThrownBy(() -> loadRows(pattern)).hasMessageContaining("HATS margin cache");
+        assertThat(loadRows(".")).hasSize(2);
+        assertThat(loadRows("margin")).hasSize(1);
+    }
+
     @Test
     void loadsThePartitionsThatAPatternSelects() throws IOException {
         String partition = writeHatsCatalog(".csv");

@@ -112,6 +112,21 @@ class NestedColumnTest {
                 .hasMessageContaining("differs in length");
     }
 
+    @Test
+    void keepsTheAnnotationsOfFields() throws IOException, SQLException {
+        writeParquet("SELECT 1 id, [{'lon': 1.5::DOUBLE}] lc", """
+                , KV_METADATA {'IVOA.VOTable-Parquet.content': '<?xml version="1.0"?><VOTABLE><RESOURCE><COOSYS ID="s" system="eq_FK4"/><TABLE>
+                <FIELD name="lc.lon" datatype="double" arraysize="*" unit="rad" ref="s"/></TABLE></RESOURCE></VOTABLE>'}""");
+
+        ColumnSchema field = TableFiles.inspect(parseFiles("nested_column: lc").getLast())
+                .columns()
+                .getLast();
+
+        assertThat(field.name() + " " + field.unit() + " "
+                        + field.getCoordinate().frame())
+                .isEqualTo("lon rad FK4");
+    }
+
     private void writeParquet(String query, String options) throws SQLException {
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = connection.createStatement()) {

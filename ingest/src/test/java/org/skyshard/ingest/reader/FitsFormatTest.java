@@ -338,6 +338,16 @@ class FitsFormatTest {
         }
     }
 
+    @Test
+    void refusesConcatenatedFiles() {
+        byte[] bytes = createFile("TFORM1='B'", 1, new byte[] {7}, new byte[0]);
+        assertThatThrownBy(() -> readTable(Bytes.concat(bytes, bytes))).hasMessageContaining("another header");
+        assertThatThrownBy(() -> readTable(Bytes.concat(bytes, new byte[] {'\n'}, bytes)))
+                .hasMessageContaining("another header");
+        assertThatThrownBy(() -> readTable(Bytes.concat(bytes, "x\n8\n".getBytes(StandardCharsets.US_ASCII))))
+                .hasMessageContaining("data after the last extension");
+    }
+
     private static byte[] formatExtension(String cards, String data) {
         return Bytes.concat(
                 formatHeader(cards.replaceFirst(" ", " BITPIX=8 NAXIS=2 PCOUNT=0 GCOUNT=1 ")),
@@ -363,7 +373,7 @@ class FitsFormatTest {
         return output.toByteArray();
     }
 
-    private static byte[] formatHeader(String cards) {
+    static byte[] formatHeader(String cards) {
         String text = Arrays.stream(cards.split(" "))
                 .map(card -> String.format("%-8s= %-70s", (Object[]) card.split("=")))
                 .collect(Collectors.joining("", "", "END"));

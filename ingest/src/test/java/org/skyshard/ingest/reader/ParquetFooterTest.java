@@ -3,6 +3,7 @@ package org.skyshard.ingest.reader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.ingest.reader.input.FileLayout;
@@ -61,5 +64,17 @@ class ParquetFooterTest {
             statement.execute("COPY (SELECT i FROM range(%d) t(i)) TO '%s'".formatted(rowCount, path));
         }
         return Files.readAllBytes(path);
+    }
+
+    @Test
+    void refusesConcatenatedFiles(@TempDir Path directory) throws Exception {
+        List<byte[]> files = new ArrayList<>();
+        for (int rowCount : List.of(0, ROW_COUNT, 100_000)) {
+            files.add(createFile(directory, rowCount));
+        }
+        for (List<byte[]> pair : Lists.cartesianProduct(files, files)) {
+            assertThatThrownBy(() -> inspectBytes(Bytes.concat(pair.getFirst(), pair.getLast())))
+                    .hasMessageContaining("another Parquet file starts at byte " + pair.getFirst().length);
+        }
     }
 }

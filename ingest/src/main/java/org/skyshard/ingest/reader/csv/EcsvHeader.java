@@ -4,7 +4,10 @@ import com.google.common.primitives.Doubles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
@@ -27,7 +30,11 @@ import org.yaml.snakeyaml.nodes.Tag;
 
 /** The YAML comments of an ECSV file, and the row of names that follows them. The cells of {@code jsonColumns} are JSON values. */
 public record EcsvHeader(
-        AstropyMasks masks, CsvHeader csvHeader, List<ColumnSchema> jsonColumns, List<ColumnSchema> arrayColumns) {
+        AstropyMasks masks,
+        CsvHeader csvHeader,
+        List<ColumnSchema> jsonColumns,
+        List<ColumnSchema> arrayColumns,
+        Map<String, String> keywords) {
     public static EcsvHeader readHeader(TableFile file) throws IOException {
         StringBuilder yaml = new StringBuilder();
         try (BufferedReader text = new BufferedReader(file.openText())) {
@@ -50,6 +57,33 @@ public record EcsvHeader(
         return describeColumns(file, parseYaml(file, yaml));
     }
 
+    public static Map<String, String> parseKeywords(TableFile file, String yaml) {
+        return getKeywords(parseYaml(file, yaml));
+    }
+
+    /** Returns the scalars and times of the table's {@code meta} by uppercase key. A time is a year. */
+    private static Map<String, String> getKeywords(@Nullable Node root) {
+        Map<String, String> keywords = new HashMap<>();
+        Node meta = findValue(root, "meta");
+        // Astropy keeps the keywords of an IPAC table in a mapping of their own.
+        Stream.concat(streamEntries(meta), streamEntries(findValue(meta, "keywords")))
+                .forEach(entry -> {
+                    if (entry.getKeyNode() instanceof ScalarNode key) {
+                        Node value = entry.getValueNode();
+                        keywords.put(
+                                key.getValue().toUpperCase(Locale.ROOT),
+                                value instanceof ScalarNode scalar
+                                        ? (scalar.getTag().equals(Tag.NULL)
+                                                ? ""
+                                                : scalar.getValue().strip())
+                                        : findValue(value, "jd1") != null
+                                                ? formatYear(value)
+                                                : getText(value, "value"));
+                    }
+                });
+        return keywords;
+    }
+
     private static List<ColumnSchema> describeColumns(TableFile file, @Nullable Node root) {
         return listColumnNodes(file, root).stream()
                 .map(column -> annotateSkyCoordinate(root, describeColumn(column)))
@@ -64,7 +98,7 @@ public record EcsvHeader(
                 .toList();
     }
 
-    /** Astropy writes the SkyCoord {@code position} as columns such as {@code position.ra}. */
+    /** Astropy writes the SkyCoord or frame object {@code position} as columns such as {@code position.ra}. */
     private static ColumnSchema annotateSkyCoordinate(@Nullable Node root, ColumnSchema column) {
         int separator = column.name().lastIndexOf('.');
         Axis axis = switch (column.name().substring(separator + 1)) {
@@ -77,7 +111,10 @@ public record EcsvHeader(
                 : findValue(
                         findValue(findValue(root, "meta"), "__serialized_columns__"),
                         column.name().substring(0, separator));
-        String system = getText(skyCoordinate, "frame");
+        String className = getText(skyCoordinate, "__class__");
+        String system = className.contains(".builtin_frames.")
+                ? className.substring(className.lastIndexOf('.') + 1)
+                : getText(skyCoordinate, "frame");
         if (axis == Axis.UNKNOWN || system.isEmpty()) {
             return column;
         }
@@ -127,7 +164,8 @@ public record EcsvHeader(
                         findValue(findValue(root, "meta"), "__serialized_columns__") != null),
                 new CsvHeader(delimiter, CsvRow.parseLine(lineNumber, names, delimiter)),
                 listColumnsOfSubtype(file, root, "json"),
-                listColumnsOfSubtype(file, root, ".*]"));
+                listColumnsOfSubtype(file, root, ".*]"),
+                getKeywords(root));
     }
 
     private static List<ColumnSchema> listColumnsOfSubtype(TableFile file, @Nullable Node root, String pattern) {
@@ -171,10 +209,15 @@ public record EcsvHeader(
     }
 
     /** An ordered mapping is a sequence of mappings. */
-    private static @Nullable Node findValue(@Nullable Node mapping, String key) {
+    private static Stream<NodeTuple> streamEntries(@Nullable Node mapping) {
         Stream<Node> parts =
                 mapping instanceof SequenceNode sequence ? sequence.getValue().stream() : Stream.ofNullable(mapping);
-        return parts.flatMap(part -> part instanceof MappingNode entries ? entries.getValue().stream() : Stream.empty())
+        return parts.flatMap(
+                part -> part instanceof MappingNode entries ? entries.getValue().stream() : Stream.empty());
+    }
+
+    private static @Nullable Node findValue(@Nullable Node mapping, String key) {
+        return streamEntries(mapping)
                 .filter(entry -> entry.getKeyNode() instanceof ScalarNode name
                         && name.getValue().equals(key))
                 .map(NodeTuple::getValueNode)

@@ -1,6 +1,7 @@
 package org.skyshard.ingest.reader.frame;
 
 import com.google.common.base.Splitter;
+import com.google.common.io.ByteStreams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -29,66 +30,52 @@ public final class FitsFrames {
 
     /** {@code header} ends at {@code dataOffset} in the decompressed file. */
     public static List<ColumnSchema> annotateColumns(
-            TableFile file, FitsHeader header, long dataOffset, List<ColumnSchema> columns) {
+            TableFile file, FitsHeader header, int extensionIndex, long dataOffset, List<ColumnSchema> columns) {
         Map<Integer, FrameName> columnFrames = new HashMap<>();
         for (int number = 1; header.getValue("TFORM" + number) != null; number++) {
-            FrameName frame = findFrame(
+            FrameName frame = KeywordFrames.createFrame(
                     getText(header, "RADE" + number),
                     getText(header, "EQUI" + number),
-                    header.getDoubleValue("MJDOB" + number));
+                    KeywordFrames.formatDate(getText(header, "MJDOB" + number)));
             int index = frame == null ? -1 : ColumnNames.getNames(columns).indexOf(getText(header, "TTYPE" + number));
             if (frame != null && index >= 0) {
                 columnFrames.put(index, frame);
             }
         }
-        try {
+        try (InputStream stream = file.openStream()) {
+            FitsHeader primary = FitsUtil.readHeader(stream);
             FrameName tableFrame = findHeaderFrame(header);
-            return new FrameDeclarations(columnFrames, tableFrame != null ? tableFrame : findPrimaryFrame(file))
+            // The keywords of a primary header that has an image describe only that image.
+            if (tableFrame == null && primary.getDataByteCount() == 0) {
+                tableFrame = findHeaderFrame(primary);
+            }
+            // STILTS's default format, FITS-plus, has a VOTable with a TABLE for each extension in place of an image.
+            List<ColumnSchema> described = Boolean.TRUE.equals(primary.getBooleanValue("VOTMETA"))
+                    ? VoTableFrames.annotateFromDocument(
+                            ByteStreams.limit(stream, primary.getRequiredLongValue("NAXIS1")),
+                            extensionIndex - 1,
+                            columns)
+                    : columns;
+            return new FrameDeclarations(columnFrames, tableFrame)
                     .annotateColumns(EcsvHeader.annotateSkyCoordinates(
-                            file, readAstropyYaml(file, header, dataOffset), columns));
+                            file, readAstropyYaml(file, header, dataOffset), described));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** The keywords of a primary header that has an image describe only that image. */
-    private static @Nullable FrameName findPrimaryFrame(TableFile file) throws IOException {
-        try (InputStream stream = file.openStream()) {
-            FitsHeader primary = FitsUtil.readHeader(stream);
-            return primary.getDataByteCount() == 0 ? findHeaderFrame(primary) : null;
-        }
-    }
-
     private static @Nullable FrameName findHeaderFrame(FitsHeader header) {
-        return findFrame(
-                getText(header, "RADESYS", "RADECSYS"), getText(header, "EQUINOX"), header.getDoubleValue("MJD-OBS"));
+        return KeywordFrames.findFrame(keyword -> getText(header, keyword), true);
     }
 
-    /** Without a system, an equinox before 1984 means FK4, and a later one FK5. An equinox of 0 is a placeholder. */
-    private static @Nullable FrameName findFrame(String system, String equinoxText, @Nullable Double observationDate) {
-        String equinox = equinoxText.matches("(?i)[BJ]?[12]\\d{3}.*") ? equinoxText : "";
-        if (system.isEmpty() && equinox.isEmpty()) {
-            return null;
-        }
-        boolean isBesselian = equinox.startsWith("B") || equinox.compareTo("1984") < 0;
-        return FrameName.create(
-                !system.isEmpty() ? system : isBesselian ? "FK4" : "FK5",
-                equinox,
-                observationDate == null ? "" : FrameName.formatModifiedJulianDate(observationDate));
-    }
-
-    private static String getText(FitsHeader header, String... keywords) {
-        return Arrays.stream(keywords)
-                .map(keyword -> Objects.toString(header.getValue(keyword), "").strip())
-                .filter(text -> !text.isEmpty())
-                .findFirst()
-                .orElse("");
+    private static String getText(FitsHeader header, String keyword) {
+        return Objects.toString(header.getValue(keyword), "").strip();
     }
 
     /** Reads the cards again, because STIL removes the indentation of comments. */
     private static String readAstropyYaml(TableFile file, FitsHeader header, long dataOffset) throws IOException {
         if (Arrays.stream(header.getCards())
-                .noneMatch(card -> String.valueOf(card.getComment()).contains("SkyCoord"))) {
+                .noneMatch(card -> String.valueOf(card.getComment()).matches(".*(SkyCoord|builtin_frames).*"))) {
             return "";
         }
         String cards;

@@ -16,6 +16,7 @@ import org.skyshard.common.schema.Coordinate.Evidence;
 import org.skyshard.common.schema.CoordinateNames;
 import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.sky.FrameName;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /**
  * The frames that a file's header declares. It does not say which columns are coordinates: a proper motion can have a frame too.
@@ -23,11 +24,29 @@ import org.skyshard.common.sky.FrameName;
  * @param columnFrames by column index
  * @param tableFrame the frame of the other columns
  */
-record FrameDeclarations(
+public record FrameDeclarations(
         Map<Integer, FrameName> columnFrames, @Nullable FrameName tableFrame) {
 
     /** Catalogs in older frames often have a second position with such names. */
     private static final Pattern ICRS_NAME = Pattern.compile("(?i)2000|icrs");
+
+    private static final Pattern POSSIBLE_COORDINATE_NAME = Pattern.compile(
+            "(?i)(.*[^a-z])?(ra|dec?|decl|alpha|delta|lon|long|lat|world)([^a-z].*)?|(ra|de).*(deg|rad)|.*(ra|dec)");
+
+    /** Rejects the later table at {@code location} of one file unless its columns have the frames of the first table's. */
+    public static void checkSameFrames(
+            TableFile file, String location, List<ColumnSchema> columns, List<ColumnSchema> firstColumns) {
+        for (int index = 0; index < columns.size(); index++) {
+            FrameName frame = CoordinateNames.resolveCoordinate(columns.get(index), columns)
+                    .getEffectiveFrame();
+            FrameName firstFrame = CoordinateNames.resolveCoordinate(firstColumns.get(index), firstColumns)
+                    .getEffectiveFrame();
+            if (!frame.equals(firstFrame)) {
+                throw file.createError("the column " + columns.get(index).name() + " has the frame " + frame + " in "
+                        + location + ", but " + firstFrame + " in the first table; save each table in its own file");
+            }
+        }
+    }
 
     List<ColumnSchema> annotateColumns(List<ColumnSchema> fileColumns) {
         List<ColumnSchema> columns = new ArrayList<>(fileColumns);
@@ -50,33 +69,45 @@ record FrameDeclarations(
     private static void declareFrame(List<ColumnSchema> columns, List<Integer> indexes, FrameName frame) {
         String frameUcd = Coordinate.getFrameUcd(frame);
         if (frameUcd.equals("pos")) {
-            frameUcd = Coordinate.getFrameUcd(frame.system().startsWith("ECL") ? FrameName.ECLIPTIC : FrameName.ICRS);
+            frameUcd = Coordinate.getFrameUcd(frame.system().contains("ECL") ? FrameName.ECLIPTIC : FrameName.ICRS);
         }
         boolean hasCoordinate = false;
+        List<Integer> unidentifiedIndexes = new ArrayList<>();
         for (int index : indexes) {
             Coordinate coordinate = CoordinateNames.resolveCoordinate(columns.get(index), columns);
-            hasCoordinate |= coordinate.axis() != Axis.UNKNOWN;
+            boolean isCoordinate = coordinate.axis() != Axis.UNKNOWN
+                    && Coordinate.getFrameUcd(coordinate.frame()).equals(frameUcd);
+            hasCoordinate |= isCoordinate;
             GeometryType geometryType = columns.get(index).geometryType();
-            if ((geometryType != null && geometryType.isNumeric())
-                    || (coordinate.axis() != Axis.UNKNOWN
-                            && Coordinate.getFrameUcd(coordinate.frame()).equals(frameUcd))) {
+            if (isCoordinate || (geometryType != null && geometryType.isNumeric())) {
                 columns.set(index, columns.get(index).withCoordinate(coordinate.withFrame(frame, Evidence.DECLARED)));
+            } else if (coordinate.axis() == Axis.UNKNOWN) {
+                unidentifiedIndexes.add(index);
             }
         }
-        if (!hasCoordinate && !frame.isAlignedWithIcrs()) {
-            markPossibleCoordinates(columns, indexes, frame);
+        if (hasCoordinate) {
+            // The table may have a second position, such as OBJ_RA and OBJ_DEC beside RA_PNT and DEC_PNT.
+            unidentifiedIndexes.removeIf(index ->
+                    !POSSIBLE_COORDINATE_NAME.matcher(columns.get(index).name()).matches());
+        }
+        if (!frame.isAlignedWithIcrs()) {
+            markPossibleCoordinates(
+                    columns, unidentifiedIndexes, frame, indexes.size() == 2 ? Evidence.DECLARED : Evidence.INFERRED);
         }
     }
 
     /** Unless exactly two columns have the frame, any that can be an angle may be a coordinate, and none is converted. */
-    private static void markPossibleCoordinates(List<ColumnSchema> columns, List<Integer> indexes, FrameName frame) {
+    private static void markPossibleCoordinates(
+            List<ColumnSchema> columns, List<Integer> indexes, FrameName frame, Evidence evidence) {
         for (int index : indexes) {
             ColumnSchema column = columns.get(index);
             Coordinate coordinate = column.getCoordinate();
-            if ((column.type() == DataType.DOUBLE || column.type() == DataType.REAL)
+            // The elements of an array may become the rows of a child table.
+            DataType type = column.type().isArray() ? column.type().getElementType() : column.type();
+            if ((type == DataType.DOUBLE || type == DataType.REAL)
                     && AngleUnit.parse(column.unit()) != AngleUnit.UNKNOWN
                     && (column.ucd().isEmpty() || column.ucd().equals("pos") || coordinate.hasFrame())) {
-                Evidence evidence = indexes.size() == 2 ? Evidence.DECLARED : Evidence.INFERRED;
+
                 columns.set(index, column.withCoordinate(coordinate.withFrame(frame, evidence)));
             }
         }

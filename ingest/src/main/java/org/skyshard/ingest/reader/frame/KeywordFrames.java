@@ -1,0 +1,99 @@
+package org.skyshard.ingest.reader.frame;
+
+import com.google.common.primitives.Doubles;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.sky.FrameName;
+
+/**
+ * Reads a table's frame from the keywords of FITS 4.0, section 8.3, and of astropy's {@code SkyCoord.to_table}. Astropy and STILTS copy them to
+ * the metadata of ECSV, Parquet, IPAC and VOTable files.
+ */
+public final class KeywordFrames {
+    /** FRAME and COORDSYS also have other meanings, such as an exposure's number or the frame of a velocity. */
+    private static final Pattern SYSTEM = Pattern.compile(
+            "(?i)icrs|fk[45]|fk4noeterms|b1950|(super)?galactic|\\w*ecliptic|gcrs|cirs|tete|precessedgeocentric");
+
+    /** EPOCH is the deprecated spelling of EQUINOX, but with another year it more often is the epoch of the positions. */
+    private static final Pattern STANDARD_EQUINOX = Pattern.compile("(?i)[BJ]?(1855|1[89](00|25|50|75)|2000)(\\.0*)?");
+
+    private static final Pattern YEAR = Pattern.compile("(?i)[BJ]?[12]\\d{3}.*");
+
+    /** Matches the explanation of a coordinate in a byte-by-byte description, such as "Right ascension (B1950)". */
+    private static final Pattern EXPLAINED_EQUINOX = Pattern.compile(
+            "(?i)(?!.*(?:2000|icrs))(?=.*(?:right ascension|declination|\\b(?:ra|dec?)\\b)).*?(?:\\bB|\\(|equinox[ =]*)(1855|1[89](?:00|25|50|75))(?!\\d).*");
+
+    private KeywordFrames() {}
+
+    /** Gives FK4 to the columns whose CDS explanations state a Besselian equinox. */
+    public static List<ColumnSchema> annotateExplanations(List<ColumnSchema> columns) {
+        Map<Integer, FrameName> columnFrames = new HashMap<>();
+        for (int index = 0; index < columns.size(); index++) {
+            Matcher equinox = EXPLAINED_EQUINOX.matcher(columns.get(index).description());
+            if (equinox.matches()) {
+                columnFrames.put(index, FrameName.create("FK4", equinox.group(1), ""));
+            }
+        }
+        return new FrameDeclarations(columnFrames, null).annotateColumns(columns);
+    }
+
+    /** {@code keywords} has uppercase keys. */
+    public static List<ColumnSchema> annotateColumns(Map<String, String> keywords, List<ColumnSchema> columns) {
+        return new FrameDeclarations(Map.of(), findFrame(key -> keywords.getOrDefault(key, ""), false))
+                .annotateColumns(columns);
+    }
+
+    /**
+     * @param getValue returns an empty string for an absent keyword
+     * @param isFits if true, an EPOCH that may or may not be the equinox gives a frame that cannot be converted
+     */
+    static @Nullable FrameName findFrame(UnaryOperator<String> getValue, boolean isFits) {
+        String system = Stream.concat(
+                        Stream.of("RADESYS", "RADECSYS").map(getValue),
+                        Stream.of("FRAME", "COORDSYS").map(getValue).filter(SYSTEM.asMatchPredicate()))
+                .filter(value -> !value.isEmpty())
+                .findFirst()
+                .orElse("");
+        String equinox = getValue.apply("EQUINOX");
+        String epoch = getValue.apply("EPOCH");
+        if (!YEAR.matcher(equinox).matches() && YEAR.matcher(epoch).matches()) {
+            if (STANDARD_EQUINOX.matcher(epoch).matches()) {
+                equinox = epoch;
+            } else if (isFits) {
+                return FrameName.create(system.isEmpty() ? getDefaultSystem(epoch) : system, "EPOCH=" + epoch, "");
+            }
+        }
+        String observationTime = getValue.apply("OBSTIME");
+        return createFrame(
+                system,
+                equinox,
+                YEAR.matcher(observationTime).matches() && !observationTime.contains("-")
+                        ? observationTime
+                        : formatDate(getValue.apply("MJD-OBS")));
+    }
+
+    /** Returns null without a {@code system} and an equinox. An equinox of 0 is a placeholder. */
+    static @Nullable FrameName createFrame(String system, String equinoxText, String observationYear) {
+        String equinox = YEAR.matcher(equinoxText).matches() ? equinoxText : "";
+        return system.isEmpty() && equinox.isEmpty()
+                ? null
+                : FrameName.create(system.isEmpty() ? getDefaultSystem(equinox) : system, equinox, observationYear);
+    }
+
+    /** Returns an empty string unless {@code modifiedJulianDate} is a number. */
+    static String formatDate(String modifiedJulianDate) {
+        Double days = Doubles.tryParse(modifiedJulianDate);
+        return days == null ? "" : FrameName.formatModifiedJulianDate(days);
+    }
+
+    private static String getDefaultSystem(String equinox) {
+        return equinox.startsWith("B") || equinox.compareTo("1984") < 0 ? "FK4" : "FK5";
+    }
+}

@@ -1,0 +1,188 @@
+package org.skyshard.ingest.manifest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
+import org.skyshard.ingest.reader.input.FileLayout;
+import org.skyshard.storage.proto.ManifestEntry;
+import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.TableEntries;
+
+/** Resolves the versions of one table without loading rows. A file is its columns, each as {@code NAME[:UNIT[:UCD]]}. */
+class DerivedSchemaTest {
+    private static final String POSITION = "kind: replicated, ra_column: ra, dec_column: dec";
+    private static final String GALACTIC_COLUMNS = "lon:deg:pos.galactic.lon,lat:deg:pos.galactic.lat";
+
+    private record Version(TableSchema schema, String definition) {}
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void keepsTheDefinitionOfAnAppendedTable() throws IOException {
+        Version base = resolveVersion(
+                null, POSITION + ", columns: [{name: ra, frame: FK4}, {name: dec, frame: FK4}]", "ra,dec,flux");
+        assertThat(resolveVersion(
+                        base, "mode: append, skip_lines: 1, columns: [{name: flux, type: DOUBLE}]", "ra,dec,flux"))
+                .isEqualTo(base);
+    }
+
+    @Test
+    void comparesAppendedUnitsAsOneLoadDoes() throws IOException {
+        Version base = resolveVersion(null, "kind: replicated", "flux");
+        assertThatThrownBy(() -> resolveVersion(base, "mode: append", "flux:mJy", "flux:Jy"))
+                .hasMessageContaining("unit Jy, but mJy");
+        for (Version version : List.of(
+                resolveVersion(base, "mode: append", "flux:mJy"),
+                resolveVersion(null, "kind: replicated", "flux", "flux:mJy"),
+                resolveVersion(null, "kind: replicated, columns: [{name: flux, unit: mJy}]", "flux"))) {
+            assertThat(resolveVersion(version, "mode: append", "flux", "flux:mJy"))
+                    .isEqualTo(version);
+            assertThatThrownBy(() -> resolveVersion(version, "mode: append", "flux:Jy"))
+                    .hasMessageContaining("unit Jy, but mJy");
+            assertThat(resolveVersion(version, "mode: append, columns: [{name: flux, unit: mJy}]", "flux:Jy"))
+                    .isEqualTo(version);
+        }
+    }
+
+    @Test
+    void refusesAStatedFrameOtherThanThatOfTheTable() throws IOException {
+        String keys = "kind: replicated, ra_column: lon, dec_column: lat";
+        assertThatThrownBy(() -> resolveVersion(null, keys, "lon,lat", GALACTIC_COLUMNS))
+                .hasMessageContaining("frame GALACTIC");
+        for (String columns : List.of("", ", columns: [{name: lon, frame: FK4}, {name: lat, frame: FK4}]")) {
+            Version base = resolveVersion(null, keys + columns, "lon,lat");
+            assertThat(resolveVersion(base, "mode: append", "lon,lat")).isEqualTo(base);
+            assertThatThrownBy(() -> resolveVersion(base, "mode: append", GALACTIC_COLUMNS))
+                    .hasMessageContaining("frame GALACTIC");
+        }
+        Version galactic = resolveVersion(null, keys, GALACTIC_COLUMNS, "lon,lat");
+        assertThat(resolveVersion(galactic, "mode: append", "lon,lat", GALACTIC_COLUMNS))
+                .isEqualTo(galactic);
+    }
+
+    @Test
+    void storesNoGalacticPositionAsIcrsOnABaseOfVersion03() throws IOException {
+        Version named = createOldVersion("glon:deg:pos.eq.ra;meta.main,glat:deg:pos.eq.dec;meta.main");
+        assertThat(resolveVersion(named, "mode: replace", "glon,glat").schema().findPositionSources())
+                .containsExactly(0, 1);
+        assertThatThrownBy(() -> resolveVersion(named, "mode: append", "glon,glat"))
+                .hasMessageContaining("frame GALACTIC");
+        for (String file : List.of(GALACTIC_COLUMNS, "lon,lat")) {
+            assertThatThrownBy(() -> resolveVersion(createOldVersion(GALACTIC_COLUMNS), "mode: append", file))
+                    .hasMessageContaining("frame GALACTIC");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "GLON (deg),GLAT (deg),GALACTIC",
+        "l_deg,b_deg,GALACTIC",
+        "RA (B1950),Dec (B1950),FK4",
+        "RAB1900,DEB1900,FK4 B1900",
+        "RA.B1950,DE.B1950,FK4",
+        "b1950_ra,b1950_dec,FK4",
+        "R.A. 1875,Decl. 1875,FK4 B1875",
+        "RAJ1975,DEJ1975,FK5 J1975",
+        "SGL,SGB,SUPERGALACTIC"
+    })
+    void refusesAPositionWhoseNamesSuggestAFrame(String longitude, String latitude, String frame) {
+        assertThatThrownBy(() -> resolvePosition(longitude, latitude)).hasMessageEndingWith("such as frame: " + frame);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "RA (deg),Dec (deg),0",
+        "RAJ2015.5,DEJ2015.5,0",
+        "ra_1991,dec_1991,0",
+        "ra_ep1950,dec_ep1950,0",
+        "Galactic Longitude,Galactic Latitude,2"
+    })
+    void acceptsAPositionWhoseNamesStateItsFrame(String longitude, String latitude, int sourceCount)
+            throws IOException {
+        assertThat(resolvePosition(longitude, latitude).findPositionSources()).hasSize(sourceCount);
+    }
+
+    private TableSchema resolvePosition(String longitude, String latitude) throws IOException {
+        return resolveVersion(
+                        null,
+                        "kind: replicated, ra_column: " + longitude + ", dec_column: " + latitude,
+                        longitude + "," + latitude)
+                .schema();
+    }
+
+    private static Version createOldVersion(String columns) {
+        return new Version(
+                new TableSchema(
+                        "t",
+                        TableKind.REPLICATED,
+                        "",
+                        parseColumns(columns),
+                        TableSchema.NO_COLUMN,
+                        0,
+                        1,
+                        "",
+                        0,
+                        List.of()),
+                "");
+    }
+
+    private static List<ColumnSchema> parseColumns(String columns) {
+        return Splitter.on(',')
+                .splitToStream(columns)
+                .map(column -> Splitter.on(':').splitToList(column + "::"))
+                .map(parts -> new ColumnSchema(parts.get(0), DataType.DOUBLE, parts.get(1), parts.get(2), ""))
+                .toList();
+    }
+
+    private Version resolveVersion(@Nullable Version base, String keys, String... files) throws IOException {
+        List<String> names = new ArrayList<>();
+        for (int file = 0; file < files.length; file++) {
+            names.add(Files.writeString(directory.resolve("file" + file), "")
+                    .getFileName()
+                    .toString());
+        }
+        Path path = Files.writeString(
+                directory.resolve("release.yaml"),
+                "release: next\n" + (base == null ? "" : "base: previous\n") + "tables: [{name: t, files: " + names
+                        + ", " + keys + "}]");
+        LoadManifest manifest =
+                ManifestParser.parseManifest(path, (_, _) -> createManifest(Objects.requireNonNull(base)));
+        List<FileLayout> layouts = Stream.of(files)
+                .map(file -> new FileLayout(parseColumns(file), Set.of(), List.of()))
+                .toList();
+        return new Version(
+                SchemaResolver.resolveSchemas(
+                                manifest, List.of(layouts), base == null ? Map.of() : Map.of("t", base.schema()))
+                        .getFirst(),
+                manifest.tables().getFirst().definition());
+    }
+
+    private static ReleaseManifest createManifest(Version version) {
+        return ReleaseManifest.parse(ManifestEntry.newBuilder()
+                .setFormatVersion(ReleaseManifest.FORMAT_VERSION)
+                .setName("previous")
+                .addTables(TableEntries.toEntry(version.schema()).toBuilder().setDefinition(version.definition()))
+                .build()
+                .toByteArray());
+    }
+}

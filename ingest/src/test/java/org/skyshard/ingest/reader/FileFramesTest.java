@@ -1,0 +1,162 @@
+package org.skyshard.ingest.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.CoordinateNames;
+import org.skyshard.ingest.reader.input.TableFile;
+
+class FileFramesTest {
+    private static final String FK4_SYSTEM = "<COOSYS ID='old' system='eq_FK4' equinox='B1900'/>";
+    private static final String ICRS_SYSTEM = "<COOSYS ID='new' system='ICRS'/>";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            EPOCH=1950.0 | ra dec | FK4
+            RADESYS='FK4' EPOCH=1900.0 | ra dec | FK4 B1900
+            EQUINOX=2000.0 EPOCH=1950.0 | ra dec | ICRS
+            RADESYS='ICRS' EPOCH=2016.0 | ra dec | ICRS
+            EPOCH=1955.5 | ra dec | FK4(EPOCH=1955.5)
+            FRAME='fk4' | ra dec | FK4
+            FRAME='LIGHT' | ra dec | ICRS
+            FRAME='barycentricmeanecliptic' | lon lat | ECLIPTIC
+            RADESYS='FK4' | OBJ_RA OBJ_DEC GLON GLAT | FK4
+            RADESYS='FK4' | X Y GLON GLAT | FK4
+            RADESYS='FK4' | ALPHA DELTA RA_PNT DEC_PNT | FK4
+            RADESYS='FK4' | GLON GLAT RA DEC | GALACTIC
+            RADESYS='FK4' | mag RA DEC | ICRS
+            """)
+    void readsFitsKeywords(String cards, String names, String expected) {
+        assertThat(readFrame(createFits(formatExtension(cards, names)))).isEqualTo(expected);
+    }
+
+    @Test
+    void refusesALaterFitsTableInAnotherFrame() {
+        byte[] fk4 = formatExtension("RADESYS='FK4'", "ra dec");
+        assertThat(readFrame(createFits(fk4, fk4))).isEqualTo("FK4");
+        assertThatThrownBy(() -> readFrame(createFits(formatExtension("RADESYS='ICRS'", "ra dec"), fk4)))
+                .hasMessageContaining("frame FK4 in FITS extension 2, but ICRS");
+    }
+
+    @Test
+    void readsTheVoTableOfFitsPlus() {
+        String document = "<VOTABLE><RESOURCE><RESOURCE>" + FK4_SYSTEM + "</RESOURCE>"
+                + formatTable("ref='old'").replaceFirst("<DATA>.*</DATA>", "") + "</RESOURCE></VOTABLE>";
+        assertThat(readFrame(Bytes.concat(
+                        FitsFormatTest.formatHeader(
+                                "SIMPLE=T BITPIX=8 NAXIS=1 NAXIS1=" + document.length() + " VOTMETA=T"),
+                        Arrays.copyOf(document.getBytes(StandardCharsets.UTF_8), 2880),
+                        formatExtension("OBJECT='M31'", "ra dec"))))
+                .isEqualTo("FK4 B1900");
+    }
+
+    @Test
+    void readsTheFrameOfEachVoTable() {
+        assertThat(readVoTableFrame(formatTable("ref='old'") + FK4_SYSTEM)).isEqualTo("FK4 B1900");
+        assertThat(readVoTableFrame(formatTable("")
+                        .replaceFirst(
+                                "<FIELD", "<PARAM name='RADESYS' datatype='char' arraysize='*' value='FK4'/><FIELD")))
+                .isEqualTo("FK4");
+        assertThat(readVoTableFrame(FK4_SYSTEM + ICRS_SYSTEM + formatTable(""))).isEqualTo("FK4_B1900_OR_ICRS");
+        assertThat(readVoTableFrame(FK4_SYSTEM + formatTable("") + formatTable("ref='old'")))
+                .isEqualTo("FK4 B1900");
+        for (String tables : List.of(
+                FK4_SYSTEM + ICRS_SYSTEM + formatTable("ref='new'") + formatTable("ref='old'"),
+                formatTable("") + "</RESOURCE><RESOURCE>" + FK4_SYSTEM + formatTable(""))) {
+            assertThatThrownBy(() -> readVoTableFrame(tables))
+                    .hasMessageContaining("frame FK4 B1900 in TABLE 2, but ICRS");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            '' | [{equinox: {jd1: 2442414.0, jd2: -0.25}}, {frame: fk5}] | FK5 J1975
+            '' | {RADESYS: FK4, EQUINOX: 1900.0} | FK4 B1900
+            '' | {epoch: 2016.0, frame: 17} | ICRS
+            p. | {__serialized_columns__: {p: {__class__: astropy.coordinates.builtin_frames.fk4.FK4}}} | FK4
+            """)
+    void readsAstropyMetadata(String prefix, String meta, String expected) {
+        assertThat(readFrame("""
+                # %ECSV 1.0
+                # ---
+                # datatype: [{name: ~ra, datatype: float64}, {name: ~dec, datatype: float64}]
+                # meta: META
+                ~ra ~dec
+                1 2
+                """.replace("~", prefix).replace("META", meta).getBytes(StandardCharsets.UTF_8)))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            EQUINOX = 'B1950' | FK4
+            RADESYS="FK4" | FK4
+            EQUINOX = 'J2000' | ICRS
+            """)
+    void readsIpacKeywords(String keyword, String expected) {
+        assertThat(readFrame(("\\" + keyword + "\n|    ra|   dec|\n|double|double|\n    1.5    2.5\n")
+                        .getBytes(StandardCharsets.UTF_8)))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"(B1950),FK4", "'(equinox 1900)',FK4 B1900", "(J2000) from B1950,ICRS", "at epoch 1950,ICRS"})
+    void readsCdsExplanations(String explanation, String expected) {
+        assertThat(readFrame("""
+                Byte-by-byte Description of file: t.dat
+                ------------
+                 Bytes Format Units Label Explanations
+                ------------
+                 1- 3 F3.1 deg RAdeg Right ascension ~
+                 5- 7 F3.1 deg DEdeg Declination ~
+                ------------
+                1.5 2.5
+                """.replace("~", explanation).getBytes(StandardCharsets.UTF_8)))
+                .isEqualTo(expected);
+    }
+
+    private static String formatTable(String attributes) {
+        return "<TABLE name='t'><FIELD name='ra' datatype='double' ~/><FIELD name='dec' datatype='double' ~/>"
+                        .replace("~", attributes)
+                + "<DATA><TABLEDATA><TR><TD>1</TD><TD>2</TD></TR></TABLEDATA></DATA></TABLE>";
+    }
+
+    private static String readVoTableFrame(String contents) {
+        return readFrame(("<?xml version='1.0'?><VOTABLE><RESOURCE>" + contents + "</RESOURCE></VOTABLE>")
+                .getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static byte[] formatExtension(String cards, String columnNames) {
+        List<String> names = Splitter.on(' ').splitToList(columnNames);
+        StringBuilder header = new StringBuilder(
+                "XTENSION='BINTABLE' BITPIX=8 NAXIS=2 NAXIS1=%d NAXIS2=1 PCOUNT=0 GCOUNT=1 TFIELDS=%d EXTNAME='T' %s"
+                        .formatted(Double.BYTES * names.size(), names.size(), cards));
+        for (int number = 1; number <= names.size(); number++) {
+            header.append(" TTYPE%d='%s' TFORM%d='D'".formatted(number, names.get(number - 1), number));
+        }
+        return Bytes.concat(FitsFormatTest.formatHeader(header.toString()), new byte[2880]);
+    }
+
+    private static byte[] createFits(byte[]... extensions) {
+        return Bytes.concat(FitsFormatTest.formatHeader("SIMPLE=T BITPIX=8 NAXIS=0"), Bytes.concat(extensions));
+    }
+
+    /** Returns the frame of the first column, which a load and an upload must agree on. */
+    private static String readFrame(byte[] bytes) {
+        TableFile file = TableFile.wrapBytes(bytes, "t");
+        List<ColumnSchema> columns = TableFiles.inspect(file).columns();
+        assertThat(TableFiles.readTable(file, Long.MAX_VALUE).columns()).isEqualTo(columns);
+        return CoordinateNames.resolveCoordinate(columns.getFirst(), columns)
+                .getEffectiveFrame()
+                .toString();
+    }
+}
