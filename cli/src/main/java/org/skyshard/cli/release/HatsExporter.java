@@ -1,9 +1,12 @@
 package org.skyshard.cli.release;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -37,7 +41,7 @@ import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.reader.ParquetFormat;
 import org.skyshard.tap.http.Json;
 
-/** Downloads a release chunk by chunk, and converts it to HATS. A repeated export skips the chunks that an interrupted one finished. */
+/** Downloads a release chunk by chunk, and converts it to HATS. A repeated export skips the chunks that an interrupted one finished, if their files are intact. */
 final class HatsExporter {
     private static final int MAXIMUM_THREAD_COUNT = 8;
 
@@ -45,6 +49,9 @@ final class HatsExporter {
     private static final long MINIMUM_THREAD_HEAP_BYTES = 512 << 20;
 
     private static final long MAXIMUM_SORT_BYTES = 512 << 20;
+
+    /** The record of a finished chunk. {@code checksum} covers its result and its files. */
+    record ConvertedChunk(ChunkResult result, int checksum) {}
 
     private final ReleaseClient client;
     private final String release;
@@ -86,9 +93,7 @@ final class HatsExporter {
 
     /** Returns the manifest's path. {@code reporter} receives a line for each table, which says where its rows are. */
     Path exportRelease(Consumer<String> reporter) throws IOException {
-        if (staging.isComplete()) {
-            return staging.publishFiles();
-        }
+        staging.withdrawTables(expectedRowCounts.keySet());
         ExportManifest manifest = new ExportManifest(
                 export.manifest(),
                 Maps.filterValues(expectedRowCounts, count -> count > 0).keySet());
@@ -148,9 +153,17 @@ final class HatsExporter {
 
     private ChunkResult convertChunk(HatsWriter writer, String catalogName, int chunk, List<ExportFile> files)
             throws IOException {
-        String resultName = "results/" + catalogName + "/" + chunk + ".json";
+        String resultName = "chunks/" + catalogName + "/" + chunk + ".json";
         if (temporaryFiles.containsFile(resultName)) {
-            return Json.MAPPER.readValue(temporaryFiles.resolvePath(resultName).toFile(), ChunkResult.class);
+            try {
+                ConvertedChunk stored = Json.MAPPER.readValue(
+                        temporaryFiles.resolvePath(resultName).toFile(), ConvertedChunk.class);
+                if (stored.equals(describeChunk(writer, chunk, stored.result()))) {
+                    return stored.result();
+                }
+            } catch (JsonProcessingException _) {
+                // A damaged record is replaced, like a damaged file.
+            }
         }
         ReleaseExporter downloader = new ReleaseExporter(client, release, temporaryFiles.resolvePath("downloads"));
         ListMultimap<String, Path> pathsByTable = ArrayListMultimap.create();
@@ -161,8 +174,19 @@ final class HatsExporter {
         for (Path path : pathsByTable.values()) {
             Files.delete(path);
         }
-        var _ = temporaryFiles.writeFile(resultName, Json.MAPPER.writeValueAsBytes(result));
+        var _ = temporaryFiles.writeFile(
+                resultName, Json.MAPPER.writeValueAsBytes(describeChunk(writer, chunk, result)));
         return result;
+    }
+
+    private static ConvertedChunk describeChunk(HatsWriter writer, int chunk, ChunkResult result) throws IOException {
+        Hasher hasher = Hashing.crc32c()
+                .newHasher()
+                .putInt(Objects.hash(result.rowCounts(), result.orphanCounts(), result.marginChunks()));
+        for (Path path : writer.listChunkPaths(chunk)) {
+            hasher.putInt(Files.exists(path) ? ReleaseExporter.computeChecksum(path) : 0);
+        }
+        return new ConvertedChunk(result, hasher.hash().asInt());
     }
 
     /** Throws CORRUPT_DATA unless {@code results} account for every row of {@code table}. Returns the table's line of the report. */

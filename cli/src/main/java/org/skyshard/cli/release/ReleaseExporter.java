@@ -96,7 +96,7 @@ public final class ReleaseExporter {
 
     Path downloadFile(ReleaseContents.ExportFile file) throws IOException {
         Path path = getPath(file);
-        if (Files.exists(path)) {
+        if (Files.exists(path) && isIntact(path, file)) {
             LocalFileStore.syncPath(path);
             return path;
         }
@@ -120,7 +120,10 @@ public final class ReleaseExporter {
     }
 
     private static boolean isIntact(Path path, ReleaseContents.ExportFile file) throws IOException {
-        return Files.size(path) == file.bytes()
-                && MoreFiles.asByteSource(path).hash(Hashing.crc32c()).asInt() == file.checksum();
+        return Files.size(path) == file.bytes() && computeChecksum(path) == file.checksum();
+    }
+
+    static int computeChecksum(Path path) throws IOException {
+        return MoreFiles.asByteSource(path).hash(Hashing.crc32c()).asInt();
     }
 }

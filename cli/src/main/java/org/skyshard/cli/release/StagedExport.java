@@ -6,6 +6,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.stream.Stream;
 import org.skyshard.cli.terminal.OutputFiles;
 import org.skyshard.cluster.file.LocalFileStore;
@@ -51,8 +52,22 @@ final class StagedExport {
         return stagingDirectory.resolve("temporary");
     }
 
-    /** Returns whether only {@link #publishFiles} remains. */
-    boolean isComplete() {
+    /** Undoes an interrupted {@link #publishFiles}, so that the export verifies the tables' files again. */
+    void withdrawTables(Collection<String> tableNames) throws IOException {
+        if (isComplete()) {
+            for (String name : tableNames) {
+                if (Files.exists(outputDirectory.resolve(name))
+                        && !Files.exists(getTableDirectory().resolve(name))) {
+                    Files.move(
+                            outputDirectory.resolve(name), getTableDirectory().resolve(name));
+                }
+            }
+            Files.delete(stagingDirectory.resolve(MANIFEST_NAME));
+        }
+    }
+
+    /** Returns whether an export has reached {@link #publishFiles}. */
+    private boolean isComplete() {
         return Files.exists(stagingDirectory.resolve(MANIFEST_NAME));
     }
 

@@ -18,13 +18,15 @@ import org.skyshard.storage.parquet.NestedParquetWriter;
 public record HatsSchema(Table parent, List<Table> children, double marginArcsec) {
     static final String INDEX_COLUMN = "_healpix_29";
 
-    /** Returns false if the nested column would have no field, or a load could confuse it or its parent ID with another column. */
+    /** Returns false if the nested column would have no field, or a load could confuse it or its parent ID with another column, or LSDB could not select a field. */
     static boolean canNest(Table parent, Table child, List<Table> siblings) {
         List<String> names = ColumnNames.getNames(parent.columns());
         int idNameColumn = findIdNameColumn(parent, child);
         return (idNameColumn < 0
                         || idNameColumn == parent.idColumn() && child.columns().size() > 1)
                 && !child.name().equalsIgnoreCase(INDEX_COLUMN)
+                && Stream.concat(Stream.of(child.name()), ColumnNames.getNames(child.columns()).stream())
+                        .noneMatch(name -> name.contains("."))
                 && Stream.concat(names.stream(), siblings.stream().map(Table::name))
                         .noneMatch(name -> ColumnSelection.matchesColumn(child.name(), name)
                                 || ColumnSelection.matchesColumn(name, child.name()));

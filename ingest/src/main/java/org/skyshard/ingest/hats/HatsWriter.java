@@ -111,6 +111,14 @@ public final class HatsWriter {
         return result;
     }
 
+    /** Returns the paths of all files that {@link #writePartition} can write for {@code chunk}. */
+    public List<Path> listChunkPaths(int chunk) {
+        List<Path> paths = new ArrayList<>(List.of(collection.getPartitionPath(chunk)));
+        schema.listTables().forEach(table -> paths.add(getEdgePath(table, chunk)));
+        schema.children().forEach(table -> paths.add(getOrphanPath(table, chunk)));
+        return paths;
+    }
+
     /** Returns the margin's row count, which is positive. {@code sourceChunks} are those whose {@code marginChunks} have {@code chunk}. */
     public long writeMargin(int chunk, List<Integer> sourceChunks) throws IOException {
         try (UnitResources resources = createResources();
@@ -148,8 +156,7 @@ public final class HatsWriter {
     /** Returns the number of orphans. */
     private long addChildren(RowNester nester, int child, int chunk, List<Path> paths) throws IOException {
         Table table = schema.children().get(child);
-        try (FlatFileWriter orphanFile = new FlatFileWriter(
-                outputDirectory.resolve(table.name(), "orphans-%07d.parquet".formatted(chunk)), table.columns())) {
+        try (FlatFileWriter orphanFile = new FlatFileWriter(getOrphanPath(table, chunk), table.columns())) {
             readRows(table, paths, rows -> {
                 Batch orphans = nester.addChildren(child, rows);
                 if (orphans.rowCount() > 0) {
@@ -243,6 +250,10 @@ public final class HatsWriter {
 
     private List<Path> listEdgePaths(Table table, List<Integer> sourceChunks) {
         return sourceChunks.stream().map(chunk -> getEdgePath(table, chunk)).toList();
+    }
+
+    private Path getOrphanPath(Table table, int chunk) {
+        return outputDirectory.resolve(table.name(), "orphans-%07d.parquet".formatted(chunk));
     }
 
     private Path getEdgePath(Table table, int chunk) {

@@ -169,6 +169,14 @@ class HatsExportTest {
                         .getFirst());
         Files.setLastModifiedTime(partition, FileTime.fromMillis(0));
         Files.delete(conflictingFile);
+        Path damagedPartition =
+                Path.of(queryFiles("SELECT MAX(file) FROM glob('" + staging + "/tables/star/star/dataset/*/*/*')")
+                        .getFirst());
+        byte[] intactBytes = Files.readAllBytes(damagedPartition);
+        Files.write(damagedPartition, new byte[intactBytes.length]);
+        // The state of an export that was interrupted while it moved its tables into place.
+        Files.createFile(staging.resolve("release.yaml"));
+        Files.move(staging.resolve("tables/star"), staging.resolveSibling("star"));
 
         assertThat(runExport("source", "resumed").getSuccessfulOutput())
                 .isEqualTo(report.replace("/export/", "/resumed/"));
@@ -177,6 +185,21 @@ class HatsExportTest {
                                 staging.resolveSibling(staging.resolve("tables").relativize(partition)))
                         .toMillis())
                 .isZero();
+        assertThat(staging.resolveSibling(staging.resolve("tables").relativize(damagedPartition)))
+                .hasBinaryContent(intactBytes);
+    }
+
+    @Test
+    void writesAChildWithADottedColumnToFlatFiles() throws IOException {
+        Files.writeString(directory.resolve("dotted.csv"), "id,ra,dec,position.ra\n1,2,3,4\n");
+        loadRelease(directory.resolve("dotted.yaml"), """
+                catalog: dotted
+                tables:
+                  - {name: star, kind: partitioned, files: [dotted.csv], id_column: id, ra_column: ra, dec_column: dec}
+                  - {name: sighting, kind: child, files: [dotted.csv], parent: star, parent_id_column: id}
+                """);
+        assertThat(runExport("dotted", "dotted").getSuccessfulOutput())
+                .contains("star: 1 rows in the HATS catalog", "sighting: 1 rows in sighting/*.parquet");
     }
 
     @Test
