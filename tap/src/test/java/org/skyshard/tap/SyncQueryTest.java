@@ -137,6 +137,16 @@ class SyncQueryTest extends ServerFixture {
     }
 
     @Test
+    void refusesToResumeAResult() throws Exception {
+        assertThat(List.of(
+                        sendGet("/tap/sync?QUERY=one", "Range", "bytes=100-"),
+                        sendGet("/tap/sync?QUERY=one", "Range", "bytes=0-"),
+                        sendGet("/tap/sync?QUERY=one", "Range", "bytes=100-", "If-Range", "\"tag\"")))
+                .extracting(HttpResponse::statusCode)
+                .containsExactly(409, 200, 200);
+    }
+
+    @Test
     void cancelsTheQueryOfADisconnectedClient() throws Exception {
         try (Socket _ = openSocket("GET /tap/sync?QUERY=block HTTP/1.1\r\nHost: localhost\r\n\r\n")) {
             await().until(() -> backend.blockedCount.get() == 1);

@@ -1,5 +1,6 @@
 package org.skyshard.tap.protocol;
 
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -94,6 +95,14 @@ public final class SyncRoutes implements Routes {
     private void executeQuery(HttpCall call, QueryEvent event) throws IOException {
         Map<String, String> parameters = QueryParameters.selectParameters(call.getParameters());
         event.setParameters(parameters);
+        // After status 200, wget would skip the bytes that it has and append the rest of another execution.
+        if (Strings.nullToEmpty(call.getHeader("Range")).matches("bytes=0*[1-9]\\d*-")
+                && call.getHeader("If-Range") == null) {
+            throw new SkyshardException(
+                    ErrorCode.CONFLICT,
+                    "the result of a synchronous query cannot be resumed with Range: " + call.getHeader("Range")
+                            + "; delete the partial file and repeat the query, or run it as a job");
+        }
         QueryParameters query = QueryParameters.parseParameters(parameters);
         boolean changesTable = TableChanges.findChange(query.sql()).isPresent();
         if (changesTable && !call.getMethod().equals("POST")) {
