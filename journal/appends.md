@@ -72,7 +72,7 @@ placement, and their numbers reached the output in three ways. `DerivedLoadTest`
 | The order of tied rows from several chunks, as when a sentinel ID gets its parent | The rows carry their chunk through the shuffle (`BaseChunkColumn`) |
 
 One unit for each chunk would also be deterministic, but every written chunk reads from every unit. A name for each attempt would leave unlisted files, and repeat finished work.
-An input file that changes between attempts without a new size or modification time still gives different bytes.
+An input file that changes between attempts without a new size or modification time still gives different bytes, which the workers find and replace ([N3](bugs/n3-attempts-with-different-bytes.md)).
 
 ## Recognizing a repeated file
 The first digest covered the size, 32 blocks of 8 KiB and the read options. It refused a file of 640 kB that differed in one byte, and accepted the same file again with `header: true`, which doubled its rows.

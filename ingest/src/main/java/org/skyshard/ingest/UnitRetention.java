@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
 import org.skyshard.cluster.file.FileStore;
+import org.skyshard.cluster.replica.WorkerReleases;
 import org.skyshard.ingest.shuffle.UnitStore;
 
 /**
@@ -16,7 +17,7 @@ import org.skyshard.ingest.shuffle.UnitStore;
  */
 final class UnitRetention {
     private static final Duration RETENTION = Duration.ofDays(3);
-    private static final String MARKER = "/.loading";
+    private static final String MARKER = WorkerReleases.LOAD_MARKER;
 
     /** Holds an empty file named after each release directory that uses the units; it has no contents to be damaged. */
     private static final String OWNERS = "/owners";

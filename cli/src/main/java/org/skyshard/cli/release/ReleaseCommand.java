@@ -249,6 +249,9 @@ public final class ReleaseCommand {
                 status = load.apply(client, progress::showLoad);
             }
             printSummary(client.getSummary(status.release()), (System.nanoTime() - startNanos) / 1e9);
+            if (status.phase().equals(LoadStatus.ALREADY_LOADED_PHASE)) {
+                System.out.println(status.release() + " was already loaded with these inputs, and is unchanged.");
+            }
             if (!status.totals().isEmpty()) {
                 System.out.println("Known totals:");
                 status.totals().forEach((sql, total) -> System.out.println("  " + sql + " = " + total));

@@ -71,6 +71,7 @@ public final class LocalFileStore implements FileStore {
     private final Set<String> failedSyncNames = ConcurrentHashMap.newKeySet();
 
     private volatile Consumer<String> writeListener = _ -> {};
+    private volatile Consumer<String> moveListener = _ -> {};
 
     /** Opens a store of one directory, and discards the uncommitted files of an earlier process. */
     public LocalFileStore(Path dataDirectory, long reservedBytes) {
@@ -86,6 +87,11 @@ public final class LocalFileStore implements FileStore {
     /** {@code listener} must not block. It receives the name of each file that is moved into the store or synced in place. */
     public void setWriteListener(Consumer<String> listener) {
         writeListener = listener;
+    }
+
+    /** {@code listener} receives the name of each file that was moved into the store, where it may have replaced another. */
+    public void setMoveListener(Consumer<String> listener) {
+        moveListener = listener;
     }
 
     /** Forces a file's contents or a directory's entries to the disk. */
@@ -244,6 +250,7 @@ public final class LocalFileStore implements FileStore {
             }
             lock.unlock();
             writeListener.accept(name);
+            moveListener.accept(name);
         }
     }
 

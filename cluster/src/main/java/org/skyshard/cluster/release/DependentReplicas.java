@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -36,6 +37,9 @@ final class DependentReplicas {
     private final List<Integer> units;
 
     private final Map<Integer, Set<String>> receiverIdsByUnit = new ConcurrentHashMap<>();
+
+    /** The error of each worker that has failed an optional copy, as with a full disk. */
+    private final Map<String, String> failuresByWorker = new ConcurrentHashMap<>();
 
     /** The workers with {@code verifiedIds} have verified and synced their files of {@code verifiedPlacement}. */
     DependentReplicas(
@@ -69,6 +73,20 @@ final class DependentReplicas {
     void followBase(ReplicaMoves moves, List<NodeInfo> usableWorkers, ReplicaPolicy policy) {
         List<String> usableIds = usableWorkers.stream().map(NodeInfo::id).toList();
         followMoves(moves, Set.copyOf(usableIds)::contains);
+        failuresByWorker.clear();
+        List<Replica> surplusReplicas = planSurplusReplicas(moves, usableIds, policy);
+        while (!surplusReplicas.isEmpty()) {
+            copyReplicas(surplusReplicas, false);
+            surplusReplicas = planSurplusReplicas(
+                    moves,
+                    usableIds.stream()
+                            .filter(id -> !failuresByWorker.containsKey(id))
+                            .toList(),
+                    policy);
+        }
+    }
+
+    private List<Replica> planSurplusReplicas(ReplicaMoves moves, List<String> usableIds, ReplicaPolicy policy) {
         int replicationFactor = moves.current().getReplicationFactor();
         List<Replica> surplusReplicas = new ArrayList<>();
         for (int unit : units) {
@@ -92,10 +110,14 @@ final class DependentReplicas {
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE,
                         "the new files of unit " + unit + " are in only " + policy.countDomains(holderIds) + " of "
-                                + replicationFactor + " failure domains" + policy.describeMissingWorkers());
+                                + replicationFactor + " failure domains" + policy.describeMissingWorkers()
+                                + failuresByWorker.entrySet().stream()
+                                        .limit(replicationFactor)
+                                        .map(entry -> "; " + entry.getKey() + ": " + entry.getValue())
+                                        .collect(Collectors.joining()));
             }
         }
-        copyReplicas(surplusReplicas, true);
+        return surplusReplicas;
     }
 
     private List<StoredFile> listNewFiles(int unit) {
@@ -128,6 +150,7 @@ final class DependentReplicas {
                         if (isRequired || !failure.getCode().isRetryable()) {
                             throw failure;
                         }
+                        failuresByWorker.put(replica.workerId(), String.valueOf(failure.getMessage()));
                     }
                     return replica;
                 }))

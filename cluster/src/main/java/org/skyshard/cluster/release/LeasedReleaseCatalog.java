@@ -243,6 +243,14 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     }
 
     @Override
+    public boolean hasOutdatedLoader(String manifestHash) {
+        return lease.getSnapshot()
+                .findByHash(manifestHash)
+                .filter(release -> release.getLoaderVersion() < LOADER_VERSION)
+                .isPresent();
+    }
+
+    @Override
     public void publishRelease(String name) {
         transitions.publishRelease(name);
     }

@@ -15,6 +15,9 @@ import org.skyshard.storage.release.ReleaseManifest;
 
 /** The releases of the cluster, as a coordinator sees them. Thread-safe. */
 public interface ReleaseCatalog {
+    /** Raised by each version that can load other rows from the same files, so that a reload is not taken for a repeated command. */
+    int LOADER_VERSION = 1;
+
     /**
      * Pins a published release from the cache, without a metadata round trip. Naming a cached release works without a
      * quorum. The current release needs a valid lease; without one, this waits a few seconds and fails with UNAVAILABLE.
@@ -46,6 +49,9 @@ public interface ReleaseCatalog {
 
     /** Returns the cached releases in all states, sorted by name, without a metadata round trip. */
     List<ReleaseStatus> listReleases();
+
+    /** Returns whether the release was staged with a lower {@link #LOADER_VERSION}. */
+    boolean hasOutdatedLoader(String manifestHash);
 
     /** Returns the verified replicas as of the last poll of the workers, which is a few seconds old at most. */
     ReplicationReport getReplicationReport();

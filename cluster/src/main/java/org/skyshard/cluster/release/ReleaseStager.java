@@ -147,6 +147,7 @@ final class ReleaseStager {
                         .mapToLong(StoredFile::size)
                         .sum())
                 .setStagedAtMillis(Instant.now().toEpochMilli())
+                .setLoaderVersion(ReleaseCatalog.LOADER_VERSION)
                 .build();
         // A load writes replicated tables on the first unit's workers; the others look for them on the manifest's
         // holders.

@@ -49,6 +49,7 @@ public final class ReconcilerSupervisor implements WorkerReleases, AutoCloseable
         this.hasFailedDisk = hasFailedDisk;
         responsiveDirectories = services.files().listDataDirectories();
         reconciler = new ReplicaReconciler(services, hasFailedDisk, Set.of(), this::invalidateFile);
+        services.files().setMoveListener(name -> reconciler.recordReplacement(name));
         task.start();
     }
 

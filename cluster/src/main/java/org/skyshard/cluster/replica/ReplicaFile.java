@@ -37,6 +37,9 @@ final class ReplicaFile {
 
     private volatile @Nullable Long surplusSinceNanos;
 
+    /** Whether this process has compared the file with the checksum in its manifest. Guarded by {@code this}. */
+    private boolean wasChecksummed;
+
     /** Guarded by {@code this}. */
     private boolean hasMarker;
 
@@ -116,6 +119,7 @@ final class ReplicaFile {
                 // A read error may be transient, and a DAMAGED file is not read again.
                 State failureState = hasReadError.get() ? State.SUSPECT : State.DAMAGED;
                 state = intact ? State.VERIFIED : failureState;
+                wasChecksummed = true;
                 updateMarker();
             }
         }
@@ -132,9 +136,18 @@ final class ReplicaFile {
     }
 
     synchronized void markVerified() {
+        wasChecksummed = true;
         wasStored = true;
         state = State.VERIFIED;
         updateMarker();
+    }
+
+    /** Makes the file suspect unless this process has checksummed it, and returns whether that checksum is pending. */
+    synchronized boolean requestChecksum() {
+        if (!wasChecksummed) {
+            var _ = markSuspect();
+        }
+        return !wasChecksummed && state == State.SUSPECT;
     }
 
     /** Records that an earlier process has left a marker. */

@@ -159,7 +159,8 @@ final class ReplicaInventory {
      * Deletes the files in the release's own directory that are not in the manifest, which the load left behind, and adds the units that are stored
      * here but assigned to other workers.
      */
-    void sweepDirectory() {
+    void sweepDirectory(StagedFiles stagedFiles) {
+        boolean awaitsChecksums = false;
         ReleaseManifest manifest = catalogFiles.loadManifest(release);
         Set<String> unassignedNames = new HashSet<>();
         listDirectories(manifest).forEach(directory -> collectUnassignedNames(directory, unassignedNames));
@@ -173,10 +174,28 @@ final class ReplicaInventory {
             ReplicaFile markedFile = filesByName.get(ReplicaFile.removeMarkerSuffix(name));
             if (markedFile != null && name.endsWith(ReplicaFile.MARKER_SUFFIX)) {
                 markedFile.adoptMarker();
+            } else if (name.endsWith(WorkerReleases.LOAD_MARKER) && requestChecksums(name, stagedFiles)) {
+                awaitsChecksums = true;
             } else if (isOwnFile(name)) {
                 deleteUnlistedFile(name);
             }
         }
+        needsSweep = awaitsChecksums;
+    }
+
+    /**
+     * A worker that missed the staging may have files of an earlier attempt, with other bytes. Returns whether any file in the directory of
+     * {@code markerName} awaits its checksum; the marker stays until then.
+     */
+    private boolean requestChecksums(String markerName, StagedFiles stagedFiles) {
+        String prefix = markerName.substring(0, markerName.lastIndexOf('/') + 1);
+        boolean isPending = false;
+        for (ReplicaFile file : filesByName.values()) {
+            if (file.getInfo().name().startsWith(prefix) && !stagedFiles.containsFile(file.getInfo())) {
+                isPending |= file.requestChecksum();
+            }
+        }
+        return isPending;
     }
 
     /** A worker with a read-only disk must still report its replicas. */
@@ -207,10 +226,9 @@ final class ReplicaInventory {
         needsSweep = true;
     }
 
-    void sweepDirectoryIfRequested() {
+    void sweepDirectoryIfRequested(StagedFiles stagedFiles) {
         if (needsSweep) {
-            sweepDirectory();
-            needsSweep = false;
+            sweepDirectory(stagedFiles);
         }
     }
 

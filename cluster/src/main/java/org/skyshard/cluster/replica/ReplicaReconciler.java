@@ -53,6 +53,7 @@ final class ReplicaReconciler implements AutoCloseable {
     private final CatalogStore store;
     private final CatalogFiles catalogFiles;
     private final ReplicaFiles sharedFiles;
+    private final StagedFiles stagedFiles = new StagedFiles();
     private final DroppedFileCollector collector;
     private final Map<String, ReplicaInventory> inventoriesByHash = new ConcurrentHashMap<>();
     private final Consumer<String> invalidationListener;
@@ -113,7 +114,7 @@ final class ReplicaReconciler implements AutoCloseable {
                 this::scrubCatalogFiles);
         deleter = new SurplusReplicaDeleter(
                 services, inventoriesByHash.values(), copies, hasFailedDisk, this::invalidateFile);
-        service = new ReplicaService(services, catalogFiles, this);
+        service = new ReplicaService(services, catalogFiles, this, stagedFiles);
         task.start();
         task.requestRun();
     }
@@ -207,6 +208,12 @@ final class ReplicaReconciler implements AutoCloseable {
         if (findFile(fileName).map(ReplicaFile::markSuspect).orElse(false)) {
             task.requestRun();
         }
+    }
+
+    /** A load's attempt that was paused can store a file after its release was staged, and with other bytes. */
+    void recordReplacement(String fileName) {
+        stagedFiles.removeFile(fileName);
+        recordDamage(fileName);
     }
 
     /** Returns the files that have failed a read or their checksum. It waits for no lock. */
@@ -332,12 +339,12 @@ final class ReplicaReconciler implements AutoCloseable {
             ReplicaInventory inventory = inventoriesByHash.get(release.getManifestHash());
             if (inventory == null) {
                 inventory = new ReplicaInventory(services, catalogFiles, sharedFiles, release);
-                inventory.sweepDirectory();
+                inventory.sweepDirectory(stagedFiles);
                 markInheritedSuspects(inventory);
                 inventoriesByHash.put(release.getManifestHash(), inventory);
             }
             inventory.updatePlacements(release);
-            inventory.sweepDirectoryIfRequested();
+            inventory.sweepDirectoryIfRequested(stagedFiles);
             return true;
         } catch (SkyshardException failure) {
             LOG.warn("cannot load release {}: {}", release.getName(), failure.getMessage());

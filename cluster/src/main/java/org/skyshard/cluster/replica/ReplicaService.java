@@ -1,15 +1,11 @@
 package org.skyshard.cluster.replica;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -19,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.skyshard.cluster.file.FileInfo;
@@ -46,11 +43,11 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
     private static final int MAX_REPORTED_LINES = 100;
     private static final int VERIFICATION_THREADS =
             Math.max(4, Runtime.getRuntime().availableProcessors() / 2);
-    private static final int MAX_REMEMBERED_LOADS = 4;
 
     private final ReleaseServices services;
     private final CatalogFiles catalogFiles;
     private final ReplicaReconciler reconciler;
+    private final StagedFiles stagedFiles;
 
     /** A new worker is asked by hundreds of donors at once; their requests wait here without a thread. */
     private final Executor checksumExecutor = new ThreadPoolExecutor(
@@ -61,11 +58,12 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().daemon().name("unit-verifier").factory());
 
-    /** The files that an attempt to stage a release has checksummed and synced, so that the next attempt reads none again. */
-    private final LoadingCache<String, Set<FileInfo>> durableFilesByLoad =
-            Caffeine.newBuilder().maximumSize(MAX_REMEMBERED_LOADS).build(_ -> ConcurrentHashMap.newKeySet());
-
-    ReplicaService(ReleaseServices services, CatalogFiles catalogFiles, ReplicaReconciler reconciler) {
+    ReplicaService(
+            ReleaseServices services,
+            CatalogFiles catalogFiles,
+            ReplicaReconciler reconciler,
+            StagedFiles stagedFiles) {
+        this.stagedFiles = stagedFiles;
         this.services = services;
         this.catalogFiles = catalogFiles;
         this.reconciler = reconciler;
@@ -83,9 +81,6 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
                     catalogFiles,
                     new ReplicaFiles(services.files()),
                     release.toBuilder().clearTargetPlacement().build());
-            Set<FileInfo> durableFiles = CatalogSnapshot.getState(release) == ReleaseState.LOADING
-                    ? durableFilesByLoad.get(release.getDirectory())
-                    : ConcurrentHashMap.newKeySet();
             Context call = Context.current();
             List<Callable<VerifyReplicasResponse>> checks = new ArrayList<>();
             for (LocalReplica replica : inventory.getReplicas()) {
@@ -96,8 +91,7 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
                     }
                     checks.add(() -> call.isCancelled()
                             ? VerifyReplicasResponse.getDefaultInstance()
-                            : verifyFile(
-                                    file.getInfo(), durableFiles, () -> inventory.iterateSources(replica.getUnit())));
+                            : verifyFile(release, file.getInfo(), () -> inventory.iterateSources(replica.getUnit())));
                 }
             }
             VerifyReplicasResponse.Builder response = VerifyReplicasResponse.newBuilder();
@@ -169,17 +163,26 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
         RpcErrors.sendResponse(observer, EmptyMessage::getDefaultInstance);
     }
 
-    private VerifyReplicasResponse verifyFile(
-            FileInfo file, Set<FileInfo> durableFiles, Supplier<Iterator<NodeInfo>> sources) {
-        if (durableFiles.contains(file) && services.files().hasExpectedSize(file)) {
-            return VerifyReplicasResponse.getDefaultInstance();
-        }
-        if (services.files().isIntact(file, IoClass.LOAD, _ -> {})) {
+    /** A repeated staging reads no file again. */
+    private boolean isIntactAndDurable(ReleaseRecord release, FileInfo file) {
+        BooleanSupplier verification = () -> {
+            boolean isIntact = services.files().isIntact(file, IoClass.LOAD, _ -> {});
             // A sync can fail on a read-only disk, whose files were synced when they were stored.
-            if (!services.files().isReadOnly()) {
+            if (isIntact && !services.files().isReadOnly()) {
                 services.files().syncFiles(List.of(file));
             }
-            durableFiles.add(file);
+            return isIntact;
+        };
+        if (CatalogSnapshot.getState(release) != ReleaseState.LOADING) {
+            return verification.getAsBoolean();
+        }
+        return (stagedFiles.containsFile(file) && services.files().hasExpectedSize(file))
+                || stagedFiles.addIfVerified(release.getDirectory(), file, verification);
+    }
+
+    private VerifyReplicasResponse verifyFile(
+            ReleaseRecord release, FileInfo file, Supplier<Iterator<NodeInfo>> sources) {
+        if (isIntactAndDurable(release, file)) {
             return VerifyReplicasResponse.getDefaultInstance();
         }
         String problem = services.localNode().id() + ": " + file.name()
@@ -187,6 +190,9 @@ final class ReplicaService extends ReplicaServiceGrpc.ReplicaServiceImplBase {
         try {
             services.fetcher().fetchFile(file, sources.get(), IoClass.REPAIR, _ -> {});
             reconciler.recordRepair(file.name());
+            if (CatalogSnapshot.getState(release) == ReleaseState.LOADING) {
+                var _ = stagedFiles.addIfVerified(release.getDirectory(), file, () -> true);
+            }
             return VerifyReplicasResponse.newBuilder()
                     .addRepaired(problem + " and is repaired")
                     .build();

@@ -7,6 +7,9 @@ import org.skyshard.storage.release.ReleaseManifest;
 
 /** The releases of the cluster, as a worker sees them. Thread-safe. */
 public interface WorkerReleases {
+    /** The name of an empty file that a load creates in its directory before any other. The worker deletes it after the staging. */
+    String LOAD_MARKER = "/.loading";
+
     /** Returns a cached manifest, fetching it on first use; fails with UNAVAILABLE if the release is unknown. */
     ReleaseManifest getManifest(String manifestHash);
 

@@ -165,7 +165,15 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
                 firstBlock.getUsesRepairReserve() ? store.getRepairBytes() : store.getAvailableBytes());
     }
 
-    private static void checkSpace(String name, long requiredBytes, long availableBytes) {
+    /** A writer does not retry after RESOURCE_EXHAUSTED if it has enough other replicas. */
+    private void checkWritable(String name) {
+        if (store.isReadOnly()) {
+            throw new SkyshardException(ErrorCode.RESOURCE_EXHAUSTED, "no disk is writable for file " + name);
+        }
+    }
+
+    private void checkSpace(String name, long requiredBytes, long availableBytes) {
+        checkWritable(name);
         if (requiredBytes > availableBytes) {
             throw new SkyshardException(
                     ErrorCode.RESOURCE_EXHAUSTED,
@@ -182,6 +190,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
     @Override
     public void putUnreferencedFile(FileBlock block, StreamObserver<FileReferenceMessage> observer) {
         RpcErrors.sendResponse(observer, () -> {
+            checkWritable(block.getName());
             return store.writeUnreferencedFile(
                             block.getName(), FileBlocks.verifyBlock(block).toByteArray())
                     .toMessage();

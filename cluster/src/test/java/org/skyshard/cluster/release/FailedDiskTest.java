@@ -1,12 +1,14 @@
 package org.skyshard.cluster.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -20,6 +22,8 @@ import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.file.ReplicaState;
 import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.proto.WorkerReplication;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.storage.release.ReleaseManifest;
 
 /** The probes of a disk of worker-0 fail, while its files keep their sizes. */
@@ -80,6 +84,15 @@ class FailedDiskTest {
 
         assertThat(fetchWorker().getMissingUnitCount()).isEqualTo(UNIT_COUNT);
         assertThat(files.maintainFile(jobFile, 2, false).damagedHolderIds()).containsExactly("worker-0");
+        assertThatThrownBy(() -> cluster.getNode("worker-1")
+                        .getRemoteFiles()
+                        .copyFile(
+                                cluster.getNode("worker-0").getLocalNode(),
+                                jobFile.file(),
+                                List.of(cluster.getNode("worker-1").getLocalNode())))
+                .isInstanceOfSatisfying(
+                        SkyshardException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.RESOURCE_EXHAUSTED));
     }
 
     @Test

@@ -27,11 +27,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.ClusterAdministration;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.InProcessCluster;
+import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.CatalogRecord;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.WorkerReplication;
+import org.skyshard.cluster.replica.WorkerReleases;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.storage.release.ReleaseManifest;
@@ -246,6 +249,42 @@ class SharedFileTest {
             deriveVersion("v" + versions.size(), versions.getLast(), _ -> false);
             return listStoredNames("worker-0").stream().noneMatch(name -> name.contains("chunk"));
         });
+    }
+
+    @Test
+    void copiesNewFilesToAnotherWorkerIfOneHasNoSpace() throws IOException {
+        startCluster(2, 2, Map.of());
+        cluster.startNode("worker-2", Map.of("disk.reserved_bytes", Long.toString(Long.MAX_VALUE / 2)));
+        cluster.startNode("worker-3", Map.of("repair.bytes_per_second", "50"));
+        stopWorker("worker-0");
+        Placement placement = getPlacement(versions.getFirst());
+        ReleaseManifest derived =
+                TestReleases.writeDerivedRelease(cluster, "v1", versions.getFirst(), placement, _ -> true);
+
+        catalog.stageRelease(derived, placement, catalog::getPlacementWorkers);
+
+        assertThat(listStoredNames("worker-3")).filteredOn(derived::isOwnFile).hasSize(UNIT_COUNT);
+    }
+
+    @Test
+    void replacesFilesOfAnEarlierAttemptThatMissedTheStagingOrArriveAfterIt() throws IOException {
+        startCluster(3, 2, Map.of());
+        int unit = findSharedUnit("worker-0", "worker-1");
+        stopWorker("worker-0");
+        deriveVersion("v1", versions.getFirst(), _ -> true);
+        FileInfo file =
+                CatalogFiles.describeFile(versions.getLast().getUnitFiles(unit).getFirst());
+        LocalFileStore stoppedStore = new LocalFileStore(directory.resolve("worker-0"), 0);
+        stoppedStore.writeFile(versions.getLast().getDirectory() + WorkerReleases.LOAD_MARKER, new byte[0]);
+        stoppedStore.writeFile(file.name(), new byte[FILE_BYTES]);
+
+        FileStore store = cluster.startNode("worker-0").getFileStore();
+        await().atMost(TIMEOUT).until(() -> store.computeFileInfo(file.name()).equals(file));
+
+        await().atMost(TIMEOUT)
+                .until(() -> catalog.getReplicationReport().getReleases(1).getDegradedUnitsCount() == 0);
+        store.writeFile(file.name(), new byte[FILE_BYTES]);
+        await().atMost(TIMEOUT).until(() -> store.computeFileInfo(file.name()).equals(file));
     }
 
     private int findSharedUnit(String firstId, String secondId) {

@@ -23,6 +23,7 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.WorkerReplication;
 import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.release.LoadRecord;
@@ -137,13 +138,14 @@ final class LoadJob {
         if (existing != null
                 && (existing.state() == ReleaseState.STAGED || existing.state() == ReleaseState.PUBLISHED)
                 && getDirectory(existing).startsWith(getDirectoryPrefix())) {
-            String changedName = source.findInputChangedAfter(existing.stagedAt());
-            if (changedName != null) {
+            String difference = findDifference(existing);
+            if (difference != null) {
                 throw new SkyshardException(
                         ErrorCode.CONFLICT,
-                        "release " + name + " is already loaded, but the contents or attributes of " + changedName
-                                + " have changed since; drop the release to load it again, or publish it as it is");
+                        "release " + name + " is already loaded, but " + difference
+                                + "; drop the release to load it again, or publish it as it is");
             }
+            progress.startPhase(LoadStatus.ALREADY_LOADED_PHASE, 0);
             progress.reportSuccess();
             return null;
         }
@@ -154,6 +156,22 @@ final class LoadJob {
                 new LoadRecord(directory, compressSettings(createSettings()), base == null ? "" : base.getHash()));
         adoptReservation(record);
         return record;
+    }
+
+    /** Returns why a new load with the same manifest and options could give other rows than {@code existing} has, or null. */
+    private @Nullable String findDifference(ReleaseStatus existing) {
+        String changedName = source.findInputChangedAfter(existing.stagedAt());
+        if (changedName != null) {
+            return "the contents or attributes of " + changedName + " have changed since";
+        }
+        if (source instanceof FileSource && catalog.hasOutdatedLoader(existing.manifestHash())) {
+            return "by an earlier version of Skyshard, which may have read its files differently";
+        }
+        boolean isBaseReplaced = catalog.listReleases().stream()
+                .anyMatch(other -> other.name().equals(existing.base())
+                        && !other.manifestHash().isEmpty()
+                        && !other.manifestHash().equals(existing.baseHash()));
+        return isBaseReplaced ? "its base " + existing.base() + " has been loaded again since" : null;
     }
 
     /** Fails unless the load that made the reservation had the same inputs and options. */
@@ -270,8 +288,13 @@ final class LoadJob {
                 .filter(worker -> worker.getReadOnly() || !worker.getHungFile().isEmpty())
                 .map(WorkerReplication::getId)
                 .collect(Collectors.toSet());
-        return (source.inheritsPlacement() ? membership.getWorkers() : catalog.getPlacementWorkers())
-                .stream().filter(worker -> !failedIds.contains(worker.id())).toList();
+        Set<String> drainingIds = catalog.getDrainingWorkerIds();
+        Placement inherited = drainingIds.isEmpty() ? null : source.findInheritedPlacement();
+        return membership.getWorkers().stream()
+                .filter(worker -> !failedIds.contains(worker.id()))
+                .filter(worker -> !drainingIds.contains(worker.id())
+                        || (inherited != null && inherited.findUnits(worker.id()).length > 0))
+                .toList();
     }
 
     /** Returns why workers of a failed attempt are no longer usable. Waits first, since a call can fail before the membership changes. */

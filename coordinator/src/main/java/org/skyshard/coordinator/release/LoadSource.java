@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.placement.Placement;
 import org.skyshard.ingest.partition.ByteDistribution;
 import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.proto.InputSplit;
@@ -51,10 +52,11 @@ sealed interface LoadSource permits FileSource, GeneratorSource {
         return null;
     }
 
-    /** Returns whether the release is stored wherever its parent or its base is. */
-    default boolean inheritsPlacement() {
+    /** Returns the present placement of the parent or base, if the release is stored wherever that is. */
+    default @Nullable Placement findInheritedPlacement() {
+        ParentRelease parent = getParent();
         BaseRelease base = getBase();
-        return getParent() != null || (base != null && base.sharesUnits());
+        return parent != null ? parent.getPlacement() : base != null && base.sharesUnits() ? base.getPlacement() : null;
     }
 
     /** Returns {@code TableEntry.definition} by table name. */

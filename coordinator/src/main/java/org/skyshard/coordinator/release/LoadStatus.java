@@ -22,6 +22,9 @@ public record LoadStatus(
         String message,
         Map<String, String> totals,
         String coordinator) {
+    /** The phase of a request whose release was complete before it. */
+    public static final String ALREADY_LOADED_PHASE = "already loaded";
+
     public LoadStatus(
             String release,
             State state,

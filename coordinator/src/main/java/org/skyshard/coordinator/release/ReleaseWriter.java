@@ -28,6 +28,7 @@ import org.skyshard.ingest.proto.Peer;
 import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.PhaseContext;
 import org.skyshard.ingest.proto.UnitRequest;
+import org.skyshard.ingest.shuffle.Peers;
 import org.skyshard.storage.merge.FileParts;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.ChunkTableEntry;
@@ -199,7 +200,7 @@ final class ReleaseWriter {
                         .addAllSplits(plan.replicatedSplits().stream()
                                 .filter(split -> split.getTable() == table)
                                 .toList())
-                        .addAllReplicas(getReplicas(0))
+                        .addAllReplicas(listReplicatedTableWriters())
                         .setMergedFiles(getRetainedEntry(table).getReplicatedFile())
                         .build())
                 .<UnitRequest>mapMulti((rows, consumer) -> {
@@ -314,6 +315,13 @@ final class ReleaseWriter {
 
     private String getTableName(UnitRequest unit) {
         return tables.get(unit.getTable()).name();
+    }
+
+    /** Every worker stores replicated tables, so any can write them while the first unit's workers are down. */
+    private List<Peer> listReplicatedTableWriters() {
+        return placement.getReplicas(0).stream().anyMatch(workersById::containsKey)
+                ? getReplicas(0)
+                : List.of(Peers.toPeer(runner.getWorkers().getFirst()));
     }
 
     private List<Peer> getReplicas(int placementUnit) {

@@ -1,11 +1,14 @@
 package org.skyshard.coordinator.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
@@ -22,6 +25,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.metadata.VersionedValue;
+import org.skyshard.cluster.proto.CatalogRecord;
+import org.skyshard.cluster.release.CatalogStore;
 import org.skyshard.storage.release.ReleaseManifest;
 
 /**
@@ -135,6 +143,54 @@ class DerivedLoadTest {
                     .extracting(LoadStatus::state, LoadStatus::message)
                     .containsExactly(LoadStatus.State.STAGED, "");
         }
+    }
+
+    @Test
+    void replacesAReplicatedTableWhileTheWorkerOfChunk0IsDown() throws IOException {
+        String workerId = loadSmallBase("single", 1).placement().getReplicas(0).getFirst();
+        cluster.shutDownWorker(workerId);
+        try {
+            cluster.readRelease(deriveRelease("single", "visit", "replace", "night.csv", BASE_CHUNK_BYTES));
+        } finally {
+            cluster.startWorker(workerId);
+        }
+    }
+
+    @Test
+    void refusesToRepeatALoadThatWouldGiveOtherRows() throws IOException {
+        loadSmallBase("reloaded", 2);
+        String derived = deriveRelease("reloaded", "visit", "replace", "night.csv", BASE_CHUNK_BYTES);
+        cluster.readRelease(derived);
+        LoadRequest repetition = new LoadRequest(
+                directory.resolve(derived + ".yaml").toString(), new LoadOptions(null, BASE_CHUNK_BYTES, null));
+        assertThat(cluster.getReleases().startLoad(repetition).phase()).isEqualTo(LoadStatus.ALREADY_LOADED_PHASE);
+
+        cluster.getReleases().dropRelease("reloaded");
+        loadSmallBase("reloaded", 2);
+        assertThatThrownBy(() -> cluster.getReleases().startLoad(repetition))
+                .hasMessageContaining("its base reloaded has been loaded again");
+
+        MetadataStore metadata = cluster.getCoordinator().getMetadataStore();
+        VersionedValue stored = metadata.getValue(CatalogStore.CATALOG_PATH).orElseThrow();
+        CatalogRecord.Builder catalog = CatalogRecord.parseFrom(stored.data()).toBuilder();
+        catalog.getReleasesBuilderList().stream()
+                .filter(release -> release.getName().equals(derived))
+                .forEach(release -> release.clearLoaderVersion());
+        metadata.commit(new MetadataOperation.Update(
+                CatalogStore.CATALOG_PATH, catalog.build().toByteArray(), stored.version()));
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(
+                        () -> assertThatThrownBy(() -> cluster.getReleases().startLoad(repetition))
+                                .hasMessageContaining("by an earlier version"));
+    }
+
+    private static StoredRelease loadSmallBase(String name, int replicationFactor) throws IOException {
+        startLoad(
+                name,
+                "tables: [{name: object, kind: partitioned, id_column: id, files: object.csv, " + POSITION
+                        + "}, {name: visit, kind: replicated, files: object.csv}]",
+                new LoadOptions(replicationFactor, BASE_CHUNK_BYTES, null));
+        return cluster.readRelease(name);
     }
 
     /** Staging does not sync a file again that a later attempt has replaced, nor one of a worker that is down by then. */

@@ -1,0 +1,10 @@
+# FAIL49: one read-only or full disk stopped repairs, appends and jobs
+
+- **Found by:** an independent model-run test of the operator's tools.
+- **Symptom:** After an append beside a read-only worker, chunks that lost their other replica were never repaired. A drained worker with a full disk failed every append. Every job took 10 s longer.
+- **Cause:** The planner moved only units of which one worker had all files, and a failed deletion of a load's marker hid the whole release. A derived load used every draining worker.
+  A read-only worker failed writes with UNAVAILABLE, which the writer retries.
+- **Fix:** A unit moves if each file has a holder (`ReplicaIndex.isRestorable`), and the sweep tolerates a failed deletion. A load uses a draining worker only while the inherited placement has it,
+  and an extra copy that fails goes to another worker. A worker without a writable disk answers RESOURCE_EXHAUSTED.
+- **Cost:** None.
+- **Tests:** `SharedFileTest.repairsAUnitWhoseFilesAreOnDifferentWorkers` and `copiesNewFilesToAnotherWorkerIfOneHasNoSpace`, `DrainedWorkerLoadTest`, `FailedDiskTest`.
