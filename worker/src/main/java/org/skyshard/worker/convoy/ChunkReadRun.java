@@ -55,6 +55,10 @@ final class ChunkReadRun {
         }
     }
 
+    boolean isShared() {
+        return attachedScans.size() > 1;
+    }
+
     /** Returns the estimated size of each segment. */
     long[] openScan() {
         ScanTask first = attachedScans.getFirst().getTask();

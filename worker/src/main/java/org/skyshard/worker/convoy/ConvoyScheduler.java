@@ -304,14 +304,10 @@ public final class ConvoyScheduler implements AutoCloseable {
             run.closeScan();
             counters.chunkReads().increment();
             SkyshardException failure = run.failure;
-            if (failure != null) {
-                for (AttachedScan attachedScan : run.attachedScans) {
-                    attachedScan.getTask().referenceCount.incrementAndGet();
-                    completer.failChunk(
-                            attachedScan.getTask(),
-                            attachedScan.getTask().numbers.getId(chunkRead.chunk),
-                            failure);
-                }
+            if (failure != null && !run.isShared()) {
+                ScanTask task = run.attachedScans.getFirst().getTask();
+                task.referenceCount.incrementAndGet();
+                completer.failChunk(task, task.numbers.getId(chunkRead.chunk), failure);
             }
             return () -> finishChunkRead(chunkRead, run);
         };
@@ -335,6 +331,9 @@ public final class ConvoyScheduler implements AutoCloseable {
         runs.remove(chunkRead);
         schedule.finishClose(chunkRead);
         for (AttachedScan attachedScan : run.attachedScans) {
+            if (run.failure != null && run.isShared()) {
+                repeatChunkUnshared(attachedScan.getTask(), chunkRead.chunk);
+            }
             switch (attachedScan) {
                 case OpenPartial partial -> finishChunk(partial, partial.task.numbers.getId(chunkRead.chunk), run);
                 case PrefilterRun prefilter -> {
@@ -350,6 +349,17 @@ public final class ConvoyScheduler implements AutoCloseable {
         }
     }
 
+    /** The failure of a shared read may concern a file or column that only another task needs. */
+    private void repeatChunkUnshared(ScanTask task, int chunkNumber) {
+        if (draining || task.running.isStopped()) {
+            return;
+        }
+        if (tasks.add(task)) {
+            task.referenceCount.incrementAndGet();
+        }
+        schedule.getConvoys().addChunks(task.unsharedRows, RoaringBitmap.bitmapOf(chunkNumber));
+    }
+
     private void finishChunk(OpenPartial partial, int chunk, ChunkReadRun run) {
         if (partial.isActive() || run.executed) {
             counters.chunkExecutions().increment();
@@ -360,7 +370,9 @@ public final class ConvoyScheduler implements AutoCloseable {
         }
         if (run.failure != null) {
             partial.chunks.remove(chunk);
-            partial.invalid |= run.executed;
+            if (run.executed) {
+                partial.invalid = true;
+            }
         }
         partial.closed |= partial.invalid || partial.task.isSealDue(partial);
         if (--partial.unfinishedChunkReadCount == 0 && partial.closed) {

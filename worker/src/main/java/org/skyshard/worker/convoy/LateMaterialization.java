@@ -50,7 +50,12 @@ final class LateMaterialization implements ColumnCost {
                 task.createKey(demand, columns, false),
                 List.of(this));
         fragment = Fragments.compile(plan.stage(), task.running);
-        fragment.prepare();
+        try {
+            fragment.prepare();
+        } catch (RuntimeException | Error e) {
+            fragment.close();
+            throw e;
+        }
     }
 
     /** Returns null if the task has no prefilter that reads a small share of its columns. Needs no lock. */

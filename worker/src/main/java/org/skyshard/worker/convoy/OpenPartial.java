@@ -24,8 +24,8 @@ final class OpenPartial implements AttachedScan {
     int unfinishedChunkReadCount;
     /** Set when no further chunk may join. */
     boolean closed;
-    /** Set when a chunk failed after its first slice began, so that the state includes part of it. */
-    boolean invalid;
+    /** Set when a chunk failed after its first slice began, so that the state includes part of it. Needs no lock. */
+    volatile boolean invalid;
 
     private final Fragment fragment;
     private final @Nullable FragmentInstance[] instances;
@@ -44,7 +44,7 @@ final class OpenPartial implements AttachedScan {
 
     @Override
     public boolean isActive() {
-        return !task.running.isStopped();
+        return !invalid && !task.running.isStopped();
     }
 
     @Override

@@ -30,6 +30,9 @@ final class ScanTask {
     final ChunkNumbers numbers;
 
     final TaskPart allRows;
+    /** The chunks whose shared read has failed. */
+    final TaskPart unsharedRows;
+
     final @Nullable LateMaterialization late;
     /** One for the pending chunks, one for each open partial and one for each unsent notice. Zero ends the task. */
     final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -65,6 +68,7 @@ final class ScanTask {
         ConvoyKey key = createKey(demand, columns, true);
         wide = key.wide();
         allRows = new TaskPart(this, TaskPart.Kind.ALL_ROWS, demand, key, columns);
+        unsharedRows = new TaskPart(this, TaskPart.Kind.ALL_ROWS, demand, createKey(demand, columns, false), columns);
         late = LateMaterialization.create(this, columns, convoys);
     }
 
@@ -89,7 +93,9 @@ final class ScanTask {
     }
 
     List<TaskPart> listParts() {
-        return late == null ? List.of(allRows) : List.of(allRows, late.prefilter, late.selectedRows);
+        return late == null
+                ? List.of(allRows, unsharedRows)
+                : List.of(allRows, unsharedRows, late.prefilter, late.selectedRows);
     }
 
     /** Makes the task's chunks pending. */
@@ -121,6 +127,7 @@ final class ScanTask {
 
     boolean needsChunkRead() {
         return allRows.hasPendingChunks()
+                || unsharedRows.hasPendingChunks()
                 || late != null && (late.prefilter.hasUnfinishedChunks() || late.selectedRows.hasPendingChunks());
     }
 
