@@ -43,7 +43,7 @@ import org.skyshard.planner.api.PlannerOptions;
  * Executes one plan in the calling thread with the real executor. A seed decides the chunk order, the slices, the
  * assignment of slices to fragment instances and the flushes of partial states.
  */
-public final class PlanRunner implements FragmentContext {
+public class PlanRunner implements FragmentContext {
     private static final int INSTANCE_COUNT = 3;
 
     private final InMemoryRelease release;
@@ -56,10 +56,14 @@ public final class PlanRunner implements FragmentContext {
     private List<Integer> taskChunks = List.of();
 
     PlanRunner(InMemoryRelease release, QueryPlan plan, long seed, long memoryBytes) {
+        this(release, plan, seed, new MemoryBudget(memoryBytes, null));
+    }
+
+    PlanRunner(InMemoryRelease release, QueryPlan plan, long seed, MemoryBudget memory) {
         this.release = release;
         this.plan = plan;
         this.random = new SplittableRandom(seed);
-        this.memory = new MemoryBudget(memoryBytes, null);
+        this.memory = memory;
     }
 
     /** Plans and executes a query, and returns its rows. Thread-safe. */
@@ -73,9 +77,12 @@ public final class PlanRunner implements FragmentContext {
 
     /** A small {@code memoryBytes} makes operators spill. */
     public static List<List<Object>> execute(InMemoryRelease release, QueryPlan plan, long seed, long memoryBytes) {
-        PlanRunner runner = new PlanRunner(release, plan, seed, memoryBytes);
-        plan.getStagesList().forEach(runner::executeStage);
-        return runner.getResultRows();
+        return new PlanRunner(release, plan, seed, memoryBytes).executePlan();
+    }
+
+    List<List<Object>> executePlan() {
+        plan.getStagesList().forEach(this::executeStage);
+        return getResultRows();
     }
 
     List<List<Object>> getResultRows() {

@@ -21,6 +21,7 @@ import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.QueryPlan;
+import org.skyshard.plan.Scan;
 import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
@@ -322,6 +323,18 @@ class PlanShapeTest implements PlanningContext {
                         .plan(sql, this).plan().getStagesList().stream()
                                 .flatMap(stage -> stage.getConstraintsList().stream())
                                 .anyMatch(ScanConstraint::hasKeys))
+                .isEqualTo(expectedLookup);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"v.airmass, false", "v.*, true"})
+    void readsOnlyTheJoinedRowsOfColumnsThatExceedTheWorkersCache(String columns, boolean expectedLookup) {
+        String sql = "SELECT %s FROM detection d JOIN visit v USING (visit_id) WHERE d.object_id = %d"
+                .formatted(columns, TestCatalog.FIRST_ID);
+        assertThat(new Planner()
+                        .plan(sql, this).plan().getStagesList().stream()
+                                .flatMap(Stages::streamScans)
+                                .anyMatch(Scan::hasJoinKeys))
                 .isEqualTo(expectedLookup);
     }
 

@@ -24,7 +24,7 @@ public final class SharedPlanRunner {
     private final InMemoryRelease release;
     private final SplittableRandom random;
 
-    private record RunningScan(Stage stage, Fragment fragment, FragmentInstance instance) {}
+    record RunningScan(Stage stage, Fragment fragment, FragmentInstance instance) {}
 
     public SharedPlanRunner(InMemoryRelease release, long seed) {
         this.release = release;
@@ -46,9 +46,9 @@ public final class SharedPlanRunner {
                             .filter(stage -> stage.getSliceTable().equals(table))
                             .ifPresent(stage -> scans.add(startScan(runner, stage)));
                 }
-                SharedScan pass = new SharedScanExecutor(BATCH_ROW_COUNTS.get(random.nextInt(BATCH_ROW_COUNTS.size())));
+                SharedScan pass = createPass();
                 IntStream.range(0, release.getChunks().size())
-                        .forEach(chunkId -> scanChunk(pass, table, chunkId, scans));
+                        .forEach(chunkId -> scanChunk(pass, table, release.openChunk(chunkId), scans));
                 scans.forEach(scan -> scan.instance().flush());
             } finally {
                 scans.forEach(scan -> scan.instance().close());
@@ -58,6 +58,10 @@ public final class SharedPlanRunner {
         return verified.getResultRows();
     }
 
+    SharedScan createPass() {
+        return new SharedScanExecutor(BATCH_ROW_COUNTS.get(random.nextInt(BATCH_ROW_COUNTS.size())));
+    }
+
     private static RunningScan startScan(PlanRunner runner, Stage stage) {
         Fragment fragment = Fragments.compile(stage, runner);
         fragment.prepare();
@@ -65,8 +69,8 @@ public final class SharedPlanRunner {
     }
 
     /** Some slices are executed in two calls for disjoint scans, as when scans attach to a running pass. */
-    private void scanChunk(SharedScan pass, String table, int chunkId, List<RunningScan> scans) {
-        ChunkData chunk = release.openChunk(chunkId);
+    void scanChunk(SharedScan pass, String table, ChunkData chunk, List<RunningScan> scans) {
+        int chunkId = chunk.getChunkId();
         int rowCount = release.getChunks().get(chunkId).rows().get(table).size();
         // The index rowCount stands for the orphans.
         for (int firstRow = 0, endRow; firstRow <= rowCount; firstRow = endRow) {

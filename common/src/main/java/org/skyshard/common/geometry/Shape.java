@@ -3,6 +3,7 @@ package org.skyshard.common.geometry;
 import java.util.Collections;
 import java.util.List;
 import org.skyshard.common.ErrorCode;
+import org.skyshard.common.Preemption;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.sky.CellSearch;
 import org.skyshard.common.sky.CellSearch.CellTest;
@@ -24,9 +25,13 @@ public record Shape(List<SkyRegion> parts) {
     /** Shapes that are less than this many degrees apart may count as intersecting. */
     public static final double COMPARISON_TOLERANCE = 2 * (Healpix.getCellRadius(COMPARISON_ORDER) + Sphere.TOLERANCE);
 
+    /** See {@link Preemption#countSteps}. */
+    private static final long STEPS_PER_PART = 16;
+
     private static final Cone ALL_SKY = new Cone(0, 0, 180);
 
     public boolean contains(double ra, double dec) {
+        Preemption.countSteps(STEPS_PER_PART * parts.size());
         for (SkyRegion part : parts) {
             if (containsPosition(part, ra, dec)) {
                 return true;
@@ -109,6 +114,7 @@ public record Shape(List<SkyRegion> parts) {
     }
 
     private static boolean testIntersects(SkyRegion first, SkyRegion second) {
+        Preemption.countSteps(STEPS_PER_PART);
         if (first instanceof Cone(double ra, double dec, double radius)) {
             return switch (second) {
                 case Cone cone -> Sphere.getDistance(ra, dec, cone.ra(), cone.dec()) <= radius + cone.radius();
@@ -144,6 +150,7 @@ public record Shape(List<SkyRegion> parts) {
         int finestOrder =
                 inner instanceof Moc && parts.getFirst() instanceof Moc ? Healpix.MAX_ORDER : COMPARISON_ORDER;
         CellTest covered = (order, cell) -> {
+            Preemption.countSteps(STEPS_PER_PART * parts.size());
             Relation relation = Collections.max(
                     parts.stream().map(part -> part.relateCell(order, cell)).toList());
             return relation == Relation.UNDECIDED && order == finestOrder ? Relation.CONTAINED : relation;
@@ -153,6 +160,7 @@ public record Shape(List<SkyRegion> parts) {
 
     /** Returns false if either argument is a MOC. */
     private static boolean testWithin(SkyRegion inner, SkyRegion outer) {
+        Preemption.countSteps(STEPS_PER_PART);
         if (outer instanceof Cone(double ra, double dec, double radius)) {
             // A polygon is within a cone if it avoids the cone's complement, which is a cone around the antipode.
             return switch (inner) {

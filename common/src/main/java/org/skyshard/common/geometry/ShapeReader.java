@@ -5,8 +5,11 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.Preemption;
 import org.skyshard.common.sky.Moc;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
@@ -15,6 +18,8 @@ import org.skyshard.common.vector.BytesDictionary;
 public final class ShapeReader {
     private static final int MAXIMUM_SHORT_TEXT_BYTES = 256;
     private static final long LONG_TEXT_CACHE_BYTES = 32 << 20;
+
+    private static final long MAXIMUM_RETAINED_TEXT_BYTES = 16 << 20;
 
     private record Entry(byte[] text, Shape shape) {}
 
@@ -27,25 +32,51 @@ public final class ShapeReader {
                     Ints.saturatedCast(text.length() * (shape.parts().getFirst() instanceof Moc ? 4L : 16L)))
             .build();
 
-    private final BytesColumn texts;
+    /** The long texts of {@link #dictionary} so far, so that a join which alternates between them reads each only once. */
+    private final Map<Integer, Shape> shapesByCode = new HashMap<>();
+
+    private long retainedTextBytes;
+    private @Nullable BytesDictionary dictionary;
     private int previousCode = BytesColumn.NULL_CODE;
     private @Nullable Shape previousShape;
 
-    public ShapeReader(BytesColumn texts) {
-        this.texts = texts;
-    }
-
     /** Returns null for NULL. Throws INVALID_QUERY for invalid text. */
-    public @Nullable Shape getShape(int row) {
+    public @Nullable Shape getShape(BytesColumn texts, int row) {
         int code = texts.codes()[row];
         if (code == BytesColumn.NULL_CODE) {
             return null;
         }
+        if (texts.dictionary() != dictionary) {
+            clearShapes();
+            dictionary = texts.dictionary();
+        }
         if (code != previousCode) {
-            previousShape = loadShape(texts.dictionary(), code);
+            previousShape = texts.dictionary().getLength(code) > MAXIMUM_SHORT_TEXT_BYTES
+                    ? loadLongShape(texts.dictionary(), code)
+                    : loadShape(texts.dictionary(), code);
             previousCode = code;
         }
         return previousShape;
+    }
+
+    private Shape loadLongShape(BytesDictionary texts, int code) {
+        Shape shape = shapesByCode.get(code);
+        if (shape == null) {
+            Preemption.countSteps(texts.getLength(code));
+            if (retainedTextBytes > MAXIMUM_RETAINED_TEXT_BYTES) {
+                clearShapes();
+            }
+            shape = loadShape(texts.getString(code));
+            shapesByCode.put(code, shape);
+            retainedTextBytes += texts.getLength(code) * (shape.parts().getFirst() instanceof Moc ? 1L : 4L);
+        }
+        return shape;
+    }
+
+    private void clearShapes() {
+        shapesByCode.clear();
+        retainedTextBytes = 0;
+        previousCode = BytesColumn.NULL_CODE;
     }
 
     /** As {@link ShapeText#parseShape}, but caches the shape of a long text. */
@@ -64,9 +95,7 @@ public final class ShapeReader {
     private static Shape loadShape(BytesDictionary dictionary, int code) {
         int start = dictionary.offsets()[code];
         int length = dictionary.getLength(code);
-        if (length > MAXIMUM_SHORT_TEXT_BYTES) {
-            return loadShape(dictionary.getString(code));
-        }
+
         int slot = Hashing.farmHashFingerprint64()
                         .hashBytes(dictionary.data(), start, length)
                         .asInt()

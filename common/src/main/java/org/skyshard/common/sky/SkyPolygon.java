@@ -15,6 +15,9 @@ public final class SkyPolygon implements SkyRegion {
     /** The convexity test is quadratic in the vertex count. */
     private static final int MAX_CONVEX_VERTEX_COUNT = 32;
 
+    /** See {@link Preemption#countSteps}. An edge needs a trigonometric function. */
+    private static final long STEPS_PER_EDGE = 16;
+
     private final Arc[] edges;
     private final Vector3 firstVertex;
     private final Cone boundingCone;
@@ -95,6 +98,7 @@ public final class SkyPolygon implements SkyRegion {
     /** Returns the distance in degrees to the nearest point of the boundary, from inside or outside. */
     public double getEdgeDistance(double ra, double dec) {
         Vector3 point = Vector3.fromPosition(ra, dec);
+        Preemption.countSteps(STEPS_PER_EDGE * edges.length);
         double distance = firstVertex.getAngle(point);
         for (Arc edge : edges) {
             distance = Math.min(distance, edge.getDistance(point));
@@ -161,6 +165,7 @@ public final class SkyPolygon implements SkyRegion {
             }
             return true;
         }
+        Preemption.countSteps(STEPS_PER_EDGE * edges.length);
         // The signed triangles from the point's antipode sum to the area on the side of the boundary that excludes
         // the point. That exceeds a hemisphere exactly if the point is on the smaller side.
         double halfArea = 0;
@@ -188,6 +193,7 @@ public final class SkyPolygon implements SkyRegion {
     private boolean crossesBoundary(SkyPolygon other) {
         for (Arc edge : edges) {
             Preemption.checkInterrupt();
+            Preemption.countSteps(other.edges.length);
             for (Arc otherEdge : other.edges) {
                 if (edge.crosses(otherEdge)) {
                     return true;

@@ -52,7 +52,7 @@ public final class ArrayEncoder {
                         ErrorCode.LIMIT_EXCEEDED,
                         "the arrays of one batch exceed the limit of " + MAXIMUM_COLUMN_BYTES + " bytes");
             }
-            data = Arrays.copyOf(data, (int) Math.max(required, data.length * 3L / 2));
+            data = Arrays.copyOf(data, (int) Math.clamp(data.length * 3L / 2, required, MAXIMUM_COLUMN_BYTES));
         }
     }
 

@@ -43,16 +43,19 @@ public final class ArrayText {
         ArrayView array = new ArrayView(type);
         ColumnBuilder texts = ColumnBuilder.create(DataType.VARCHAR);
         for (int row = 0; row < rowCount; row++) {
-            boolean isPresent = array.selectRow(arrays, row);
-            List<@Nullable Object> elements = array.toList();
-            if (type == DataType.TIMESTAMP_ARRAY) {
-                elements.replaceAll(element -> element instanceof Long micros
-                        ? LocalDate.EPOCH.atStartOfDay().plus(micros, ChronoUnit.MICROS)
-                        : null);
-            }
-            texts.appendObject(isPresent ? formatElements(elements) : null);
+            texts.appendObject(array.selectRow(arrays, row) ? formatArray(array, type) : null);
         }
         return texts.build();
+    }
+
+    public static String formatArray(ArrayView array, DataType type) {
+        List<@Nullable Object> elements = array.toList();
+        if (type == DataType.TIMESTAMP_ARRAY) {
+            elements.replaceAll(element -> element instanceof Long micros
+                    ? LocalDate.EPOCH.atStartOfDay().plus(micros, ChronoUnit.MICROS)
+                    : null);
+        }
+        return formatElements(elements);
     }
 
     /**

@@ -18,6 +18,11 @@ public record BytesColumn(int[] codes, BytesDictionary dictionary) implements Co
         return isNull(row) ? null : dictionary.getString(codes[row]);
     }
 
+    /** Returns 0 for NULL. */
+    public int getLength(int row) {
+        return isNull(row) ? 0 : dictionary.getLength(codes[row]);
+    }
+
     public @Nullable ByteBuffer copyBytes(int row) {
         int[] offsets = dictionary.offsets();
         return isNull(row)

@@ -51,7 +51,11 @@ public final class CoordinatorMemory {
                 tree.addPool("wide_scans", 0.5, 25),
                 tree.addPool("adoptable_partials", 0.25, 3.125),
                 tree.addPool("stored_rows", 0, 6.25),
-                tree.addCache("partial_indexes", 0.25, 1.5625));
+                tree.addCache("partial_indexes", 0.25, 1.5625),
+                tree.addPool("large_groups", 0, 25),
+                // Nor does it read replicated tables.
+                MemoryPool.createStandalone(0),
+                CachePool.createStandalone(0));
         settings.findValue(NodeSettings.QUERY_SCAN_MEMORY).ifPresent(tasks.scanOperators()::setMaximumBytes);
 
         planCache = tree.addCache("plan_cache", 1.5, 3.125);

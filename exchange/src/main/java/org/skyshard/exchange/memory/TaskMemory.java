@@ -1,5 +1,7 @@
 package org.skyshard.exchange.memory;
 
+import org.skyshard.executor.api.DimensionCache;
+
 /**
  * The pools of the task executor, which both roles have.
  *
@@ -17,7 +19,20 @@ public record TaskMemory(
         MemoryPool wideScans,
         MemoryPool adoptablePartials,
         MemoryPool storedRows,
-        CachePool partialIndexes) {
+        CachePool partialIndexes,
+        MemoryPool largeGroups,
+        MemoryPool dimensionTables,
+        CachePool dimensionCache) {
     /** The least maximum of {@code inputs}, with which two users can each read an input of the largest size. */
     static final long MINIMUM_INPUT_BYTES = 64 << 20;
+
+    /** Call it once for each node. */
+    public DimensionCache createDimensionCache() {
+        // A join that is refused these bytes builds a hash table, which needs more.
+        DimensionCache cache = new DimensionCache(
+                dimensionTables.createBudget(dimensionTables.getMaximumBytes(), MemoryPriority.HIGH),
+                dimensionCache.getMaximumBytes());
+        dimensionCache.addCache(cache.getIdleEntries());
+        return cache;
+    }
 }

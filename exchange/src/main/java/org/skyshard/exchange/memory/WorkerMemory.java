@@ -42,7 +42,10 @@ public final class WorkerMemory {
                 tree.addPool("wide_scans", 2, 25),
                 tree.addPool("adoptable_partials", 1, 3.125),
                 tree.addPool("stored_rows", 0, 6.25),
-                tree.addCache("partial_indexes", 0.5, 1.5625));
+                tree.addCache("partial_indexes", 0.5, 1.5625),
+                tree.addPool("large_groups", 0, 25),
+                tree.addPool("dimension_tables", 0, 20),
+                tree.addCache("dimension_cache", 0, 10));
         settings.findValue(NodeSettings.QUERY_SCAN_MEMORY).ifPresent(tasks.scanOperators()::setMaximumBytes);
         directoryCache = tree.addCacheInBytes(
                 "directory_cache",

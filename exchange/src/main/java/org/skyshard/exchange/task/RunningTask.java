@@ -20,6 +20,7 @@ import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.executor.api.ChunkRouter;
+import org.skyshard.executor.api.DimensionCache;
 import org.skyshard.executor.api.FragmentContext;
 import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.plan.Aggregate;
@@ -37,6 +38,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class RunningTask implements FragmentContext {
     private static final Logger LOG = LoggerFactory.getLogger(RunningTask.class);
+
+    /** A thread that waited for a second group's memory while it holds the first's could wait for itself. */
+    private static final ScopedValue<Boolean> HOLDS_LARGE_GROUP = ScopedValue.newInstance();
 
     final TaskEventStream events;
     final TaskPermits permits;
@@ -266,6 +270,24 @@ public final class RunningTask implements FragmentContext {
     @Override
     public MemoryBudget getMemory() {
         return scope.getMemory();
+    }
+
+    @Override
+    public void runWithLargeGroup(long byteCount, Runnable work) {
+        if (HOLDS_LARGE_GROUP.isBound()) {
+            work.run();
+            return;
+        }
+        InteractiveSlots.releaseSlot();
+        try (var _ =
+                permits.acquirePermits(executor.largeGroupMemory, Math.toIntExact(Math.ceilDiv(byteCount, 1 << 20)))) {
+            ScopedValue.where(HOLDS_LARGE_GROUP, true).run(work);
+        }
+    }
+
+    @Override
+    public DimensionCache getDimensionCache() {
+        return executor.dimensionCache;
     }
 
     @Override

@@ -32,6 +32,7 @@ import org.skyshard.exchange.partial.StoredRowReader;
 import org.skyshard.exchange.protocol.TaskEvent;
 import org.skyshard.exchange.protocol.TaskRequest;
 import org.skyshard.executor.Fragments;
+import org.skyshard.executor.api.DimensionCache;
 import org.skyshard.executor.api.Fragment;
 import org.skyshard.executor.api.FragmentInstance;
 import org.skyshard.plan.PlanTypes;
@@ -61,6 +62,11 @@ public final class TaskExecutor implements AutoCloseable {
 
     /** The same for other tasks. */
     final AdmissionQueue wideScanMemory;
+
+    /** The mebibytes for the arrays of groups that have spilled. */
+    final AdmissionQueue largeGroupMemory;
+
+    final DimensionCache dimensionCache;
 
     final int coreCount;
     private final InputBuffers inputBuffers;
@@ -97,6 +103,8 @@ public final class TaskExecutor implements AutoCloseable {
         this.scanPermits = AdmissionQueue.createForMemory(memory.scanTasks(), memory.scanTaskBytes());
         this.wideBatchMemory = AdmissionQueue.createForMemory(memory.wideBatches(), 1 << 20);
         this.wideScanMemory = AdmissionQueue.createWithHeadroom(memory.wideScans(), 1 << 20);
+        this.largeGroupMemory = AdmissionQueue.createForMemory(memory.largeGroups(), 1 << 20);
+        this.dimensionCache = memory.createDimensionCache();
         this.inputBuffers = new InputBuffers(memory.inputs(), coreCount);
         StoredRowReader.setBufferMemory(memory.storedRows());
         this.chunkRunner = chunkRunner;

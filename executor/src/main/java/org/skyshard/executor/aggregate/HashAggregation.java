@@ -8,8 +8,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.aggregate.accumulator.AggregateLayout;
+import org.skyshard.executor.aggregate.accumulator.StateDefinition;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.hash.GroupTable;
@@ -27,13 +29,19 @@ import org.skyshard.executor.spill.SpillFile;
  */
 final class HashAggregation implements AutoCloseable {
     private static final int PARTITION_COUNT = 32;
+    /** Smaller arrays are no larger than an ordinary batch. */
+    private static final long MINIMUM_QUEUED_ARRAY_BYTES = 1 << 20;
 
     private final AggregateLayout layout;
     private final ExecutionContext context;
+    private final BatchSplitter splitter;
     private final int level;
     private final MemoryReservation memory;
     /** For each spill file, its first keys: enough to tell whether it has more than one. */
     private final List<GroupTable> spilledKeys = new ArrayList<>();
+
+    /** For each spill file, the bytes of its ARRAY_AGG states, which are about those of their results. */
+    private final long[] spilledArrayBytes = new long[PARTITION_COUNT];
 
     private GroupStates states;
     private @Nullable PartitionedSpill spill;
@@ -43,13 +51,16 @@ final class HashAggregation implements AutoCloseable {
         this.layout = layout;
         this.context = context;
         this.level = level;
+        splitter = new BatchSplitter(layout);
         memory = new MemoryReservation(context.getMemory());
         states = new GroupStates(layout);
     }
 
     void addRows(RowBatch batch) {
-        states.addRows(batch);
-        reserveMemory();
+        splitter.splitBatch(batch, part -> {
+            states.addRows(part);
+            reserveMemory();
+        });
     }
 
     void mergeStates(RowBatch batch) {
@@ -67,7 +78,7 @@ final class HashAggregation implements AutoCloseable {
                 try (SpillFile file = files.getFile(partition)) {
                     GroupTable keys = spilledKeys.get(partition);
                     if (keys.getGroupCount() == 1) {
-                        downstream.consume(new LargeGroup(layout, keys, file, context));
+                        emitLargeGroup(keys, file, spilledArrayBytes[partition], downstream);
                     } else if (keys.getGroupCount() > 1) {
                         mergePartition(file, downstream);
                     }
@@ -110,6 +121,7 @@ final class HashAggregation implements AutoCloseable {
         if (spill == null) {
             spill = new PartitionedSpill(layout.getPartialTypes(), context, PARTITION_COUNT);
             spilledKeys.clear();
+            Arrays.fill(spilledArrayBytes, 0);
             Stream.generate(() -> new GroupTable(layout.getKeyTypes()))
                     .limit(PARTITION_COUNT)
                     .forEach(spilledKeys::add);
@@ -129,9 +141,31 @@ final class HashAggregation implements AutoCloseable {
                     partitionKeys.insertRows(keys, new int[] {row}, 1, new int[1]);
                 }
             }
+            countArrayBytes(batch, partitions);
             files.append(batch, rows, partitions, count);
         });
         return files;
+    }
+
+    private void countArrayBytes(Batch stateBatch, int[] partitions) {
+        for (StateDefinition definition : layout.getStates()) {
+            if (definition.isArray()) {
+                BytesColumn column = (BytesColumn) stateBatch.getColumn(layout.getStateColumn(definition));
+                for (int row = 0; row < partitions.length; row++) {
+                    spilledArrayBytes[partitions[row]] += column.dictionary().getLength(column.codes()[row]);
+                }
+            }
+        }
+    }
+
+    private void emitLargeGroup(GroupTable key, SpillFile file, long arrayBytes, Operator downstream) {
+        Runnable emit = () -> downstream.consume(new LargeGroup(layout, key, file, context));
+        if (arrayBytes < MINIMUM_QUEUED_ARRAY_BYTES) {
+            emit.run();
+        } else {
+            // The next operator may copy the arrays.
+            context.runWithLargeGroup(2 * arrayBytes, emit);
+        }
     }
 
     private void mergePartition(SpillFile file, Operator downstream) {

@@ -72,6 +72,11 @@ final class LargeGroup extends ResultBatch {
             Accumulator accumulator = definition.createAccumulator(1);
             if (accumulator instanceof ValueRetainingAccumulator retaining) {
                 finalizeBySorting(definition, retaining);
+            } else if (definition.isArray()) {
+                try (LargeArrays arrays = new LargeArrays(definition, context)) {
+                    readStates(definition, arrays::addState);
+                    results.putAll(arrays.computeResults());
+                }
             } else {
                 readStates(definition, reader -> accumulator.mergeState(0, reader));
                 storeResults(definition, accumulator);

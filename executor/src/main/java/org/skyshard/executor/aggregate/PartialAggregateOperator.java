@@ -47,6 +47,7 @@ public final class PartialAggregateOperator implements Operator {
     private final long creationNanos = System.nanoTime();
     private final PlanNode node;
     private final AggregateLayout layout;
+    private final BatchSplitter splitter;
     private final Operator downstream;
     private final MemoryReservation memory;
     private long maximumBytes;
@@ -63,6 +64,7 @@ public final class PartialAggregateOperator implements Operator {
         this.node = node;
         this.downstream = downstream;
         layout = new AggregateLayout(node);
+        splitter = new BatchSplitter(layout);
         memory = new MemoryReservation(context.getMemory());
         boolean hasValueList = layout.getStates().stream().anyMatch(StateDefinition::isValueList);
         maximumBytes = hasValueList ? VALUE_LIST_BYTES : MAXIMUM_BYTES;
@@ -71,6 +73,10 @@ public final class PartialAggregateOperator implements Operator {
 
     @Override
     public void consume(RowBatch batch) {
+        splitter.splitBatch(batch, this::consumePart);
+    }
+
+    private void consumePart(RowBatch batch) {
         Selection rows = batch.getSelection();
         int sampleCount = getSampleGroupCount() * 9 / 8;
         if (bypass != null || states.getRowCount() > 0 || sampleCount == 0 || rows.getCount() < 2 * sampleCount) {

@@ -1,6 +1,7 @@
 package org.skyshard.executor.api;
 
 import java.nio.file.Path;
+import org.skyshard.common.Preemption;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.common.vector.BatchSource;
@@ -8,6 +9,11 @@ import org.skyshard.common.vector.BatchSource;
 /** What a node provides to one stage of one query. Thread-safe. */
 public interface ExecutionContext {
     MemoryBudget getMemory();
+
+    /** Waits until the node has {@code byteCount} for the results of one group, which cannot spill, and runs {@code work} with them. */
+    default void runWithLargeGroup(long byteCount, Runnable work) {
+        work.run();
+    }
 
     /** Returns the path of a new spill file. The caller deletes it. */
     Path createSpillFile();
@@ -21,6 +27,11 @@ public interface ExecutionContext {
 
     /** Throws if the query was cancelled. Long loops call it once for each batch. */
     void checkCancelled();
+
+    /** Runs {@code work}, whose kernels then call {@link #checkCancelled} within a batch of large values. */
+    default void runCancellable(Runnable work) {
+        Preemption.runCancellable(this::checkCancelled, Preemption.DEFAULT_STEPS_PER_CHECK, work);
+    }
 
     /** Returns a REPLICATED or ATTACHED table. A replicated table is the same object for all queries on a release. */
     TableData getTable(String table);

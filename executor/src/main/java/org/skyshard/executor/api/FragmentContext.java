@@ -10,6 +10,11 @@ public interface FragmentContext extends ExecutionContext {
     /** Returns the index of a partitioned table's ID column, or of a child table's parent ID column. */
     int getIdColumn(String table);
 
+    /** Returns the node's cache for joins with replicated tables. */
+    default DimensionCache getDimensionCache() {
+        return DimensionCache.STANDALONE;
+    }
+
     /** Opens the rows of one unit of the stage's RESULT scan, with all columns of the table. */
     default BatchSource openResultRows(int unit) {
         throw new UnsupportedOperationException("this context has no stored results");

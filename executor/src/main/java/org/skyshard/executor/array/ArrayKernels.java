@@ -3,11 +3,13 @@ package org.skyshard.executor.array;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.Preemption;
 import org.skyshard.common.vector.ArrayEncoder;
 import org.skyshard.common.vector.ArrayText;
 import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
@@ -19,6 +21,7 @@ import org.skyshard.executor.kernel.Kernel;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.executor.kernel.numeric.Casts;
+import org.skyshard.executor.kernel.text.ArrayTextKernel;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
@@ -72,10 +75,7 @@ public final class ArrayKernels {
     /** Returns a cast between two array types, or between one and VARCHAR. */
     public static Operation createCast(DataType source, DataType target) {
         if (target == DataType.VARCHAR) {
-            return new Operation(
-                    (arguments, rowCount, _) -> ArrayText.formatArrays(arguments[0], source, rowCount),
-                    target,
-                    ARRAY_NANOS);
+            return new Operation(new ArrayTextKernel(source), target, ARRAY_NANOS);
         }
         DataType arrayType = source.getElementType().getArrayType();
         Kernel elementCast = arrayType == target
@@ -105,6 +105,7 @@ public final class ArrayKernels {
                 result.appendNullArray();
                 continue;
             }
+            Preemption.countSteps(text.length());
             List<@Nullable String> words = ArrayText.parseElements(text, target.getElementType());
             if (words == null) {
                 throw Casts.createError(text, target);
@@ -142,7 +143,7 @@ public final class ArrayKernels {
             } else if (isRepeated) {
                 result.repeatArray();
             } else {
-                array.selectRow(arguments[0], row);
+                selectArray(array, arguments[0], row);
                 function.appendElements(arguments, row, array, result);
                 result.finishArray();
             }
@@ -157,6 +158,9 @@ public final class ArrayKernels {
         for (int row = 0; row < rowCount; row++) {
             for (ColumnVector argument : arguments) {
                 result.appendElement(argument, row);
+                if (argument instanceof BytesColumn && !argument.isNull(row)) {
+                    Preemption.countSteps(countValueSteps(argument, row));
+                }
             }
             result.finishArray();
         }
@@ -174,7 +178,7 @@ public final class ArrayKernels {
 
     private static void appendArguments(ColumnVector[] arguments, int row, ArrayView array, ArrayEncoder result) {
         for (ColumnVector argument : arguments) {
-            array.selectRow(argument, row);
+            selectArray(array, argument, row);
             result.appendElements(array, 0, array.getElementCount());
         }
     }
@@ -184,7 +188,7 @@ public final class ArrayKernels {
         LongColumn positions = (LongColumn) arguments[1];
         ColumnBuilder results = createBuilder(type.getElementType(), rowCount);
         for (int row = 0; row < rowCount; row++) {
-            array.selectRow(arguments[0], row);
+            selectArray(array, arguments[0], row);
             long position = positions.values()[row];
             if (positions.isNull(row) || position < 1 || position > array.getElementCount()) {
                 results.appendNull();
@@ -199,7 +203,7 @@ public final class ArrayKernels {
         ArrayView array = new ArrayView(type);
         ColumnBuilder results = createBuilder(DataType.BIGINT, rowCount);
         for (int row = 0; row < rowCount; row++) {
-            if (array.selectRow(arrays, row)) {
+            if (selectArray(array, arrays, row)) {
                 results.appendLong(array.getElementCount());
             } else {
                 results.appendNull();
@@ -221,6 +225,7 @@ public final class ArrayKernels {
                     && ValueOrder.compareNullsLast(arrays.elements(), index, arguments[1], row) != 0) {
                 index++;
             }
+            Preemption.countSteps((long) (index - arrays.getStart(row)) * countValueSteps(arguments[1], row));
             results.appendBoolean(index < arrays.getEnd(row));
         }
         return results.build();
@@ -249,6 +254,19 @@ public final class ArrayKernels {
             }
             return results.build();
         };
+    }
+
+    /** As {@link ArrayView#selectRow}, with a cancellation check. */
+    private static boolean selectArray(ArrayView array, ColumnVector arrays, int row) {
+        boolean isPresent = array.selectRow(arrays, row);
+        Preemption.countSteps(array.getElementCount());
+        return isPresent;
+    }
+
+    private static int countValueSteps(ColumnVector values, int row) {
+        return values instanceof BytesColumn(int[] codes, BytesDictionary texts)
+                ? 1 + texts.getLength(codes[row]) / Long.BYTES
+                : 1;
     }
 
     private static ColumnBuilder createBuilder(DataType type, int rowCount) {

@@ -2,6 +2,7 @@ package org.skyshard.executor.array;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import org.skyshard.common.DataType;
+import org.skyshard.common.Preemption;
 import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnBuilder;
@@ -40,6 +41,7 @@ record FlatArrays(ColumnVector elements, Segments segments, int[] rowSegments) {
         for (int segment = 0; segment < count; segment++) {
             array.selectRow(arrays, firstRows[segment]);
             array.copyElements(0, array.getElementCount(), elements);
+            Preemption.countSteps(array.getElementCount());
         }
         return new FlatArrays(elements.getVector(), new Segments(offsets, count), rowSegments);
     }

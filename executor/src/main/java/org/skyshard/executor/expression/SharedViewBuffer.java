@@ -77,7 +77,17 @@ final class SharedViewBuffer {
         if (!buffer.acceptsRows(rows)) {
             flushRows(runner);
         }
-        buffer.appendRows(rows);
+        try {
+            buffer.appendRows(rows);
+        } catch (RuntimeException | Error failure) {
+            // Only some columns have the rows, so no member may read the buffer.
+            buffer.clearRows();
+            for (CoalescingView member : members) {
+                runner.runStep(member.index, _ -> {
+                    throw failure;
+                });
+            }
+        }
         return Outcome.BUFFERED;
     }
 }

@@ -1,6 +1,8 @@
 package org.skyshard.executor.fragment;
 
+import com.google.common.collect.MapMaker;
 import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
@@ -32,7 +34,9 @@ public final class CompiledFragment implements Fragment {
     /** The root, or the input of a root that is a projection. */
     private final PlanNode lastOperator;
 
-    private final @Nullable SharedTopNBound topNBound;
+    /** One for each sink, so that rows which are discarded with their partial result bound no other. */
+    private final Map<OutputSink, SharedTopNBound> topNBounds =
+            new MapMaker().weakKeys().makeMap();
     /** Modified only in prepare, which the caller orders before every instance. */
     private final IdentityHashMap<PlanNode, JoinBuild> sharedBuilds = new IdentityHashMap<>(2);
 
@@ -46,7 +50,6 @@ public final class CompiledFragment implements Fragment {
         this.context = context;
         PlanNode root = this.stage.getRoot();
         lastOperator = root.hasProject() ? root.getInputs(0) : root;
-        topNBound = stage.getKind() == Stage.Kind.CHUNKS ? SharedTopNBound.createBound(lastOperator) : null;
     }
 
     @Override
@@ -55,7 +58,7 @@ public final class CompiledFragment implements Fragment {
             ranges = new RangeBoundaries(stage, context);
         }
         views = new ViewPlan(stage, context);
-        getViews().analyzeTree(stage.getRoot(), this::readRows);
+        context.runCancellable(() -> getViews().analyzeTree(stage.getRoot(), this::readRows));
         if (stage.getKind() != Stage.Kind.SINGLE) {
             createSharedBuilds(stage.getRoot());
         }
@@ -66,7 +69,10 @@ public final class CompiledFragment implements Fragment {
         Operator output = stage.getOutput().hasRouting()
                 ? new RoutingOperator(stage, context, sink)
                 : new OutputPartitioner(stage, ranges, context, sink);
-        return new CompiledInstance(this, stage.getRoot(), output, true);
+        SharedTopNBound topNBound = stage.getKind() == Stage.Kind.CHUNKS
+                ? topNBounds.computeIfAbsent(sink, _ -> SharedTopNBound.createBound(lastOperator))
+                : null;
+        return new CompiledInstance(this, stage.getRoot(), output, true, topNBound);
     }
 
     @Override
@@ -103,9 +109,8 @@ public final class CompiledFragment implements Fragment {
         return sharedBuilds.get(join);
     }
 
-    @Nullable
-    SharedTopNBound findTopNBound(PlanNode sort) {
-        return sort.equals(lastOperator) ? topNBound : null;
+    boolean isLastOperator(PlanNode node) {
+        return node.equals(lastOperator);
     }
 
     private void createSharedBuilds(PlanNode node) {
@@ -137,7 +142,7 @@ public final class CompiledFragment implements Fragment {
     }
 
     private void executeSubtree(PlanNode subtree, Operator output) {
-        try (FragmentInstance instance = new CompiledInstance(this, subtree, output, false)) {
+        try (FragmentInstance instance = new CompiledInstance(this, subtree, output, false, null)) {
             instance.executeUnit(0);
         }
     }

@@ -1,5 +1,6 @@
 package org.skyshard.executor.fragment;
 
+import com.google.common.base.Preconditions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import org.skyshard.executor.aggregate.PartialAggregateOperator;
 import org.skyshard.executor.api.FragmentInstance;
 import org.skyshard.executor.join.JoinBuild;
 import org.skyshard.executor.operator.Operator;
+import org.skyshard.executor.sort.SharedTopNBound;
 import org.skyshard.plan.PlanNode;
 
 /** The pipelines of a plan tree. All instances of a fragment list their pipelines in the same order. */
@@ -20,12 +22,19 @@ public final class CompiledInstance implements FragmentInstance {
     private final List<JoinBuild> unitBuilds;
     private @Nullable ChunkData currentChunk;
     private @Nullable SkyshardException failure;
+    private boolean invalid;
     private long executionNanos;
 
     /** @param ownsOutput whether closing the instance closes {@code output} */
-    CompiledInstance(CompiledFragment fragment, PlanNode root, Operator output, boolean ownsOutput) {
+    CompiledInstance(
+            CompiledFragment fragment,
+            PlanNode root,
+            Operator output,
+            boolean ownsOutput,
+            @Nullable SharedTopNBound topNBound) {
         this.fragment = fragment;
-        PipelineBuilder builder = new PipelineBuilder(fragment, () -> Objects.requireNonNull(currentChunk, "chunk"));
+        PipelineBuilder builder =
+                new PipelineBuilder(fragment, topNBound, () -> Objects.requireNonNull(currentChunk, "chunk"));
         builder.addRoot(root, output);
         pipelines = builder.pipelines;
         operators = builder.operators;
@@ -48,8 +57,9 @@ public final class CompiledInstance implements FragmentInstance {
         if (failure != null) {
             throw failure;
         }
+        Preconditions.checkState(!invalid, "an instance cannot be flushed after its slice has failed");
         for (Pipeline pipeline : pipelines) {
-            pipeline.head().flush();
+            fragment.getContext().runCancellable(pipeline.head()::flush);
         }
     }
 
@@ -100,7 +110,7 @@ public final class CompiledInstance implements FragmentInstance {
 
     /** Runs a pipeline that does not read a slice. */
     public void runPipeline(Pipeline pipeline, int unit) {
-        PipelineSources.runPipeline(pipeline, fragment.getContext(), unit);
+        fragment.getContext().runCancellable(() -> PipelineSources.runPipeline(pipeline, fragment.getContext(), unit));
     }
 
     public void beginSlice(ChunkData chunk) {
@@ -111,6 +121,15 @@ public final class CompiledInstance implements FragmentInstance {
     public void endUnit() {
         currentChunk = null;
         unitBuilds.forEach(JoinBuild::reset);
+    }
+
+    public boolean isExecutable() {
+        return failure == null && !invalid;
+    }
+
+    /** Call it when a slice has ended in the middle of a batch, so that the operators may hold part of a group or of a chunk. */
+    public void invalidateState() {
+        invalid = true;
     }
 
     public void recordFailure(Throwable cause) {

@@ -3,6 +3,7 @@ package org.skyshard.executor.fragment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.chunk.ChunkData;
 import org.skyshard.executor.aggregate.AggregateOperators;
 import org.skyshard.executor.aggregate.StateCombiner;
@@ -15,6 +16,7 @@ import org.skyshard.executor.join.JoinBuild;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.sort.LimitOperator;
 import org.skyshard.executor.sort.RankFilterOperator;
+import org.skyshard.executor.sort.SharedTopNBound;
 import org.skyshard.executor.sort.SortOperator;
 import org.skyshard.executor.window.WindowOperators;
 import org.skyshard.plan.Aggregate;
@@ -37,9 +39,11 @@ final class PipelineBuilder {
     private final CompiledFragment fragment;
     private final FragmentContext context;
     private final ViewPlan views;
+    private final @Nullable SharedTopNBound topNBound;
     private final Supplier<ChunkData> currentChunk;
 
-    PipelineBuilder(CompiledFragment fragment, Supplier<ChunkData> currentChunk) {
+    PipelineBuilder(CompiledFragment fragment, @Nullable SharedTopNBound topNBound, Supplier<ChunkData> currentChunk) {
+        this.topNBound = topNBound;
         this.fragment = fragment;
         context = fragment.getContext();
         views = fragment.getViews();
@@ -99,7 +103,7 @@ final class PipelineBuilder {
         return switch (node.getKindCase()) {
             case AGGREGATE -> AggregateOperators.create(node, context, downstream);
             case WINDOW -> WindowOperators.create(node, context, downstream);
-            case SORT -> new SortOperator(node, fragment.findTopNBound(node), context, downstream);
+            case SORT -> new SortOperator(node, fragment.isLastOperator(node) ? topNBound : null, context, downstream);
             case RANK_FILTER -> new RankFilterOperator(node, context, downstream);
             case LIMIT -> LimitOperator.create(node, context, downstream);
             case EXPAND ->

@@ -209,6 +209,13 @@ public final class TableRowBatch implements RowBatch {
         } catch (RuntimeException exception) {
             failure = exception;
             throw exception;
+        } catch (Error error) {
+            // Other queries go on with this batch, and the reader may be in the middle of a page.
+            if (index < readers.length) {
+                readers[index] = null;
+                openColumns.clear(index);
+            }
+            throw error;
         } finally {
             decodeNanos += System.nanoTime() - startNanos;
         }

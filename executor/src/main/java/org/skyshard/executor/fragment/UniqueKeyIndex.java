@@ -1,9 +1,13 @@
 package org.skyshard.executor.fragment;
 
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.LongToIntFunction;
+import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
@@ -22,30 +26,60 @@ final class UniqueKeyIndex {
 
     /** Returns nothing if a key occurs twice. */
     static Optional<Operation> create(ColumnVector keys, int rowCount) {
-        Long2IntOpenHashMap rowsByKey = new Long2IntOpenHashMap();
-        rowsByKey.defaultReturnValue(NO_ROW);
         if (rowCount > 0 && isSequence(keys, rowCount)) {
             return Optional.of(createSequenceLookup(getKey(keys, 0), rowCount));
         }
-        long minimum = Long.MAX_VALUE;
-        long maximum = Long.MIN_VALUE;
+        LongSummaryStatistics range = summarizeKeys(keys, rowCount);
+        return isDense(range, rowCount) ? createArrayLookup(keys, rowCount, range) : createHashLookup(keys, rowCount);
+    }
+
+    /** Returns the memory that {@link #create} allocates. */
+    static long computeBytes(ColumnVector keys, int rowCount) {
+        if (isSequence(keys, rowCount)) {
+            return 0;
+        }
+        LongSummaryStatistics range = summarizeKeys(keys, rowCount);
+        return isDense(range, rowCount)
+                ? (range.getMax() - range.getMin() + 1) * Integer.BYTES
+                : (long) HashCommon.arraySize(rowCount, Hash.DEFAULT_LOAD_FACTOR) * (Long.BYTES + Integer.BYTES);
+    }
+
+    private static LongSummaryStatistics summarizeKeys(ColumnVector keys, int rowCount) {
+        return IntStream.range(0, rowCount)
+                .filter(row -> !keys.isNull(row))
+                .mapToLong(row -> getKey(keys, row))
+                .summaryStatistics();
+    }
+
+    private static boolean isDense(LongSummaryStatistics range, int rowCount) {
+        return range.getCount() > 0
+                && Long.compareUnsigned(range.getMax() - range.getMin(), (long) MAXIMUM_ARRAY_FACTOR * rowCount) <= 0;
+    }
+
+    private static Optional<Operation> createHashLookup(ColumnVector keys, int rowCount) {
+        Long2IntOpenHashMap rowsByKey = new Long2IntOpenHashMap(rowCount);
+        rowsByKey.defaultReturnValue(NO_ROW);
         for (int row = 0; row < rowCount; row++) {
-            if (!keys.isNull(row)) {
-                long key = getKey(keys, row);
-                if (rowsByKey.put(key, row) != NO_ROW) {
-                    return Optional.empty();
-                }
-                minimum = Math.min(minimum, key);
-                maximum = Math.max(maximum, key);
+            if (!keys.isNull(row) && rowsByKey.put(getKey(keys, row), row) != NO_ROW) {
+                return Optional.empty();
             }
         }
-        if (rowsByKey.isEmpty()
-                || Long.compareUnsigned(maximum - minimum, (long) MAXIMUM_ARRAY_FACTOR * rowCount) > 0) {
-            return Optional.of(createLookup(rowsByKey::get, 6 * Operation.SCALAR_NANOS));
+        return Optional.of(createLookup(rowsByKey::get, 6 * Operation.SCALAR_NANOS));
+    }
+
+    private static Optional<Operation> createArrayLookup(ColumnVector keys, int rowCount, LongSummaryStatistics range) {
+        long firstKey = range.getMin();
+        int[] rows = new int[(int) (range.getMax() - firstKey) + 1];
+        Arrays.fill(rows, NO_ROW);
+        for (int row = 0; row < rowCount; row++) {
+            if (!keys.isNull(row)) {
+                int index = (int) (getKey(keys, row) - firstKey);
+                if (rows[index] != NO_ROW) {
+                    return Optional.empty();
+                }
+                rows[index] = row;
+            }
         }
-        long firstKey = minimum;
-        int[] rows = new int[(int) (maximum - minimum) + 1];
-        Arrays.setAll(rows, index -> rowsByKey.get(firstKey + index));
         return Optional.of(createLookup(
                 key -> Long.compareUnsigned(key - firstKey, rows.length) < 0 ? rows[(int) (key - firstKey)] : NO_ROW,
                 Operation.SCALAR_NANOS));

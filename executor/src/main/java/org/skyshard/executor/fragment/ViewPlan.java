@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
@@ -15,12 +14,12 @@ import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.api.DimensionCache;
 import org.skyshard.executor.api.FragmentContext;
 import org.skyshard.executor.expression.PrecomputedColumns;
 import org.skyshard.executor.expression.RowView;
 import org.skyshard.executor.expression.graph.ExpressionGraph;
 import org.skyshard.executor.kernel.BufferPool;
-import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.spill.MemoryReservation;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.Function;
@@ -47,6 +46,7 @@ final class ViewPlan {
     private final FragmentContext context;
     private final boolean scansChunks;
     private final MemoryReservation memory;
+    private final List<DimensionCache.Lease> dimensionLeases = new ArrayList<>(0);
     private long broadcastBytes;
     private final PrecomputedColumns precomputedColumns = new PrecomputedColumns();
     private final IdentityHashMap<PlanNode, ViewJoin> joins = new IdentityHashMap<>(2);
@@ -69,6 +69,7 @@ final class ViewPlan {
 
     void releaseMemory() {
         memory.close();
+        dimensionLeases.forEach(DimensionCache.Lease::close);
     }
 
     /** Returns the source of the longest view that ends at the node; the node itself if there is no such view. */
@@ -178,6 +179,7 @@ final class ViewPlan {
         int keyColumn = traceColumn(node.getInputs(1), node.getJoin().getRightKeys(key));
         if (!isScan(source, Scan.Source.REPLICATED)
                 || source.getScan().getRowId()
+                || source.getScan().hasJoinKeys()
                 || keyColumn == NO_COLUMN
                 || !isInteger(source.getOutputTypes(keyColumn))
                 || hasEqualNulls(node.getJoin(), key)) {
@@ -185,21 +187,21 @@ final class ViewPlan {
         }
         Scan scan = source.getScan();
         TableData data = context.getTable(scan.getTable());
-        if (data.getRowCount() > DimensionTable.MAXIMUM_ROW_COUNT) {
-            return null;
-        }
-        DimensionTable table = DimensionTable.getInstance(data);
         List<DataType> types = PlanTypes.getOutputTypes(source);
-        Optional<Operation> rowLookup = table.loadIndex(data, scan.getColumns(keyColumn), types.get(keyColumn));
-        if (rowLookup.isEmpty()) {
+        DimensionCache cache = context.getDimensionCache();
+        if (data.getRowCount() > DimensionTable.MAXIMUM_ROW_COUNT
+                || DimensionTable.computeMinimumBytes(types, data.getRowCount()) > cache.getLimitBytes()) {
             return null;
         }
-        List<ColumnVector> columns = new ArrayList<>();
-        for (int column = 0; column < types.size(); column++) {
-            columns.add(table.loadColumn(data, scan.getColumns(column), types.get(column)));
+        dimensionLeases.add(cache.openLease());
+        DimensionTable table = DimensionTable.loadTable(data, scan, types, keyColumn, dimensionLeases.getLast());
+        if (table == null) {
+            dimensionLeases.removeLast().close();
+            return null;
         }
-        long[] selectedRows = readsFewRows ? null : findSelectedRows(node.getInputs(1), columns, data.getRowCount());
-        return new ViewJoin.Dimension(key, rowLookup.get(), columns, data.getRowCount(), selectedRows);
+        long[] selectedRows =
+                readsFewRows ? null : findSelectedRows(node.getInputs(1), table.columns(), data.getRowCount());
+        return new ViewJoin.Dimension(key, table.rowLookup(), table.columns(), data.getRowCount(), selectedRows);
     }
 
     /**

@@ -3,6 +3,7 @@ package org.skyshard.executor.kernel;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.Preemption;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.ColumnBuilder;
@@ -57,6 +58,7 @@ public final class RowKernels {
             if (value == null) {
                 return false;
             }
+            Preemption.countSteps(value instanceof String text ? text.length() : 1);
             values[index] = value;
         }
         return true;

@@ -29,6 +29,10 @@ public final class ArrayLease implements AutoCloseable {
     private static final int SMALLEST_CAPACITY = 64;
     private static final int TYPE_COUNT = 4;
     private static final int NO_SLOT = -1;
+    /** A thread drops a larger pool once none of its arrays is in use. */
+    private static final long MAXIMUM_IDLE_BYTES = Math.clamp(
+            Runtime.getRuntime().maxMemory() / 32 / Runtime.getRuntime().availableProcessors(), 16 << 20, 64 << 20);
+
     private static final ThreadLocal<ThreadPool> POOLS = ThreadLocal.withInitial(ThreadPool::new);
 
     /** Allocates new arrays, which stay valid. Any thread may use it. */
@@ -105,6 +109,9 @@ public final class ArrayLease implements AutoCloseable {
     public void close() {
         while (pool != null && lastSlot != NO_SLOT) {
             lastSlot = pool.releaseSlot(lastSlot);
+            if (--pool.takenCount == 0 && pool.byteCount > MAXIMUM_IDLE_BYTES) {
+                pool.dropArrays();
+            }
         }
     }
 
@@ -116,8 +123,11 @@ public final class ArrayLease implements AutoCloseable {
         }
         int list = sizeClass * TYPE_COUNT + typeIndex;
         if (pool.firstFreeSlots[list] == NO_SLOT) {
-            pool.addArray(list, allocator.apply((SMALLEST_CAPACITY << sizeClass) + 2 * PADDING));
+            int capacity = (SMALLEST_CAPACITY << sizeClass) + 2 * PADDING;
+            pool.addArray(list, allocator.apply(capacity));
+            pool.byteCount += (long) capacity * (typeIndex % 2 == 0 ? Integer.BYTES : Long.BYTES);
         }
+        pool.takenCount++;
         int slot = pool.firstFreeSlots[list];
         pool.firstFreeSlots[list] = pool.nextSlots[slot];
         pool.nextSlots[slot] = lastSlot;
@@ -133,11 +143,20 @@ public final class ArrayLease implements AutoCloseable {
         final int[] firstFreeSlots = new int[SIZE_CLASS_COUNT * TYPE_COUNT];
         Object[] arrays = new Object[0];
         int[] nextSlots = new int[0];
+        int takenCount;
+        long byteCount;
         private int[] freeLists = new int[0];
         private int slotCount;
 
         ThreadPool() {
             Arrays.fill(firstFreeSlots, NO_SLOT);
+        }
+
+        void dropArrays() {
+            Arrays.fill(firstFreeSlots, NO_SLOT);
+            Arrays.fill(arrays, null);
+            slotCount = 0;
+            byteCount = 0;
         }
 
         void addArray(int freeList, Object array) {

@@ -53,10 +53,19 @@ public final class SharedScanExecutor implements SharedScan {
     public void execute(ChunkData chunk, Slice slice, List<FragmentInstance> instances) {
         List<CompiledInstance> active = new ArrayList<>(instances.size());
         for (FragmentInstance instance : instances) {
-            if (instance.getFailure() == null) {
-                active.add((CompiledInstance) instance);
+            if (instance instanceof CompiledInstance compiled && compiled.isExecutable()) {
+                active.add(compiled);
             }
         }
+        try {
+            executeInstances(chunk, slice, active);
+        } catch (RuntimeException | Error failure) {
+            active.forEach(CompiledInstance::invalidateState);
+            throw failure;
+        }
+    }
+
+    private void executeInstances(ChunkData chunk, Slice slice, List<CompiledInstance> active) {
         if (active.isEmpty() || needsRecompilation(slice.table(), active)) {
             discardPasses(active.isEmpty());
         }

@@ -65,7 +65,10 @@ final class SliceExecution {
             return;
         }
         try {
-            step.accept(instance, instance.getPipelines().get(address.pipelineIndex()));
+            instance.getFragment()
+                    .getContext()
+                    .runCancellable(
+                            () -> step.accept(instance, instance.getPipelines().get(address.pipelineIndex())));
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
             rethrowReadFailure(failure);
             instance.recordFailure(failure);

@@ -10,8 +10,8 @@ import org.skyshard.plan.Sort;
 import org.skyshard.plan.Stages;
 
 /**
- * The N least prefixes of the first sort key among the rows that the threads of one task have added. A row with a greater
- * prefix is not in the query's answer, even if those N rows are lost: their chunks then run again. Thread-safe.
+ * The N least prefixes of the first sort key among the rows that the threads of one partial result have added. A row
+ * with a greater prefix is not in the query's answer. Thread-safe.
  */
 public final class SharedTopNBound {
     /** The candidates are in no memory budget. */

@@ -10,14 +10,16 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.executor.aggregate.range.RowBlocks;
 import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.spill.SpillFile;
 
 /**
  * The rows of one window partition in a spill file, as blocks of equal size with random access. A position is a row's
  * index in the partition. All appends precede all reads.
  */
-final class PartitionBlocks implements AutoCloseable {
+final class PartitionBlocks implements RowBlocks, AutoCloseable {
 
     private final List<DataType> types;
     private final int blockRowCount;
@@ -47,6 +49,13 @@ final class PartitionBlocks implements AutoCloseable {
         return Batches.concatenate(types, indexes.mapToObj(this::getBlock).toList());
     }
 
+    @Override
+    public LoadedRows loadBlocks(int... blocks) {
+        Batch rows = blocks.length == 1 ? getBlock(blocks[0]) : concatenateBlocks(Arrays.stream(blocks));
+        return new LoadedRows(
+                new PlainRowBatch(rows), IntStream.range(0, rows.rowCount()).toArray());
+    }
+
     /** Returns {@code columns} of the row at each of {@code positions}. It reads each block, and copies each row, only once. */
     Batch gatherRows(int[] positions, List<Integer> columns) {
         int[] sorted = Arrays.stream(positions).sorted().distinct().toArray();
@@ -68,7 +77,8 @@ final class PartitionBlocks implements AutoCloseable {
         return types;
     }
 
-    int getBlockCount() {
+    @Override
+    public int getBlockCount() {
         return fileOffsets.size();
     }
 
@@ -76,12 +86,13 @@ final class PartitionBlocks implements AutoCloseable {
         return file.getRowCount();
     }
 
-    /** Returns the position of a block's first row; the row count for the block after the last. */
-    int getStart(int block) {
+    @Override
+    public int getStart(int block) {
         return Math.toIntExact(Math.min(file.getRowCount(), (long) block * blockRowCount));
     }
 
-    int findBlock(int position) {
+    @Override
+    public int findBlock(int position) {
         return position / blockRowCount;
     }
 

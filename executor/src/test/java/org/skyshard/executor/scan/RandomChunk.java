@@ -25,6 +25,7 @@ import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
+import org.skyshard.executor.api.DimensionCache;
 import org.skyshard.executor.api.FragmentContext;
 import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.executor.expression.RandomExpressions;
@@ -60,6 +61,7 @@ final class RandomChunk implements ChunkData, FragmentContext {
     boolean hasCodeMasks;
     String corruptColumn = "";
     int idColumn;
+    DimensionCache dimensionCache = FragmentContext.super.getDimensionCache();
     private final int[] childOffsets;
     private final Map<String, DictionaryCodes> dictionaries = new HashMap<>();
     private final Map<String, TableData> tables = new HashMap<>();
@@ -141,6 +143,11 @@ final class RandomChunk implements ChunkData, FragmentContext {
     @Override
     public MemoryBudget getMemory() {
         return memory;
+    }
+
+    @Override
+    public DimensionCache getDimensionCache() {
+        return dimensionCache;
     }
 
     @Override

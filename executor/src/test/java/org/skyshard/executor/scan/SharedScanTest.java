@@ -37,8 +37,10 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.Slice;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.Fragments;
+import org.skyshard.executor.api.DimensionCache;
 import org.skyshard.executor.api.Fragment;
 import org.skyshard.executor.api.FragmentInstance;
+import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.executor.api.SharedScan;
 import org.skyshard.executor.expression.RandomExpressions;
 import org.skyshard.plan.Expression;
@@ -46,6 +48,8 @@ import org.skyshard.plan.Function;
 import org.skyshard.plan.Join;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.Sort;
+import org.skyshard.plan.SortKey;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.StageInput;
 import org.skyshard.plan.ValueType;
@@ -473,6 +477,76 @@ class SharedScanTest {
         chunk.corruptColumn = "child.7";
 
         assertThatThrownBy(() -> runQueries(chunk, createScan(CHILD))).hasMessage("cannot read child.7");
+    }
+
+    @Test
+    void neitherExecutesNorFlushesAnInstanceAfterItsSliceHasThrown() {
+        RandomChunk chunk = new RandomChunk(new Random(3), 10);
+        Query query = Query.start(chunk, Stage.Kind.CHUNKS, createScan(CHILD));
+        Slice slice = new Slice(PARENT, 0, 10, true);
+        chunk.corruptColumn = "child.7";
+        assertThatThrownBy(() -> Fragments.createSharedScan().execute(chunk, slice, List.of(query.instance())))
+                .hasMessage("cannot read child.7");
+        chunk.corruptColumn = "";
+        chunk.readCounts.clear();
+
+        Fragments.createSharedScan().execute(chunk, slice, List.of(query.instance()));
+
+        assertThat(chunk.readCounts).isEmpty();
+        assertThat(query.instance().getFailure()).isNull();
+        assertThatThrownBy(query.instance()::flush).isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void boundsATopNOnlyByRowsOfTheSamePartial() {
+        RandomChunk chunk = new RandomChunk(new Random(3), 600);
+        PlanNode top = PlanNode.newBuilder()
+                .addAllOutputTypes(RandomChunk.TYPES)
+                .addInputs(createScan(PARENT))
+                .setSort(Sort.newBuilder()
+                        .addKeys(SortKey.getDefaultInstance())
+                        .setLimit(5)
+                        .setPartial(true))
+                .build();
+        Query discarded = Query.start(chunk, Stage.Kind.CHUNKS, top);
+        List<List<Object>> rows = new ArrayList<>();
+        FragmentInstance retained =
+                discarded.fragment().createInstance((_, batch) -> rows.addAll(Batches.toRows(batch)));
+
+        Fragments.createSharedScan().execute(chunk, new Slice(PARENT, 0, 300, false), List.of(discarded.instance()));
+        Fragments.createSharedScan().execute(chunk, new Slice(PARENT, 300, 600, false), List.of(retained));
+        retained.flush();
+
+        assertThat(rows).extracting(List::getFirst).containsExactly(900L, 903L, 906L, 909L, 912L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 300, 1300, 1 << 20})
+    void joinsAReplicatedTableWithinTheLimitOfTheDimensionCache(long limitBytes) {
+        // The first chunk whose replicated table has unique keys.
+        RandomChunk chunk = IntStream.iterate(0, seed -> seed + 1)
+                .mapToObj(seed -> new RandomChunk(new Random(seed), 100))
+                .filter(candidate -> candidate.rows.get(DIMENSION).stream()
+                                .map(row -> row.get(1))
+                                .distinct()
+                                .count()
+                        == 25)
+                .findFirst()
+                .orElseThrow();
+        MemoryBudget memory = new MemoryBudget(limitBytes, null);
+        chunk.dimensionCache = new DimensionCache(memory, limitBytes);
+        PlanNode join = createJoin(createScan(CHILD), createScan(DIMENSION), createKeys(JoinType.LEFT, 1, 1));
+
+        List<Query> queries = runQueries(chunk, join, join);
+
+        boolean isCached = limitBytes == 1 << 20;
+        assertThat(memory.getReservedBytes()).isBetween(isCached ? 1L : 0L, isCached ? limitBytes : 0L);
+        assertThat(chunk.readCounts.get("dimension." + (RandomChunk.TYPES.size() - 1)) == 25)
+                .as("both queries use one copy")
+                .isEqualTo(isCached);
+        queries.forEach(query -> query.verifyOutput(new ReferenceExecutor(chunk).execute(join)));
+        queries.forEach(Query::close);
+        assertThat(memory.getReservedBytes()).isZero();
     }
 
     @Test

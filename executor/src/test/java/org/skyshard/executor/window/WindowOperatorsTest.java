@@ -174,6 +174,39 @@ class WindowOperatorsTest {
         assertThat(limited.getSpillFileCount()).isPositive();
     }
 
+    /** With these magnitudes, the sums of one row take about a kilobyte. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void givesIdenticalMomentsInBlocksWhenTheirSumsAreRefusedMemory(int seed) {
+        Random random = new Random(seed);
+        List<List<Object>> rows = createRows(random, 9000).stream()
+                .map(row -> replaceValue(
+                        row, RandomRows.FIRST_DOUBLE, random.nextGaussian() * Math.pow(10, random.nextInt(-70, 70))))
+                .toList();
+        Window.Builder window =
+                Window.newBuilder().addOrderKeys(SortKey.newBuilder().setColumn(UNIQUE_COLUMN));
+        if (seed % 2 == 0) {
+            window.addPartitionColumns(seed == 0 ? RandomRows.CLUSTER : RandomRows.FLAG);
+        }
+        for (int index = 0; index < 8; index++) {
+            WindowCall.Builder call = createCall(random, List.of(UNIQUE_COLUMN)).toBuilder()
+                    .setKind(WindowCall.Kind.AGGREGATE)
+                    .clearArgumentColumns()
+                    .setAggregate(
+                            RandomRows.createCall(AggregateFunction.SKEWNESS, TYPES, List.of(RandomRows.FIRST_DOUBLE)));
+            if (index % 2 == 0) {
+                call.getStartBuilder().getOffsetBuilder().setLongValue(random.nextInt(3000));
+            }
+            window.addCalls(call);
+        }
+        OperatorHarness unlimited = new OperatorHarness(spillDirectory, 1L << 32, random);
+
+        List<List<Object>> expected = runWindow(unlimited, window.build(), rows, -1);
+
+        assertThat(runWindow(new OperatorHarness(spillDirectory, 4 << 20, random), window.build(), rows, -1))
+                .isEqualTo(expected);
+    }
+
     @Test
     void shiftsValuesAcrossBlocksThatAreNotInMemory() {
         Random random = new Random(2);

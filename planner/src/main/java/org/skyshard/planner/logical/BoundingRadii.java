@@ -68,11 +68,11 @@ final class BoundingRadii {
     }
 
     private static double computeMaximum(BytesColumn texts, int rowCount) {
-        ShapeReader reader = new ShapeReader(texts);
+        ShapeReader reader = new ShapeReader();
         double maximum = 0;
         try {
             for (int row = 0; row < rowCount; row++) {
-                Shape shape = reader.getShape(row);
+                Shape shape = reader.getShape(texts, row);
                 maximum = Math.max(
                         maximum,
                         shape == null ? 0 : Math.abs(shape.getBoundingCone().radius()));

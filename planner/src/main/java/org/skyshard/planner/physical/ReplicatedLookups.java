@@ -11,6 +11,7 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.JoinKeys;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.ScanConstraint;
 import org.skyshard.plan.Stages;
@@ -27,8 +28,11 @@ final class ReplicatedLookups {
     /** Hashing a smaller table takes less time than the additional stage of a lookup join. */
     private static final int MINIMUM_JOINED_ROW_COUNT = 50_000;
 
-    /** Up to this size, workers keep a table with a unique integer key in memory, and a join only probes it. */
-    private static final int MAXIMUM_CACHED_ROW_COUNT = 1 << 22;
+    /** Up to this size, workers keep the scanned columns of a table with a unique integer key in memory, and a join only probes them. */
+    private static final int MAXIMUM_CACHED_BYTES = 32 << 20;
+
+    private static final int ASSUMED_TEXT_BYTES = 32;
+    private static final int ASSUMED_ARRAY_BYTES = 256;
 
     private static final int MAXIMUM_KEY_COUNT = 100_000;
     private static final int MINIMUM_ROWS_PER_KEY = 16;
@@ -86,7 +90,9 @@ final class ReplicatedLookups {
                 valuesByColumn.putIfAbsent(origin.index(), isRightReplicated ? key.left() : key.right());
             }
         }
-        if (table == null || !prefersLookup(table, valuesByColumn, isRightReplicated ? join.left() : join.right())) {
+        if (table == null
+                || !prefersLookup(
+                        table, branches.getFirst(), valuesByColumn, isRightReplicated ? join.left() : join.right())) {
             return null;
         }
         Map<Scalar, Column> computed = new HashMap<>();
@@ -116,15 +122,28 @@ final class ReplicatedLookups {
                         .noneMatch(node -> node.getScan().hasKeyConstraint());
     }
 
-    private boolean prefersLookup(TableSchema table, Map<Integer, Scalar> valuesByColumn, Relation keyInput) {
+    private boolean prefersLookup(
+            TableSchema table, Fragment scanChain, Map<Integer, Scalar> valuesByColumn, Relation keyInput) {
         double scale = stages.getOptions().getScale();
         double rowCount = (double) table.rowCount();
         boolean hasUniqueIntegerKey = valuesByColumn.entrySet().stream()
                 .anyMatch(entry -> entry.getValue().type() != ValueType.VARCHAR
                         && table.estimateRowsPerKey(List.of(entry.getKey())) == 1);
-        return rowCount > scale * (hasUniqueIntegerKey ? MAXIMUM_CACHED_ROW_COUNT : MINIMUM_JOINED_ROW_COUNT)
+        boolean isCached =
+                hasUniqueIntegerKey && rowCount * estimateRowBytes(scanChain) <= scale * MAXIMUM_CACHED_BYTES;
+        return !isCached
+                && rowCount > scale * MINIMUM_JOINED_ROW_COUNT
                 && estimator.estimateRows(keyInput)
                         <= Math.min(MAXIMUM_KEY_COUNT, rowCount / Math.max(1, scale * MINIMUM_ROWS_PER_KEY));
+    }
+
+    private static int estimateRowBytes(Fragment scanChain) {
+        return Stages.streamNodes(scanChain.node())
+                .filter(PlanNode::hasScan)
+                .flatMap(scan -> PlanTypes.getOutputTypes(scan).stream())
+                .mapToInt(
+                        type -> type.isArray() ? ASSUMED_ARRAY_BYTES : type.isBytes() ? ASSUMED_TEXT_BYTES : Long.BYTES)
+                .sum();
     }
 
     static Fragment updateScan(Fragment scanChain, Consumer<Scan.Builder> update) {

@@ -3,12 +3,15 @@ package org.skyshard.testing.fuzz;
 import com.google.common.collect.Lists;
 import java.time.LocalDateTime;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.QueryPlan;
+import org.skyshard.planner.FaultInjectingRunner;
 import org.skyshard.planner.InMemoryRelease;
 import org.skyshard.planner.LiteralMutator;
 import org.skyshard.planner.PlanRunner;
@@ -26,8 +29,19 @@ final class InProcessEngine implements FuzzEngine {
     private final InMemoryRelease release;
     private final boolean uploadsTargets;
     private final PlanFeatures features;
+    private final @Nullable Map<FaultInjectingRunner.Fault, Integer> faultCounts;
 
     InProcessEngine(FuzzCatalog catalog, long seed, PlanFeatures features) {
+        this(catalog, seed, features, null);
+    }
+
+    /** With {@code faultCounts}, a concurrent map, the engine injects faults and counts them there. */
+    InProcessEngine(
+            FuzzCatalog catalog,
+            long seed,
+            PlanFeatures features,
+            @Nullable Map<FaultInjectingRunner.Fault, Integer> faultCounts) {
+        this.faultCounts = faultCounts;
         this.features = features;
         uploadsTargets = seed % 3 == 0;
         List<InMemoryRelease.Table> tables = catalog.getTables().stream()
@@ -51,6 +65,12 @@ final class InProcessEngine implements FuzzEngine {
         List<QueryPlan> concurrentPlans = concurrentSql.stream()
                 .map(other -> planQuery(other, new SplittableRandom(sql.hashCode())))
                 .toList();
+        if (faultCounts != null) {
+            // A second copy of the query shares all its expressions.
+            List<QueryPlan> otherPlans =
+                    concurrentPlans.isEmpty() && random.nextBoolean() ? List.of(plan) : concurrentPlans;
+            return new FaultInjectingRunner(release, seed, faultCounts).executePlan(plan, otherPlans, memoryBytes);
+        }
         return concurrentPlans.isEmpty()
                 ? PlanRunner.execute(release, plan, seed, memoryBytes)
                 : new SharedPlanRunner(release, seed).executePlan(plan, concurrentPlans, memoryBytes);

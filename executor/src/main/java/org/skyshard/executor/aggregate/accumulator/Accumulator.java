@@ -48,6 +48,11 @@ public interface Accumulator {
 
     long getRetainedBytes();
 
+    /** Returns the size of one group's exact sums, which grows with the range of the magnitudes in all groups. */
+    default long getSumBytesPerGroup() {
+        return 0;
+    }
+
     /**
      * Adds the state of {@code sources[i]} to {@code targets[i]}, in ascending order of i. A group must not be a
      * target after it has been a source. Only states of bounded size support this.

@@ -1,6 +1,7 @@
 package org.skyshard.executor.aggregate.accumulator;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +28,7 @@ import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.SortKey;
 
 /** ARRAY_AGG. The state is a group's rows, which are sorted by all arguments, so the result does not depend on their input order. */
-final class ArrayAccumulator implements Accumulator {
+public final class ArrayAccumulator implements Accumulator {
     /** A row's group, and its indexes while the rows are sorted. */
     private static final int ROW_OVERHEAD_BYTES = 4 * Integer.BYTES;
 
@@ -48,7 +49,7 @@ final class ArrayAccumulator implements Accumulator {
     }
 
     /** Returns one key for each argument of an ARRAY_AGG, and none for another function. */
-    static List<SortKey> getSortKeys(AggregateCall call) {
+    public static List<SortKey> getSortKeys(AggregateCall call) {
         List<SortKey> keys = new ArrayList<>(call.getArrayOrder().getKeysList());
         while (call.getFunction() == AggregateFunction.ARRAY_AGG && keys.size() < call.getArgumentColumnsCount()) {
             keys.add(SortKey.newBuilder()
@@ -117,16 +118,30 @@ final class ArrayAccumulator implements Accumulator {
     public void mergeState(int group, StateReader input) {
         int count = (int) input.readCount();
         countRows(group, count);
-        for (int column = 0; column < types.size(); column++) {
-            ArrayView array = new ArrayView(types.get(column).getArrayType());
-            byte[] bytes = input.readBytes();
-            array.selectBytes(bytes, 0, bytes.length);
-            array.copyElements(0, count, values.getColumn(column));
-        }
-        values.commitRows(count);
+        appendElements(readArrays(input, types), 0, count, values);
         for (int row = 0; row < count; row++) {
             rowGroups.add(group);
         }
+    }
+
+    /** Returns a view of each argument's values in a serialized state, whose row count has been read. */
+    public static List<ArrayView> readArrays(StateReader input, List<DataType> types) {
+        List<ArrayView> arrays = new ArrayList<>();
+        for (DataType type : types) {
+            ArrayView array = new ArrayView(type.getArrayType());
+            ByteBuffer bytes = input.sliceBytes((int) input.readCount());
+            array.selectBytes(bytes.array(), bytes.arrayOffset(), bytes.arrayOffset() + bytes.remaining());
+            arrays.add(array);
+        }
+        return arrays;
+    }
+
+    /** Appends the elements {@code [start, end)} of array i to column i. */
+    public static void appendElements(List<ArrayView> arrays, int start, int end, BatchBuilder output) {
+        for (int column = 0; column < arrays.size(); column++) {
+            arrays.get(column).copyElements(start, end, output.getColumn(column));
+        }
+        output.commitRows(end - start);
     }
 
     @Override

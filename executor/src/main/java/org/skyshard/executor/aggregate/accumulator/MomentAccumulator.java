@@ -165,6 +165,16 @@ final class MomentAccumulator implements Accumulator {
 
     @Override
     public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
+        return ResultSlices.computeResults(
+                groups, count, getSumBytesPerGroup(), (slice, length) -> computeSlice(call, slice, length));
+    }
+
+    @Override
+    public long getSumBytesPerGroup() {
+        return ExactSums.countBytesPerGroup(sums);
+    }
+
+    private ColumnVector computeSlice(AggregateCall call, int[] groups, int count) {
         try (ArrayLease lease = new ArrayLease()) {
             ColumnVector results = new MomentResults(this, groups, count, lease).computeColumn(call);
             if (!(results instanceof DoubleColumn(double[] values))) {

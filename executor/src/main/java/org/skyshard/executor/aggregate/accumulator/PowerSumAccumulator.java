@@ -105,6 +105,16 @@ final class PowerSumAccumulator implements Accumulator {
 
     @Override
     public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
+        return ResultSlices.computeResults(
+                groups, count, getSumBytesPerGroup(), (slice, length) -> computeSlice(call, slice, length));
+    }
+
+    @Override
+    public long getSumBytesPerGroup() {
+        return ExactSums.countBytesPerGroup(sums);
+    }
+
+    private ColumnVector computeSlice(AggregateCall call, int[] groups, int count) {
         try (ArrayLease lease = new ArrayLease()) {
             long[] rowCounts = counts.gatherCounts(groups, count, lease.takeLongs(count));
             WideNumbers[] powerSums = new WideNumbers[getDegree(call) + 1];

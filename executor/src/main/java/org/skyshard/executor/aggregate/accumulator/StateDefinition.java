@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
@@ -76,6 +77,20 @@ public final class StateDefinition {
         return signature.distinct();
     }
 
+    /** Returns the input columns of the texts and arrays that the state may copy for each row. */
+    public List<Integer> listCopiedColumns() {
+        List<DataType> types = getArgumentTypes();
+        return IntStream.range(0, signature.argumentColumns().size())
+                .filter(index ->
+                        signature.kind() != Kind.COUNT && types.get(index).isBytes())
+                .mapToObj(signature.argumentColumns()::get)
+                .toList();
+    }
+
+    public boolean isArray() {
+        return signature.kind() == Kind.ARRAY;
+    }
+
     /** Returns true if the state has a bounded size, and so supports {@link Accumulator#combineGroups}. */
     public boolean isCombinable() {
         return !signature.distinct()
@@ -91,6 +106,11 @@ public final class StateDefinition {
                             ARG_MAXIMUM -> true;
                     case VALUES, BYTES_VALUES, ARRAY, SAMPLE, BOUNDED_HISTOGRAM, EXACT_HISTOGRAM -> false;
                 };
+    }
+
+    /** Returns true if the size of a state depends on the range of the magnitudes in all groups. */
+    public boolean hasExactSums() {
+        return signature.kind() == Kind.MOMENTS || signature.kind() == Kind.POWER_SUMS;
     }
 
     /** Returns true if the state is a few numbers for each group. */

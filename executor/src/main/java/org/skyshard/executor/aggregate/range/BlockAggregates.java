@@ -72,7 +72,7 @@ public final class BlockAggregates {
         return accumulator.getRetainedBytes();
     }
 
-    static void addRows(StateDefinition definition, Accumulator accumulator, Batch block, int group) {
+    private static void addRows(StateDefinition definition, Accumulator accumulator, Batch block, int group) {
         RowBatch batch = new PlainRowBatch(block);
         Grouping grouping = Grouping.createFromSegments(
                 Segments.createSingle(block.rowCount()), new int[] {group}, ArrayLease.UNPOOLED);

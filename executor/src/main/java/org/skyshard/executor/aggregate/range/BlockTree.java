@@ -1,29 +1,41 @@
 package org.skyshard.executor.aggregate.range;
 
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.executor.aggregate.accumulator.Accumulator;
+import org.skyshard.executor.aggregate.accumulator.Grouping;
 import org.skyshard.executor.aggregate.accumulator.StateDefinition;
+import org.skyshard.executor.aggregate.input.InputRows;
+import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.AggregateCall;
 
-/** A segment tree of one combinable call's states over the blocks of a window partition that does not fit memory. */
-public final class BlockTree {
+/** A segment tree of one combinable call's states over the blocks of a window. */
+final class BlockTree {
     private final StateDefinition definition;
     /** Group {@code blockCount + i} covers block i, and any lower group g combines the groups 2g and 2g + 1. */
     private final Accumulator accumulator;
 
     private final int blockCount;
 
-    public BlockTree(AggregateCall call, int blockCount, IntFunction<Batch> blocks) {
-        this.blockCount = blockCount;
+    BlockTree(AggregateCall call, RowBlocks blocks) {
+        blockCount = blocks.getBlockCount();
         definition = StateDefinition.defineStates(List.of(call)).getFirst();
         accumulator = definition.createAccumulator(2 * blockCount);
         for (int block = 0; block < blockCount; block++) {
-            BlockAggregates.addRows(definition, accumulator, blocks.apply(block), blockCount + block);
+            RowBlocks.LoadedRows loaded = blocks.loadBlocks(block);
+            int rowCount = loaded.rows().length;
+            definition.addRows(
+                    accumulator,
+                    loaded.batch(),
+                    InputRows.createFromBatchRows(loaded.batch(), loaded.rows(), rowCount),
+                    Grouping.createFromSegments(
+                            Segments.createSingle(rowCount), new int[] {blockCount + block}, ArrayLease.UNPOOLED));
         }
         int[] children = IntStream.range(2, 2 * blockCount)
                 .map(step -> 2 * blockCount + 1 - step)
@@ -31,8 +43,8 @@ public final class BlockTree {
         accumulator.combineGroups(IntStream.of(children).map(child -> child / 2).toArray(), children, children.length);
     }
 
-    /** Returns one serialized state of all the blocks in the disjoint ranges. */
-    public Batch serializeRanges(Ranges blocks) {
+    /** Returns one serialized state of all the blocks in the disjoint ranges, and of {@code otherStates}. */
+    Batch serializeRanges(Ranges blocks, @Nullable Batch otherStates) {
         StateWriter parts = new StateWriter();
         int partCount = 0;
         for (int index = 0; index < blocks.starts().length; index++) {
@@ -43,18 +55,26 @@ public final class BlockTree {
             }
         }
         Accumulator total = definition.createAccumulator(1);
-        StateReader reader = new StateReader(parts.buildColumn());
-        for (int part = 0; part < partCount; part++) {
-            reader.seekRow(part);
-            total.mergeState(0, reader);
-        }
+        mergeStates(new Batch(partCount, List.of(parts.buildColumn())), total, 1);
+        mergeStates(otherStates, total, 1);
         StateWriter writer = new StateWriter();
         total.writeState(0, writer);
         writer.finishState();
         return new Batch(1, List.of(writer.buildColumn()));
     }
 
-    public long getRetainedBytes() {
+    /** Adds all the serialized {@code states} to each of the first {@code groupCount} groups. */
+    static void mergeStates(@Nullable Batch states, Accumulator target, int groupCount) {
+        for (int state = 0; states != null && state < states.rowCount(); state++) {
+            StateReader reader = new StateReader((BytesColumn) states.getColumn(0));
+            for (int group = 0; group < groupCount; group++) {
+                reader.seekRow(state);
+                target.mergeState(group, reader);
+            }
+        }
+    }
+
+    long getRetainedBytes() {
         return accumulator.getRetainedBytes();
     }
 

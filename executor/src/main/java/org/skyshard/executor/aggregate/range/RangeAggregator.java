@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
@@ -17,10 +16,10 @@ import org.skyshard.executor.aggregate.accumulator.StateDefinition;
 import org.skyshard.executor.aggregate.input.Indexes;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.input.Segments;
-import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.spill.MemoryReservation;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.PlanTypes;
@@ -33,6 +32,19 @@ public final class RangeAggregator {
 
     private static final int MAXIMUM_SCANNED_WIDTH = 96;
     private static final int MAXIMUM_COPIED_WIDTH = 32;
+
+    /** Larger exact sums of one call are reserved, or else computed in blocks of this size. */
+    private static final long UNRESERVED_SUM_BYTES = 4 << 20;
+    /** The sums of this many groups are about that small for any magnitudes. */
+    private static final int MAXIMUM_UNMEASURED_GROUP_COUNT = 1024;
+
+    private static final int MINIMUM_BLOCK_ROW_COUNT = 16;
+
+    private enum FrameKind {
+        NARROW,
+        RUNNING,
+        OTHER
+    }
 
     private final AggregateCall call;
     private final StateDefinition definition;
@@ -108,24 +120,69 @@ public final class RangeAggregator {
                     frames.getFirst(),
                     lease);
         }
-        int widthLimit = definition.isAdditive() ? MAXIMUM_ADDITIVE_WIDTH : MAXIMUM_SCANNED_WIDTH;
+        FrameKind kind = classifyFrames(frames);
+        int groupsPerRow = 1 + 2 * frames.size();
+        long groupCount = (long) count * (kind == FrameKind.OTHER ? groupsPerRow : 1);
+        long sumBytes = definition.hasExactSums() && groupCount > MAXIMUM_UNMEASURED_GROUP_COUNT
+                ? measureSumBytes(batch, rows, count, commonStates)
+                : 0;
+        try (MemoryReservation memory = new MemoryReservation(context.getMemory())) {
+            if (groupCount * sumBytes <= UNRESERVED_SUM_BYTES || memory.tryResize(groupCount * sumBytes)) {
+                return combineStates(batch, rows, frames, kind, commonStates, lease);
+            }
+        }
+        // A run loads up to two blocks for each range.
+        int blockRowCount = (int)
+                Math.max(MINIMUM_BLOCK_ROW_COUNT, UNRESERVED_SUM_BYTES / (sumBytes * groupsPerRow * 2 * frames.size()));
+        ColumnBuilder results = ColumnBuilder.create(PlanTypes.toDataType(call.getResultType()));
+        new BlockedFrames(
+                        call,
+                        new BatchBlocks(batch, rows, count, blockRowCount),
+                        context,
+                        (_, runRows, runFrames, runStates) -> combineStates(
+                                batch, runRows, runFrames, classifyFrames(runFrames), runStates, ArrayLease.UNPOOLED))
+                .aggregateFrames(frames, commonStates, results);
+        return results.build();
+    }
 
-        boolean isNarrow = frames.size() == 1 && computeMeanWidth(frames.getFirst()) <= widthLimit;
-        boolean isRunning = frames.size() == 1 && !isNarrow && areRunningFrames(frames.getFirst());
-        Accumulator accumulator = isNarrow
+    private FrameKind classifyFrames(List<Ranges> frames) {
+        int widthLimit = definition.isAdditive() ? MAXIMUM_ADDITIVE_WIDTH : MAXIMUM_SCANNED_WIDTH;
+        if (frames.size() > 1) {
+            return FrameKind.OTHER;
+        }
+        if (computeMeanWidth(frames.getFirst()) <= widthLimit) {
+            return FrameKind.NARROW;
+        }
+        return areRunningFrames(frames.getFirst()) ? FrameKind.RUNNING : FrameKind.OTHER;
+    }
+
+    /** Returns the size of each group's sums, which is that of the sums of all rows. */
+    private long measureSumBytes(RowBatch batch, int[] rows, int count, @Nullable Batch commonStates) {
+        Accumulator total = definition.createAccumulator(1);
+        definition.addRows(
+                total, batch, InputRows.createFromBatchRows(batch, rows, count), Grouping.createSingleGroup(count));
+        BlockTree.mergeStates(commonStates, total, 1);
+        return total.getSumBytesPerGroup();
+    }
+
+    /** Evaluates a combinable call with at least one state for each row. */
+    private ColumnVector combineStates(
+            RowBatch batch,
+            int[] rows,
+            List<Ranges> frames,
+            FrameKind kind,
+            @Nullable Batch commonStates,
+            ArrayLease lease) {
+        int count = frames.getFirst().starts().length;
+        boolean isRunning = kind == FrameKind.RUNNING;
+        Accumulator accumulator = kind == FrameKind.NARROW
                 ? accumulateAsRuns(batch, rows, frames.getFirst(), lease)
                 : isRunning
                         ? accumulatePrefixes(batch, rows, frames.getFirst().starts())
                         : accumulateByParts(batch, rows, frames);
         // The last group of running frames is the result of the empty ones.
         int groupCount = isRunning ? count + 1 : count;
-        for (int state = 0; commonStates != null && state < commonStates.rowCount(); state++) {
-            StateReader reader = new StateReader((BytesColumn) commonStates.getColumn(0));
-            for (int group = 0; group < groupCount; group++) {
-                reader.seekRow(state);
-                accumulator.mergeState(group, reader);
-            }
-        }
+        BlockTree.mergeStates(commonStates, accumulator, groupCount);
         ColumnVector results = accumulator.computeResults(call, Indexes.getIdentity(groupCount), groupCount);
         if (!isRunning) {
             return results;

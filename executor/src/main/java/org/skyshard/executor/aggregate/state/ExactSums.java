@@ -64,6 +64,14 @@ public final class ExactSums {
         return 8L * capacity * limbs.length;
     }
 
+    public static long countBytesPerGroup(ExactSums[] sums) {
+        long limbCount = 0;
+        for (ExactSums sum : sums) {
+            limbCount += sum.limbs.length;
+        }
+        return limbCount * Long.BYTES;
+    }
+
     /** See {@code Accumulator.combineGroups}. */
     public void combineGroups(int[] targets, int[] sources, int count) {
         for (int limbIndex = firstLimb; limbIndex < firstLimb + limbs.length; limbIndex++) {

@@ -16,6 +16,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.kernel.BufferPool;
 import org.skyshard.executor.kernel.DictionaryKernel;
+import org.skyshard.executor.kernel.DistinctRowKernel;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.executor.operator.RowBatch;
@@ -198,12 +199,15 @@ public final class ExpressionGraph {
         if (variableCount == 0) {
             return foldConstants(signature, operation, arguments);
         }
+        boolean copiesValues =
+                operation.type().isBytes() && Arrays.stream(arguments).anyMatch(argument -> argument.type.isBytes());
+        Operation rowOperation = copiesValues ? DistinctRowKernel.wrap(operation) : operation;
         KernelNode node = new KernelNode(
                 this,
                 signature,
                 appliesToEntries
-                        ? DictionaryKernel.wrap(operation, Arrays.copyOf(variables, variableCount))
-                        : operation,
+                        ? DictionaryKernel.wrap(rowOperation, Arrays.copyOf(variables, variableCount))
+                        : rowOperation,
                 arguments);
         // A cheap test of looked-up values is faster than looking bits up by code, and other nodes may need those
         // values.

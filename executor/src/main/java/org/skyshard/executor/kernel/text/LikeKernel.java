@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
+import org.skyshard.common.Preemption;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
@@ -19,6 +20,7 @@ record LikeKernel(boolean ignoresCase) implements Kernel {
     private static final int ANY_SEQUENCE = 257;
     private static final int END_OF_PATTERN = 258;
     private static final int NO_ESCAPE = -1;
+    private static final int MINIMUM_COUNTED_STEPS = 1024;
 
     @Override
     public ColumnVector apply(ColumnVector[] arguments, int rowCount, VectorBuffer output) {
@@ -94,6 +96,7 @@ record LikeKernel(boolean ignoresCase) implements Kernel {
         int tokenIndex = 0;
         int resumeOffset = 0;
         int resumeTokenIndex = -1;
+        int repeatedStepCount = 0;
         while (offset < text.end) {
             int token = tokens[tokenIndex++];
             if (token == text.data[offset]) {
@@ -107,6 +110,11 @@ record LikeKernel(boolean ignoresCase) implements Kernel {
             } else if (token == ANY_CHARACTER) {
                 offset = text.skipCodePoints(offset, 1);
             } else if (resumeTokenIndex >= 0) {
+                repeatedStepCount += tokenIndex - resumeTokenIndex;
+                if (repeatedStepCount >= MINIMUM_COUNTED_STEPS) {
+                    Preemption.countSteps(repeatedStepCount);
+                    repeatedStepCount = 0;
+                }
                 tokenIndex = resumeTokenIndex;
                 resumeOffset = text.skipCodePoints(resumeOffset, 1);
                 while (tokens[tokenIndex] < ANY_CHARACTER
@@ -131,6 +139,7 @@ record LikeKernel(boolean ignoresCase) implements Kernel {
             throw new SkyshardException(
                     ErrorCode.INVALID_QUERY, "ESCAPE must be one character, but is '" + escapeText + "'");
         }
+        Preemption.countSteps(pattern.length());
         int escape = escapeText.isEmpty() ? NO_ESCAPE : escapeText.codePointAt(0);
         IntStream.Builder tokens = IntStream.builder();
         for (var codePoints = pattern.codePoints().iterator(); codePoints.hasNext(); ) {

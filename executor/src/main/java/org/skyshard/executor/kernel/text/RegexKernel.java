@@ -5,6 +5,7 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
+import org.skyshard.common.Preemption;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.kernel.RowKernels;
@@ -24,8 +25,42 @@ public final class RegexKernel {
     /** Returns an operation of one argument, the text. Throws INVALID_QUERY for an invalid {@code pattern}. */
     public static Operation createOperation(String pattern) {
         Pattern compiled = compilePattern(pattern);
+        int stepsPerCharacter = 1 + (int) estimateExpandedLength(pattern);
         return RowKernels.createFunction(
-                DataType.BOOLEAN, values -> compiled.matcher((String) values[0]).find());
+                DataType.BOOLEAN, values -> findMatch(compiled, (String) values[0], stepsPerCharacter));
+    }
+
+    private static boolean findMatch(Pattern pattern, String text, int stepsPerCharacter) {
+        long stepCount = (long) text.length() * stepsPerCharacter;
+        if (stepCount > Preemption.DEFAULT_STEPS_PER_CHECK) {
+            return pattern.matcher(new CancellableText(text, stepsPerCharacter)).find();
+        }
+        Preemption.countSteps(stepCount);
+        return pattern.matcher(text).find();
+    }
+
+    /** RE2/J has no other callback during a match. */
+    private record CancellableText(String text, int stepsPerCharacter) implements CharSequence {
+        @Override
+        public int length() {
+            return text.length();
+        }
+
+        @Override
+        public char charAt(int index) {
+            Preemption.countSteps(stepsPerCharacter);
+            return text.charAt(index);
+        }
+
+        @Override
+        public CharSequence subSequence(int start, int end) {
+            return text.subSequence(start, end);
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
     }
 
     private static Pattern compilePattern(String pattern) {

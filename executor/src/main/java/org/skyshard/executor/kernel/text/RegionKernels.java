@@ -9,6 +9,7 @@ import java.util.function.BiPredicate;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.Preemption;
 import org.skyshard.common.geometry.Shape;
 import org.skyshard.common.geometry.ShapeReader;
 import org.skyshard.common.geometry.ShapeText;
@@ -53,8 +54,10 @@ public final class RegionKernels {
         }
         Map<Integer, Shape> constants = Map.copyOf(Maps.transformValues(constantTexts, ShapeReader::loadShape));
         Operation operation = switch (function) {
-            case REGION_CONTAINS ->
-                createRowOperation(DataType.BOOLEAN, arguments -> createPointTest(arguments, constants));
+            case REGION_CONTAINS -> {
+                ShapeReader reader = new ShapeReader();
+                yield createRowOperation(DataType.BOOLEAN, arguments -> createPointTest(arguments, constants, reader));
+            }
             case REGIONS_INTERSECT -> createComparison(Shape::intersects, constants);
             case REGION_WITHIN_REGION -> createComparison(Shape::isWithin, constants);
             case BOUNDING_RA -> createMeasure(shape -> shape.getBoundingCone().ra());
@@ -74,15 +77,17 @@ public final class RegionKernels {
         Map<Integer, String> valuesByCode = new HashMap<>();
         return row -> texts.isNull(row)
                 ? null
-                : valuesByCode.computeIfAbsent(
-                        texts.codes()[row],
-                        code -> ShapeText.normalizeText(texts.dictionary().getString(code), type, frame));
+                : valuesByCode.computeIfAbsent(texts.codes()[row], code -> {
+                    Preemption.countSteps(texts.dictionary().getLength(code));
+                    return ShapeText.normalizeText(texts.dictionary().getString(code), type, frame);
+                });
     }
 
-    private static RowFunction createPointTest(ColumnVector[] arguments, Map<Integer, Shape> constants) {
+    private static RowFunction createPointTest(
+            ColumnVector[] arguments, Map<Integer, Shape> constants, ShapeReader reader) {
         double[] ra = ((DoubleColumn) arguments[0]).values();
         double[] dec = ((DoubleColumn) arguments[1]).values();
-        Operand region = createOperand(arguments, 2, constants);
+        Operand region = createOperand(arguments, 2, constants, reader);
         return row -> {
             Shape shape = region.getShape(row);
             return shape == null || Double.isNaN(ra[row]) || Double.isNaN(dec[row])
@@ -92,9 +97,12 @@ public final class RegionKernels {
     }
 
     private static Operation createComparison(BiPredicate<Shape, Shape> comparison, Map<Integer, Shape> constants) {
+        ShapeReader firstReader = new ShapeReader();
+        ShapeReader secondReader = new ShapeReader();
         return createRowOperation(DataType.BOOLEAN, arguments -> {
-            Operand firstOperand = createOperand(arguments, 0, constants);
-            Operand secondOperand = createOperand(arguments, arguments[0] instanceof BytesColumn ? 1 : 3, constants);
+            Operand firstOperand = createOperand(arguments, 0, constants, firstReader);
+            Operand secondOperand =
+                    createOperand(arguments, arguments[0] instanceof BytesColumn ? 1 : 3, constants, secondReader);
             return row -> {
                 Shape first = firstOperand.getShape(row);
                 Shape second = secondOperand.getShape(row);
@@ -104,23 +112,29 @@ public final class RegionKernels {
     }
 
     private static Operation createMeasure(ToDoubleFunction<Shape> measure) {
+        ShapeReader reader = new ShapeReader();
         return createRowOperation(DataType.DOUBLE, arguments -> {
-            ShapeReader reader = new ShapeReader((BytesColumn) arguments[0]);
+            BytesColumn texts = (BytesColumn) arguments[0];
             return row -> {
-                Shape shape = reader.getShape(row);
-                return shape == null ? null : measure.applyAsDouble(shape);
+                Shape shape = reader.getShape(texts, row);
+                if (shape == null) {
+                    return null;
+                }
+                Preemption.countSteps(texts.dictionary().getLength(texts.codes()[row]));
+                return measure.applyAsDouble(shape);
             };
         });
     }
 
     /** The operand starts at {@code index}, and is a text or the three numbers of a circle. */
-    private static Operand createOperand(ColumnVector[] arguments, int index, Map<Integer, Shape> constants) {
+    private static Operand createOperand(
+            ColumnVector[] arguments, int index, Map<Integer, Shape> constants, ShapeReader reader) {
         Shape constant = constants.get(index);
         if (constant != null) {
             return _ -> constant;
         }
         if (arguments[index] instanceof BytesColumn texts) {
-            return new ShapeReader(texts)::getShape;
+            return row -> reader.getShape(texts, row);
         }
         double[] ra = ((DoubleColumn) arguments[index]).values();
         double[] dec = ((DoubleColumn) arguments[index + 1]).values();
@@ -137,7 +151,9 @@ public final class RegionKernels {
             ColumnBuilder builder = ColumnBuilder.create(type);
             builder.reserve(rowCount);
             for (int row = 0; row < rowCount; row++) {
-                builder.appendObject(function.computeValue(row));
+                Object value = function.computeValue(row);
+                Preemption.countSteps(value instanceof String text ? text.length() : 1);
+                builder.appendObject(value);
             }
             return builder.build();
         };

@@ -107,6 +107,7 @@ public final class StringKernels {
             for (BytesColumn part : parts) {
                 int[] offsets = part.dictionary().offsets();
                 int code = part.codes()[row];
+                Utf8Text.countBytes(offsets[code + 1] - offsets[code]);
                 builder.appendBytes(part.dictionary().data(), offsets[code], offsets[code + 1]);
             }
             builder.finishRow();

@@ -2,6 +2,7 @@ package org.skyshard.executor.kernel.text;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.skyshard.common.Preemption;
 import org.skyshard.common.vector.ByteWords;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
@@ -9,6 +10,8 @@ import org.skyshard.common.vector.ColumnVector;
 /** A reusable view of one VARCHAR value: the UTF-8 bytes {@code data[start, end)}. */
 final class Utf8Text {
     static final long HIGH_BITS = 0x8080808080808080L;
+    /** A batch of shorter texts needs no cancellation check. */
+    private static final int MINIMUM_COUNTED_BYTES = 64;
 
     byte[] data = {};
     int start;
@@ -24,6 +27,7 @@ final class Utf8Text {
         data = column.dictionary().data();
         start = column.dictionary().offsets()[code];
         end = column.dictionary().offsets()[code + 1];
+        countBytes(end - start);
         return true;
     }
 
@@ -70,13 +74,23 @@ final class Utf8Text {
     int findBytes(int firstOffset, byte[] bytes, int first, int last) {
         int length = last - first;
         for (int offset = firstOffset; offset <= end - length; offset++) {
-            if (length == 0
-                    || (data[offset] == bytes[first]
-                            && Arrays.equals(data, offset, offset + length, bytes, first, last))) {
-                return offset;
+            if (length == 0 || data[offset] == bytes[first]) {
+                countBytes(length);
+                if (Arrays.equals(data, offset, offset + length, bytes, first, last)) {
+                    countBytes(offset - firstOffset);
+                    return offset;
+                }
             }
         }
+        countBytes(end - firstOffset);
         return -1;
+    }
+
+    /** See {@link Preemption#countSteps}. */
+    static void countBytes(int byteCount) {
+        if (byteCount >= MINIMUM_COUNTED_BYTES) {
+            Preemption.countSteps(byteCount);
+        }
     }
 
     @Override

@@ -1,0 +1,118 @@
+package org.skyshard.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.Preemption;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.plan.AggregateFunction;
+import org.skyshard.plan.Function;
+import org.skyshard.plan.FunctionDefinition;
+import org.skyshard.plan.FunctionDefinition.Family;
+import org.skyshard.plan.FunctionRegistry;
+
+/** The memory and the cancellation of functions and aggregates of large values (CRASH23, CRASH24, HANG22). */
+class LargeValueTest {
+    /** Only the planner calls these, and with the kernel of REGION_AREA or the accumulator of an exact percentile. */
+    private static final Set<Enum<?>> INTERNAL_FUNCTIONS = Set.of(
+            Function.BOUNDING_RA,
+            Function.BOUNDING_DEC,
+            Function.BOUNDING_RADIUS,
+            AggregateFunction.PERCENTILE_LOWER_BOUND,
+            AggregateFunction.PERCENTILE_UPPER_BOUND,
+            AggregateFunction.UNRECOGNIZED);
+
+    private static final LargeValueQueries QUERIES = new LargeValueQueries(64);
+
+    @Test
+    void hasAQueryForEveryAggregateAndEveryFunctionOfValuesWithoutAFixedSize() {
+        String plans = LargeValueQueries.listMemoryQueries().stream()
+                .map(sql -> QUERIES.planQuery(sql).toString())
+                .collect(Collectors.joining());
+        Stream<Function> functions = FunctionRegistry.getDefinitions().stream()
+                .filter(definition ->
+                        Set.of(Family.TEXT, Family.ARRAY, Family.REGION).contains(definition.family()))
+                .map(FunctionDefinition::function);
+
+        // A plan's text omits COUNT, which is the default value.
+        assertThat(Stream.<Enum<?>>concat(
+                                functions,
+                                Arrays.stream(AggregateFunction.values()).skip(1))
+                        .filter(function -> !INTERNAL_FUNCTIONS.contains(function)
+                                && !plans.contains("function: " + function + "\n")))
+                .isEmpty();
+    }
+
+    @Test
+    @Tag("process")
+    void staysWithinASmallHeap() throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--add-modules=jdk.incubator.vector",
+                        "-Xmx160m",
+                        "-XX:+UseSerialGC",
+                        "-XX:+ExitOnOutOfMemoryError",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        LargeValueQueries.class.getName())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        System.out.println(output);
+
+        assertThat(process.waitFor())
+                .as("the exit status; the last query of the output has failed")
+                .isZero();
+    }
+
+    static List<String> listExpressions() {
+        return LargeValueQueries.EXPRESSIONS;
+    }
+
+    @ParameterizedTest
+    @MethodSource("listExpressions")
+    void cancelsAFunctionWithinItsBatch(String expression) {
+        assertCancelledInKernel("SELECT %s FROM (SELECT large.*, id + 1 AS n FROM large) AS t".formatted(expression));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "REGEXP_LIKE(text, '(a|aa){20}z')",
+                "text LIKE '%' || SUBSTRING(text, 9, 500) || 'z'",
+                "POSITION(SUBSTRING(text, 9, 500) || 'z' IN text)",
+                "CONTAINS(CIRCLE(90, -30 + id, 1.75), REGION('UNION ICRS (POLYGON 0 -60 90 -60 90 0 0 0 POLYGON 90 -60 170 -60 170 0 90 0)'))"
+            })
+    void cancelsAFunctionWithinOneRow(String expression) {
+        assertCancelledInKernel("SELECT %s FROM (SELECT * FROM large WHERE id = 0 LIMIT 1) AS t".formatted(expression));
+    }
+
+    private static void assertCancelledInKernel(String sql) {
+        PlanRunner runner = new PlanRunner(QUERIES.getRelease(), QUERIES.planQuery(sql), 1, 1L << 30) {
+            @Override
+            public void runCancellable(Runnable work) {
+                Preemption.runCancellable(
+                        () -> {
+                            throw new SkyshardException(ErrorCode.CANCELLED, "cancelled in a kernel");
+                        },
+                        Preemption.DEFAULT_STEPS_PER_CHECK,
+                        work);
+            }
+        };
+        assertThatThrownBy(runner::executePlan).hasMessage("cancelled in a kernel");
+    }
+}
