@@ -24,7 +24,7 @@ import org.skyshard.common.client.TapClient;
 
 class SharedReadFailureTest {
     private static final int OBJECT_COUNT = 2000;
-    private static final int DETECTION_COUNT = 200_000;
+    private static final int DETECTION_COUNT = 600_000;
     private static final int SCAN_COUNT = 10;
     private static final String SCAN = "SELECT COUNT(*), MAX(flux) FROM %s.detection WHERE flux >= 0";
 
