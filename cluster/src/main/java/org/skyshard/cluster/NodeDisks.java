@@ -23,6 +23,7 @@ import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.HungDisks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,6 +101,11 @@ final class NodeDisks implements Subscription {
     /** {@code hangListener} receives whether every disk hangs. */
     void startWatchdogs(Duration timeout, Consumer<Boolean> hangListener) {
         for (DataDirectory directory : directories) {
+            // A node whose only disk hangs leaves the membership instead.
+            if (directories.size() > 1) {
+                HungDisks.registerDisk(directory.getPath(), directory::isHung);
+                resources.push(() -> HungDisks.unregisterDisk(directory.getPath()));
+            }
             resources.push(new DiskWatchdog(directory, timeout, hung -> {
                 synchronized (this) {
                     directory.setHung(hung);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.HungDisks;
 import org.skyshard.common.io.LoadCalls;
 import org.skyshard.ingest.proto.InputSplit;
 import org.skyshard.ingest.proto.UnitRequest;
@@ -63,7 +64,7 @@ final class UnitWatchdog implements AutoCloseable {
         WatchedUnit unit = new WatchedUnit(release, request);
         units.add(unit);
         try {
-            return work.call();
+            return HungDisks.executeInline(work);
         } finally {
             units.remove(unit);
         }

@@ -11,11 +11,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.HungDisks;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.common.io.ScheduledChannel;
 import org.skyshard.exchange.partial.PartialFile;
@@ -25,7 +25,6 @@ import org.skyshard.exchange.partial.RowGroupMeasurer;
 import org.skyshard.exchange.protocol.ChunkRows;
 import org.skyshard.exchange.protocol.ChunkRowsList;
 import org.skyshard.exchange.protocol.ChunkServiceGrpc;
-import org.skyshard.exchange.protocol.FrameIndex;
 import org.skyshard.exchange.protocol.LocateIdsRequest;
 import org.skyshard.exchange.protocol.MeasureRowGroupsRequest;
 import org.skyshard.exchange.protocol.MeasureRowGroupsResponse;
@@ -135,8 +134,9 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             PartialFile partial = scopes.getFile(request.getQueryId(), request.getName());
             // A hard link must be on the disk of its target.
             Path linkName = fileStore.createTemporaryPath().getFileName();
-            Path link = Files.createLink(partial.path().resolveSibling(linkName), partial.path());
-            Future<FrameIndex> index = diskThreads.submit(partial::indexFrames);
+            Path link = HungDisks.executeCall(
+                    partial.path(), () -> Files.createLink(partial.path().resolveSibling(linkName), partial.path()));
+
             FileInfo file = diskThreads
                     .submit(() -> {
                         // The commit's own sync would write up to 16 MiB in one burst, which stalls lookups.
@@ -150,7 +150,8 @@ final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             return PersistPartialResponse.newBuilder()
                     .setSizeBytes(file.sizeBytes())
                     .setChecksum(file.checksum())
-                    .setIndex(index.get())
+                    .setIndex(
+                            diskThreads.submit(() -> partial.indexFrames(file)).get())
                     .build();
         });
     }

@@ -42,6 +42,7 @@ import java.util.zip.CheckedInputStream;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.HungDisks;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.common.io.LoadCalls;
 import org.slf4j.Logger;
@@ -208,7 +209,7 @@ public final class LocalFileStore implements FileStore {
             return writeFile(name, data);
         }
         try {
-            disk.resultPool.writeFile(resolvePath(disk, name), data);
+            HungDisks.executeWrite(disk.getPath(), () -> disk.resultPool.writeFile(resolvePath(disk, name), data));
             return FileInfo.describeBytes(name, data);
         } catch (FileAlreadyExistsException | NoSuchFileException _) {
             // Another attempt has created the file, or the collector has deleted an empty directory.
@@ -295,7 +296,7 @@ public final class LocalFileStore implements FileStore {
 
     @Override
     public void moveFileDurably(Path temporaryPath, String name) throws IOException {
-        syncPath(temporaryPath);
+        HungDisks.executeWrite(temporaryPath, () -> syncPath(temporaryPath));
         moveDurably(temporaryPath, name);
     }
 
@@ -485,7 +486,10 @@ public final class LocalFileStore implements FileStore {
             throw new SkyshardException(ErrorCode.INVALID_INPUT, "prefix '" + prefix + "' names the whole file store");
         }
         try {
-            visitCopies(prefix, path -> findDirectory(path).resultPool.deleteTree(path));
+            visitCopies(
+                    prefix,
+                    path -> HungDisks.executeWrite(
+                            path, () -> findDirectory(path).resultPool.deleteTree(path)));
         } catch (IOException failure) {
             throw convertFailure(prefix, failure);
         }
@@ -623,8 +627,10 @@ public final class LocalFileStore implements FileStore {
     }
 
     private void moveDurably(Path source, String name) throws IOException {
-        moveFile(source, name);
-        syncAncestors(resolvePath(findDirectory(source), name));
+        HungDisks.executeWrite(source, () -> {
+            moveFile(source, name);
+            syncAncestors(resolvePath(findDirectory(source), name));
+        });
     }
 
     private void syncAncestors(Path path) throws IOException {
@@ -703,8 +709,10 @@ public final class LocalFileStore implements FileStore {
         @Override
         public void close() {
             try {
-                channel.close();
-                Files.deleteIfExists(temporaryPath);
+                HungDisks.executeWrite(temporaryPath, () -> {
+                    channel.close();
+                    Files.deleteIfExists(temporaryPath);
+                });
             } catch (IOException failure) {
                 throw convertFailure(name, failure);
             }

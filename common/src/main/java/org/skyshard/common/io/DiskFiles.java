@@ -23,18 +23,27 @@ public final class DiskFiles {
 
     /** As {@link FileChannel#open(Path, OpenOption...)}. */
     public static ScheduledChannel openChannel(Path path, IoClass ioClass, OpenOption... options) throws IOException {
-        FileChannel channel = LoadCalls.executeCall(ioClass, path, () -> FileChannel.open(path, options));
+        boolean isWritable = List.of(options).contains(WRITE);
+        FileChannel channel = isWritable
+                ? executeWrite(ioClass, path, () -> FileChannel.open(path, options))
+                : LoadCalls.executeCall(ioClass, path, () -> FileChannel.open(path, options));
         try {
             return new ScheduledChannel(
                     channel,
                     path,
                     IoScheduler.findScheduler(path.toAbsolutePath().resolveSibling(".")),
                     ioClass,
-                    List.of(options).contains(DIRECT));
+                    List.of(options).contains(DIRECT),
+                    isWritable);
         } catch (IOException | RuntimeException e) {
             channel.close();
             throw e;
         }
+    }
+
+    /** A load finds its own hung calls. */
+    static <T> T executeWrite(IoClass ioClass, Path path, LoadCalls.Call<T> call) throws IOException {
+        return ioClass == IoClass.LOAD ? LoadCalls.executeCall(ioClass, path, call) : HungDisks.executeCall(path, call);
     }
 
     /** Opens a file for reads that bypass the page cache. Offsets, lengths and addresses must be multiples of 4,096. */

@@ -32,6 +32,7 @@ public final class ScheduledChannel extends FileChannel {
     private final IoScheduler scheduler;
     private final IoClass defaultClass;
     private final boolean direct;
+    private final boolean isWritable;
     private final Supplier<Boolean> isResidencyVisible;
 
     /** The range that this channel has written and not written back. Guarded by this. */
@@ -39,7 +40,14 @@ public final class ScheduledChannel extends FileChannel {
 
     private long dirtyEnd;
 
-    ScheduledChannel(FileChannel file, Path path, IoScheduler scheduler, IoClass defaultClass, boolean direct) {
+    ScheduledChannel(
+            FileChannel file,
+            Path path,
+            IoScheduler scheduler,
+            IoClass defaultClass,
+            boolean direct,
+            boolean isWritable) {
+        this.isWritable = isWritable;
         this.file = file;
         this.path = path;
         this.scheduler = scheduler;
@@ -105,14 +113,14 @@ public final class ScheduledChannel extends FileChannel {
 
     @Override
     public long write(ByteBuffer[] sources, int offset, int length) throws IOException {
-        long count = executeCall(() -> file.write(sources, offset, length));
+        long count = executeWrite(() -> file.write(sources, offset, length));
         recordWrite(file.position() - count, count);
         return count;
     }
 
     @Override
     public int write(ByteBuffer source, long position) throws IOException {
-        int count = executeCall(() -> file.write(source, position));
+        int count = executeWrite(() -> file.write(source, position));
         recordWrite(position, count);
         return count;
     }
@@ -192,15 +200,24 @@ public final class ScheduledChannel extends FileChannel {
 
     @Override
     protected void implCloseChannel() throws IOException {
-        file.close();
+        if (isWritable) {
+            // It waits for a write that is blocked.
+            HungDisks.executeWrite(path, file::close);
+        } else {
+            file.close();
+        }
     }
 
     private <T> T executeCall(LoadCalls.Call<T> call) throws IOException {
         return LoadCalls.executeCall(defaultClass, path, call);
     }
 
+    private <T> T executeWrite(LoadCalls.Call<T> call) throws IOException {
+        return DiskFiles.executeWrite(defaultClass, path, call);
+    }
+
     private void syncFile(boolean includesMetadata) throws IOException {
-        var _ = executeCall(() -> {
+        var _ = executeWrite(() -> {
             file.force(includesMetadata);
             return path;
         });
@@ -245,7 +262,8 @@ public final class ScheduledChannel extends FileChannel {
             long offset = next;
             if (scheduler.isContended()) {
                 var _ = scheduler.executeWrite(defaultClass, MAXIMUM_REQUEST_BYTES, () -> {
-                    PageCache.writeBack(path, offset, MAXIMUM_REQUEST_BYTES, evicts);
+                    HungDisks.executeWrite(
+                            path, () -> PageCache.writeBack(path, offset, MAXIMUM_REQUEST_BYTES, evicts));
                     return MAXIMUM_REQUEST_BYTES;
                 });
             }

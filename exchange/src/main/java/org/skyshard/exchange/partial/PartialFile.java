@@ -17,8 +17,11 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
@@ -135,9 +138,24 @@ public record PartialFile(
 
     /** Verifies and indexes the frames of a file with one partition. */
     public FrameIndex indexFrames() {
+        return indexFrames(_ -> {});
+    }
+
+    /** As {@link #indexFrames()}, and fails with CORRUPT_DATA unless {@code expected} describes exactly the bytes that were verified. */
+    public FrameIndex indexFrames(FileInfo expected) {
+        CRC32C checksum = new CRC32C();
+        FrameIndex frameIndex = indexFrames(checksum::update);
+        expected.checkContent(
+                new FileInfo(expected.name(), index.getPartial().getByteCount(), (int) checksum.getValue()));
+        return frameIndex;
+    }
+
+    private FrameIndex indexFrames(Consumer<ByteBuffer> extentListener) {
         FrameIndexer indexer = new FrameIndexer();
         for (int extent = 0; extent < index.getExtentOffsetsCount(); extent++) {
-            indexer.addFrames(readExtent(extent).asReadOnlyByteBuffer());
+            ByteString contents = readExtent(extent);
+            indexer.addFrames(contents.asReadOnlyByteBuffer());
+            extentListener.accept(contents.asReadOnlyByteBuffer());
         }
         return indexer.buildIndex();
     }

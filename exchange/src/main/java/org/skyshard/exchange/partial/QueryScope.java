@@ -20,6 +20,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.HungDisks;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.executor.api.MemoryBudget;
 import org.slf4j.Logger;
@@ -157,13 +158,14 @@ public final class QueryScope {
 
     Path createPartialPath() throws IOException {
         hasDirectory = true;
-        return Files.createDirectories(getDirectory(owner.fileStore.chooseDataDirectory()))
+        Path directory = getDirectory(owner.fileStore.chooseDataDirectory());
+        return HungDisks.executeCall(directory, () -> Files.createDirectories(directory))
                 .resolve(createPartialName());
     }
 
     void addFile(PartialFile file) throws IOException {
         if (file.frames() == null) {
-            file.writeIndex();
+            HungDisks.executeWrite(file.path(), file::writeIndex);
             owner.openFiles.put(file.path(), file);
         } else {
             memoryFiles.put(file.path().toString(), file);
@@ -239,7 +241,7 @@ public final class QueryScope {
 
     static void deleteTree(Path path) {
         try {
-            LocalFileStore.deleteTree(path);
+            HungDisks.executeWrite(path, () -> LocalFileStore.deleteTree(path));
         } catch (IOException e) {
             LOG.warn("cannot delete {}", path, e);
         }

@@ -1,6 +1,7 @@
 package org.skyshard.exchange.partial;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ArrayEncoder;
 import org.skyshard.common.vector.Batch;
@@ -100,6 +102,11 @@ class RowGroupBufferTest {
             rowCount += rowGroup.getContents().getRowCount();
         }
         assertThat(rowCount).isEqualTo(100_000);
+        byte[] contents = bytes.toByteArray();
+        assertThat(file.indexFrames(FileInfo.describeBytes("part", contents))).isEqualTo(file.indexFrames());
+        contents[0] ^= 1;
+        assertThatThrownBy(() -> file.indexFrames(FileInfo.describeBytes("part", contents)))
+                .hasMessageContaining("part");
         assertThat(file.indexFrames().getBlocksList().stream()
                         .mapToLong(FrameBlock::getRowCount)
                         .sum())

@@ -8,7 +8,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.HungDisks;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.executor.api.ExecutionContext;
@@ -104,7 +104,7 @@ public final class SpillFile implements AutoCloseable {
     public void close() {
         try (OutputStream _ = output) {
             if (path != null) {
-                Files.deleteIfExists(path);
+                HungDisks.deleteFile(path);
             }
         } catch (IOException failure) {
             throw createFailure(ErrorCode.UNAVAILABLE, "delete", failure);

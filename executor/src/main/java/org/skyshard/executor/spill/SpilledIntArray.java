@@ -6,7 +6,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.BitSet;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.HungDisks;
 import org.skyshard.executor.api.ExecutionContext;
 
 /** A fixed number of integers, initially 0, of which only the most recently used pages are in memory. For one thread. */
@@ -80,7 +80,7 @@ public final class SpilledIntArray extends AbstractIntList implements AutoClosea
     public void close() {
         try (FileChannel _ = file) {
             if (path != null) {
-                Files.deleteIfExists(path);
+                HungDisks.deleteFile(path);
             }
         } catch (IOException failure) {
             throw createFailure(ErrorCode.UNAVAILABLE, "delete", failure);
