@@ -235,6 +235,16 @@ final class ReplicationReporter extends ReplicationServiceGrpc.ReplicationServic
                     .setLacksReplicatedTables(worker.getLacksReplicatedTables()
                             || (replicas != null && replicas.getLacksReplicatedTables()));
         }
+        if (!release.getBaseHash().isEmpty() && placement.getReplicaCount() > 1) {
+            // A worker that is down may have the second copy of the new files of any unit with one verified replica.
+            int singleCopyCount = (int) IntStream.range(0, unitBytes.length)
+                    .filter(unit -> index.countPlacedReplicas(unit, placement) == 1)
+                    .count();
+            workers.values().stream()
+                    .filter(worker -> worker.getDraining() && !worker.getLive())
+                    .forEach(worker ->
+                            worker.setRequiredSurplusCount(worker.getRequiredSurplusCount() + singleCopyCount));
+        }
     }
 
     /** Includes the units of which the worker has only some files. */

@@ -220,6 +220,11 @@ class SharedFileTest {
             Files.delete(copy);
             await().atMost(TIMEOUT).until(() -> requiredCount.getAsInt() > 0 && Files.exists(copy));
 
+            stopWorker("worker-2");
+            administration.setDraining("worker-2", true);
+            await().atMost(TIMEOUT).until(() -> requiredCount.getAsInt() > 0);
+            cluster.startNode("worker-2");
+
             cluster.startNode("worker-0");
             await().atMost(TIMEOUT).until(() -> requiredCount.getAsInt() == 0);
         }
