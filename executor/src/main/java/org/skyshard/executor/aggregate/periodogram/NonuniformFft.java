@@ -101,6 +101,11 @@ final class NonuniformFft {
         }
     }
 
+    /** Returns the cycles that the shift adds to the phase of the first harmonic, at an element of the sums. */
+    static double getPhaseShift(int element) {
+        return 0.5 * KERNEL_WIDTH * (element - 0.5 * LANE_LENGTH) / LaneFft.LENGTH;
+    }
+
     /** The shift by half a kernel keeps all cells in the first half of the grid, without a wrap-around. */
     private double getPosition(int point) {
         return harmonic * (curve.times[point] * frequencyStep * LaneFft.LENGTH + 0.5 * KERNEL_WIDTH);

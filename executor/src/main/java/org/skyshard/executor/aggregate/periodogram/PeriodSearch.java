@@ -9,7 +9,7 @@ import org.skyshard.executor.operator.ArrayLease;
 
 /**
  * Finds the highest power of a floating-mean Lomb-Scargle periodogram on astropy's automatic frequency grid. It evaluates
- * {@link LightCurve#computePower} at every frequency that {@link PowerBounds} cannot exclude, so the approximation affects only the speed.
+ * {@link LightCurve#computePower} at every frequency that {@link BlockBounds} cannot exclude, so the approximation affects only the speed.
  */
 public final class PeriodSearch {
     static final int SAMPLES_PER_PEAK = 5;
@@ -98,18 +98,21 @@ public final class PeriodSearch {
     }
 
     private Peak searchGrid(ArrayLease lease) {
-        PowerBounds bounds = new PowerBounds(curve, frequencyStep, lease);
+        int[] heavyRows = HeavyRowBounds.findHeavyRows(curve);
+        BlockBounds bounds = heavyRows.length == 0
+                ? new PowerBounds(curve, frequencyStep, lease)
+                : new HeavyRowBounds(curve, heavyRows, frequencyStep, lease);
         for (int start = 0; start < frequencyCount; start += BLOCK_LENGTH) {
             cancellationCheck.run();
-            bounds.computeBlock(getFrequency(start));
+            bounds.computeBlock(minimumFrequency, start);
             // The highest bound usually belongs to the block's peak, whose power then excludes all other frequencies.
             int highestSlot = findHighestSlot(bounds, frequencyCount - start);
             if (highestSlot >= 0) {
                 evaluateFrequency(start + PowerBounds.getFrequencyIndex(highestSlot));
             }
-            for (int slot = bounds.findSlot(0, (float) bestPower);
+            for (int slot = bounds.findSlot(0, bestPower);
                     slot < BLOCK_LENGTH;
-                    slot = bounds.findSlot(slot + 1, (float) bestPower)) {
+                    slot = bounds.findSlot(slot + 1, bestPower)) {
                 int index = start + PowerBounds.getFrequencyIndex(slot);
                 if (index < frequencyCount && slot != highestSlot) {
                     evaluateFrequency(index);
@@ -120,13 +123,13 @@ public final class PeriodSearch {
     }
 
     /** Returns the slot of the highest finite bound among the block's first {@code count} frequencies, or -1 if it is below the best power. */
-    private int findHighestSlot(PowerBounds bounds, int count) {
+    private int findHighestSlot(BlockBounds bounds, int count) {
         int highestSlot = -1;
-        float highestBound = (float) bestPower;
+        double highestBound = bestPower;
         for (int slot = bounds.findSlot(0, highestBound);
                 slot < BLOCK_LENGTH;
                 slot = bounds.findSlot(slot + 1, highestBound)) {
-            if (PowerBounds.getFrequencyIndex(slot) < count && Float.isFinite(bounds.getBound(slot))) {
+            if (PowerBounds.getFrequencyIndex(slot) < count && Double.isFinite(bounds.getBound(slot))) {
                 highestSlot = slot;
                 highestBound = bounds.getBound(slot);
             }

@@ -17,11 +17,12 @@ import org.skyshard.executor.operator.ArrayLease;
  * covariance matrix of cosine and sine has the trace d = 1 - |w|^2 and the eigenvalues (d +- |z|) / 2, where z = v - w^2. The power is
  * 2 (d |y|^2 - Re(conj(z) y^2)) / (d^2 - |z|^2). Lowering d by the error of d and z can only raise it, and a second term covers the error of y.
  */
-final class PowerBounds {
+final class PowerBounds implements BlockBounds {
     /** In units of a sum's error: 2 for d, 3 for z, and 1 for the rounding in this class. */
     private static final int TRACE_MARGIN = 6;
 
     private final LightCurve curve;
+    private final double frequencyStep;
     private final NonuniformFft fundamental;
     private final NonuniformFft secondHarmonic;
     private final float sumError;
@@ -34,6 +35,7 @@ final class PowerBounds {
 
     PowerBounds(LightCurve curve, double frequencyStep, ArrayLease lease) {
         this.curve = curve;
+        this.frequencyStep = frequencyStep;
         fundamental = new NonuniformFft(curve, frequencyStep, 1, lease);
         secondHarmonic = new NonuniformFft(curve, frequencyStep, 2, lease);
         sumError = (float) Math.max(fundamental.computeErrorBound(), secondHarmonic.computeErrorBound());
@@ -48,7 +50,9 @@ final class PowerBounds {
         return slot % LANES * LANE_LENGTH + slot / LANES;
     }
 
-    void computeBlock(double firstFrequency) {
+    @Override
+    public void computeBlock(double minimumFrequency, int firstIndex) {
+        double firstFrequency = minimumFrequency + frequencyStep * firstIndex;
         fundamental.computeSums(curve.weights, firstFrequency, weightSums);
         secondHarmonic.computeSums(curve.weights, firstFrequency, harmonicSums);
         computeCovariances();
@@ -56,14 +60,15 @@ final class PowerBounds {
         computeBounds();
     }
 
-    float getBound(int slot) {
+    @Override
+    public double getBound(int slot) {
         return bounds[slot];
     }
 
-    /** Returns the first slot from {@code start} on whose bound is at least {@code power}, or BLOCK_LENGTH. */
-    int findSlot(int start, float power) {
+    @Override
+    public int findSlot(int start, double power) {
         for (int slot = start; slot < BLOCK_LENGTH; slot += LANES) {
-            var reached = FloatVector.fromArray(FLOATS, bounds, slot).compare(VectorOperators.GE, power);
+            var reached = FloatVector.fromArray(FLOATS, bounds, slot).compare(VectorOperators.GE, (float) power);
             if (reached.anyTrue()) {
                 return Math.min(BLOCK_LENGTH, slot + reached.firstTrue());
             }

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.skyshard.executor.operator.ArrayLease;
 
@@ -83,12 +84,55 @@ class PeriodSearchTest {
         double step = 1 / curve.getBaseline() / PeriodSearch.SAMPLES_PER_PEAK;
         PowerBounds bounds = new PowerBounds(curve, step, ArrayLease.UNPOOLED);
 
-        bounds.computeBlock(1e-4);
+        bounds.computeBlock(1e-4, 0);
 
         assertThat(IntStream.range(0, NonuniformFft.BLOCK_LENGTH)
                         .filter(slot -> !(bounds.getBound(slot)
                                 >= curve.computePower(1e-4 + step * PowerBounds.getFrequencyIndex(slot)))))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("provideSeeds")
+    void boundsEveryPowerOfACurveWithHeavyRows(int seed) {
+        Rows rows = createRows(seed);
+        Random random = new Random(seed * 31L + 5);
+        double heavyError = Arrays.stream(rows.errors()).min().orElseThrow() * Math.pow(10, -4 - random.nextInt(5));
+        random.ints(1 + random.nextInt(3), 0, rows.errors().length)
+                .forEach(row -> rows.errors()[row] = heavyError * random.nextDouble(1, 3));
+        LightCurve curve = rows.createCurve();
+        double step = 1 / curve.getBaseline() / PeriodSearch.SAMPLES_PER_PEAK;
+        int firstIndex = seed % 3 == 0 ? 0 : random.nextInt(20_000_000);
+        BlockBounds bounds = new HeavyRowBounds(curve, HeavyRowBounds.findHeavyRows(curve), step, ArrayLease.UNPOOLED);
+
+        bounds.computeBlock(1e-4, firstIndex);
+
+        assertThat(IntStream.range(0, NonuniformFft.BLOCK_LENGTH)
+                        .filter(slot -> !(bounds.getBound(slot)
+                                >= curve.computePower(
+                                        1e-4 + step * (firstIndex + PowerBounds.getFrequencyIndex(slot))))))
+                .isEmpty();
+    }
+
+    /** HANG28. The search checks for cancellation once for each block, and once for about 66 exact powers. */
+    @ParameterizedTest
+    @CsvSource({"1, 1e-4", "1, 1e-8", "2, 1e-4", "3, 1e-4", "4, 1e-4"})
+    void evaluatesFewFrequenciesOfACurveWithHeavyRows(int heavyRowCount, double heavyError) {
+        Random random = new Random(1);
+        double[] times = random.doubles(1000, 60_000, 63_650).sorted().toArray();
+        double[] values = Arrays.stream(times)
+                .map(time -> 20 + Math.sin(Math.TAU * time / 0.6) + random.nextGaussian())
+                .toArray();
+        double[] errors = IntStream.range(0, times.length)
+                .mapToDouble(row -> row % 211 == 5 && row / 211 < heavyRowCount ? heavyError : 1)
+                .toArray();
+        AtomicInteger checkCount = new AtomicInteger();
+        int frequencyCount = 3650 * PeriodSearch.SAMPLES_PER_PEAK * 10;
+
+        var _ = new Rows(times, values, errors).findPeak(0.1, checkCount::incrementAndGet);
+
+        assertThat(checkCount.get())
+                .isLessThan(frequencyCount / NonuniformFft.BLOCK_LENGTH + frequencyCount / 66 / 100);
     }
 
     @Test
