@@ -25,23 +25,20 @@ import org.skyshard.common.client.TapClient;
 class SharedReadFailureTest {
     private static final int OBJECT_COUNT = 2000;
     private static final int DETECTION_COUNT = 600_000;
-    private static final int SCAN_COUNT = 10;
+    private static final int SCAN_COUNT = 20;
     private static final String SCAN = "SELECT COUNT(*), MAX(flux) FROM %s.detection WHERE flux >= 0";
 
     @TempDir
     Path directory;
 
-    /** FAIL42. Reads are throttled, so that the scans of both versions share their chunk reads. */
+    /** FAIL42. The scans of both versions arrive in one burst, so they share their chunk reads and their retries. */
     @Test
     void failsOnlyTheScansThatNeedALostFile() throws Exception {
-        try (ProcessCluster cluster = ProcessCluster.startCluster(
-                        directory.resolve("cluster"),
-                        1,
-                        1,
-                        1,
-                        Map.of("scan.mode", "buffered", "scan.bytes_per_second", "1m"));
+        try (ProcessCluster cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 1, 1, 2, Map.of());
                 TapClient client = new TapClient(cluster.getUrl(0))) {
             deleteAppendedFile(cluster);
+            // A first scan warms the workers up, which would otherwise spread the burst.
+            assertThat(client.fetchRows(SCAN.formatted("dr1"))).hasSize(1);
 
             List<Future<List<List<String>>>> baseResults = new ArrayList<>();
             List<Future<List<List<String>>>> derivedResults = new ArrayList<>();
@@ -73,7 +70,7 @@ class SharedReadFailureTest {
                 tables:
                   - {name: object, kind: partitioned, files: [object.csv], id_column: object_id, ra_column: ra, dec_column: dec}
                   - {name: detection, kind: child, files: [detection.csv], parent: object, parent_id_column: object_id}
-                """, "--replication=1", "--grid-order=1");
+                """, "--replication=2", "--grid-order=1");
         Set<Path> baseFiles = findChunkFiles(cluster);
         loadRelease(cluster, """
                 release: dr1_v2
@@ -83,8 +80,10 @@ class SharedReadFailureTest {
                 """);
         Set<Path> appendedFiles = findChunkFiles(cluster);
         appendedFiles.removeAll(baseFiles);
-        assertThat(appendedFiles).hasSize(1);
-        Files.delete(appendedFiles.iterator().next());
+        assertThat(appendedFiles).hasSize(2);
+        for (Path replica : appendedFiles) {
+            Files.delete(replica);
+        }
     }
 
     private void writeTable(String name, String header, int rowCount, IntFunction<String> formatRow)
