@@ -43,7 +43,7 @@ final class OperandLayout {
         }
         if (types.size() > keyCount
                 && types.size() == node.getOutputTypesCount()
-                && types.get(keyCount) == DataType.VARCHAR) {
+                && types.get(keyCount).isBytes()) {
             // One more column distinguishes the rows from states.
             inputColumns.add(inputColumns.getFirst());
             types.add(types.getFirst());

@@ -7,9 +7,9 @@ import java.util.Set;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.BooleanColumn;
-import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.common.vector.Vectors;
 
 /** IN lists as bitmaps or hash sets. The operations are thread-safe and two-valued: NULL is in no list. */
 public final class MembershipKernels {
@@ -18,12 +18,12 @@ public final class MembershipKernels {
 
     private MembershipKernels() {}
 
-    /** {@code values} are those of {@link ColumnVector#getObject} for the type, without NULL. */
+    /** {@code values} are those of {@link Vectors#getValue} for the type, without NULL. */
     public static Operation create(DataType type, List<Object> values) {
         if (type != DataType.BIGINT && type != DataType.TIMESTAMP && type != DataType.DOUBLE) {
             Set<Object> objects = Set.copyOf(values);
             return RowKernels.createPredicate(Operation.CALL_NANOS, (arguments, row) -> {
-                Object value = arguments[0].getObject(row);
+                Object value = Vectors.getValue(arguments[0], type, row);
                 return value != null && objects.contains(value);
             });
         }

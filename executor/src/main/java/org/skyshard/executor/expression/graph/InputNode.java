@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.CodeMasks;
 import org.skyshard.common.chunk.DictionaryCodes;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.common.vector.Vectors;
@@ -64,7 +65,7 @@ public final class InputNode extends Node {
         }
         denseReadCount = previous != null ? DENSE_READ_COUNT : Math.max(0, denseReadCount - 1);
         if (denseReadCount == 0 && rows.getCount() < graph.getAvailableRows().getCount()) {
-            return graph.getInput().getColumn(columnIndex, rows);
+            return copyCodes(graph.getInput().getColumn(columnIndex, rows));
         }
         markComplete();
         return graph.getInput().getColumn(columnIndex);
@@ -110,6 +111,16 @@ public final class InputNode extends Node {
     /** The input owns the arrays, and would have to read the column again. */
     @Override
     public void release() {}
+
+    /** A caller may still hold a sparse read when the input reuses its array for the codes of another dictionary. */
+    private ColumnVector copyCodes(ColumnVector values) {
+        if (!(values instanceof BytesColumn column)) {
+            return values;
+        }
+        int[] codes = buffer.getInts(graph.getRowCount());
+        System.arraycopy(column.codes(), 0, codes, 0, graph.getRowCount());
+        return new BytesColumn(codes, column.dictionary());
+    }
 
     private long @Nullable [] findRunValues() {
         return type == DataType.BIGINT ? graph.getInput().findRunValues(columnIndex) : null;
