@@ -10,7 +10,7 @@ import org.skyshard.cluster.concurrent.EssentialThreadError;
 
 /**
  * Ends the process when it loses a library's thread that {@link FatalErrorHandler} would not hear of. Each ZooKeeper thread has a
- * handler of its own, which only logs, and a gRPC event loop catches its error and ends. Neither is replaced.
+ * handler of its own, which only logs, and an event loop that gRPC creates catches its error and ends. Neither is replaced.
  */
 final class LibraryThreadWatchdog {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -34,7 +34,7 @@ final class LibraryThreadWatchdog {
                 if (zooKeeperThreads.add(thread)) {
                     forwardErrors(thread);
                 }
-            } else if (thread.getName().matches("grpc-.*-ELG-.*|rpc-interactive-\\d+")) {
+            } else if (thread.getName().matches("grpc-.*-ELG-.*")) {
                 eventLoops.add(thread);
             }
         }

@@ -16,8 +16,6 @@ import io.grpc.Metadata;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
@@ -44,8 +42,8 @@ public final class GrpcChannels implements RpcChannels, AutoCloseable {
      * file descriptors, and never shut down, since a node exits when it loses an event loop.
      */
     private static final Supplier<EventLoopGroup> INTERACTIVE_EVENT_LOOPS =
-            Suppliers.memoize(() -> new MultiThreadIoEventLoopGroup(
-                    Thread.ofPlatform().daemon().name("rpc-interactive-", 0).factory(), NioIoHandler.newFactory()));
+            Suppliers.memoize(() -> EventLoops.createGroup(
+                    Thread.ofPlatform().daemon().name("rpc-interactive-", 0).factory()));
 
     /** Never connects. It keeps gRPC's shared event loops, which would end with their last channel. */
     private static final Supplier<ManagedChannel> IDLE_CHANNEL = Suppliers.memoize(

@@ -15,8 +15,6 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.grpc.util.MutableHandlerRegistry;
 import java.io.IOException;
@@ -46,7 +44,7 @@ public final class RpcServer implements AutoCloseable {
 
     /** Shared by all servers of a process. */
     private static final EventLoopGroup EVENT_LOOPS =
-            new MultiThreadIoEventLoopGroup(new DefaultThreadFactory("rpc-server", true), NioIoHandler.newFactory());
+            EventLoops.createGroup(new DefaultThreadFactory("rpc-server", true));
 
     /** A service with a method that never blocks. Its calls in {@link PriorityClass#INTERACTIVE} run on the network thread, ahead of queued bulk calls. */
     public interface InteractiveService {
