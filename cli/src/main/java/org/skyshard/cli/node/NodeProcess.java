@@ -36,6 +36,9 @@ final class NodeProcess {
         }
         LogConfigurator.configureNodeLogging(new Settings(options.settings));
         Thread.setDefaultUncaughtExceptionHandler(new FatalErrorHandler(Runtime.getRuntime()::halt));
+        if (options.readyFile != null) {
+            Files.deleteIfExists(options.readyFile);
+        }
         Deque<AutoCloseable> components = new ConcurrentLinkedDeque<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             Thread closer = Thread.ofPlatform()

@@ -75,6 +75,7 @@ final class NodeWarmUp implements AutoCloseable {
     }
 
     NodeWarmUp start() throws IOException {
+        deleteMarkerFile();
         boolean isEnabledByDefault = configuration.coreCount()
                         >= (configuration.isLocal() ? MIN_LOCAL_CORE_COUNT : MIN_CORE_COUNT)
                 && configuration.memoryBytes() >= (configuration.isLocal() ? MIN_LOCAL_HEAP_BYTES : MIN_HEAP_BYTES)
@@ -207,5 +208,6 @@ final class NodeWarmUp implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        deleteMarkerFile();
     }
 }
