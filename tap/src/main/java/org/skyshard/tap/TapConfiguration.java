@@ -78,6 +78,10 @@ public record TapConfiguration(
         }
     }
 
+    public boolean hasAccounts() {
+        return !users.isEmpty() || oidc != null;
+    }
+
     public long getUploadByteLimit() {
         return Objects.requireNonNullElse(maxUploadBytes, 256L << 20);
     }

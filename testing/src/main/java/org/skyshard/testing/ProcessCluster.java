@@ -13,15 +13,18 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.Main;
 import org.skyshard.cli.cluster.ClusterLayout;
 import org.skyshard.cli.cluster.LocalCluster;
+import org.skyshard.cli.cluster.LocalCredentials;
 import org.skyshard.cli.cluster.LocalNode;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.node.Ports;
+import org.skyshard.cluster.security.NodeCredentials;
 
 /**
  * A cluster of real processes for tests, on free loopback ports and small enough for two cores. Node IDs are
@@ -117,6 +120,11 @@ public final class ProcessCluster implements AutoCloseable {
 
     public String getMetadataAddresses() {
         return cluster.getLayout().metadataAddresses();
+    }
+
+    /** Returns null unless the cluster has accounts. */
+    public @Nullable NodeCredentials findNodeCredentials() {
+        return LocalCredentials.findCredentials(directory);
     }
 
     public List<String> listNodeIds(NodeRole role) {

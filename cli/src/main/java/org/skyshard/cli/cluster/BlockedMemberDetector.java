@@ -3,11 +3,13 @@ package org.skyshard.cli.cluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.metadata.MemberAddress;
 import org.skyshard.cluster.metadata.MemberClient;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberState;
+import org.skyshard.cluster.security.NodeCredentials;
 
 /** Notices a starting metadata member that waits for an operator: it keeps giving a reason although all running members answer. */
 final class BlockedMemberDetector {
@@ -17,10 +19,13 @@ final class BlockedMemberDetector {
 
     private final List<MemberAddress> members;
     private final List<LocalNode> memberNodes;
+    private final @Nullable NodeCredentials credentials;
     private long nextPollNanos = System.nanoTime() + INITIAL_DELAY.toNanos();
     private int waitingPollCount;
 
-    BlockedMemberDetector(String metadataAddresses, List<LocalNode> clusterNodes) {
+    BlockedMemberDetector(
+            String metadataAddresses, @Nullable NodeCredentials credentials, List<LocalNode> clusterNodes) {
+        this.credentials = credentials;
         memberNodes = clusterNodes.stream()
                 .filter(node -> node.role() == NodeRole.METADATA)
                 .toList();
@@ -35,7 +40,7 @@ final class BlockedMemberDetector {
             return Optional.empty();
         }
         List<MemberState> states;
-        try (MemberClient client = new MemberClient(members, null)) {
+        try (MemberClient client = new MemberClient(members, credentials)) {
             states = client.fetchStates(POLL_INTERVAL);
         }
         nextPollNanos = System.nanoTime() + POLL_INTERVAL.toNanos();

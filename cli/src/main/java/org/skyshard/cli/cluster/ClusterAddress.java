@@ -33,12 +33,16 @@ final class ClusterAddress {
     }
 
     ClusterAdministration openAdministration() throws IOException {
-        return new ClusterAdministration(getMetadataAddresses(), NodeCredentials.loadCredentials(credentialsDirectory));
+        return new ClusterAdministration(getMetadataAddresses(), findCredentials());
+    }
+
+    private @Nullable NodeCredentials findCredentials() {
+        return credentialsDirectory == null && directory != null
+                ? LocalCredentials.findCredentials(directory)
+                : NodeCredentials.loadCredentials(credentialsDirectory);
     }
 
     MemberClient openMemberClient() throws IOException {
-        return new MemberClient(
-                MemberAddress.parseAddresses(getMetadataAddresses()),
-                NodeCredentials.loadCredentials(credentialsDirectory));
+        return new MemberClient(MemberAddress.parseAddresses(getMetadataAddresses()), findCredentials());
     }
 }

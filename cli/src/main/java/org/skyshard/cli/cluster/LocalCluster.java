@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.skyshard.cli.node.AccountCheck;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.node.DirectoryLock;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.node.Ports;
+import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
@@ -71,6 +73,9 @@ public final class LocalCluster {
             layout.writeLayout(directory);
             if (wasDown) {
                 ClassPathSnapshot.deleteSnapshots(directory.resolve("lib"));
+                if (AccountCheck.hasAccounts(new Settings(layout.settings()))) {
+                    LocalCredentials.createCredentials(directory);
+                }
             }
             Optional<String> blockedReason;
             try {
@@ -154,7 +159,8 @@ public final class LocalCluster {
                 120 + 10L * nodes.size() / Runtime.getRuntime().availableProcessors());
         long startNanos = System.nanoTime();
         int lastPendingCount = -1;
-        BlockedMemberDetector detector = new BlockedMemberDetector(layout.metadataAddresses(), listNodes());
+        BlockedMemberDetector detector = new BlockedMemberDetector(
+                layout.metadataAddresses(), LocalCredentials.findCredentials(directory), listNodes());
         while (true) {
             List<LocalNode> pending =
                     nodes.stream().filter(node -> !node.isReady()).toList();

@@ -16,6 +16,7 @@ import org.skyshard.cli.node.JvmOptions;
 import org.skyshard.cli.node.NodeUrls;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.security.NodeCredentials;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.SkyshardException;
 
@@ -120,6 +121,10 @@ public record LocalNode(Path clusterDirectory, ClusterLayout layout, NodeRole ro
                 });
         if (role != NodeRole.METADATA) {
             arguments.add("--warm-up-file=" + resolveRunFile(".warm-up"));
+        }
+        NodeCredentials credentials = LocalCredentials.findCredentials(clusterDirectory);
+        if (credentials != null) {
+            arguments.add("--credentials=" + credentials.directory());
         }
         layout.settings().forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
         return arguments;

@@ -69,6 +69,7 @@ final class ServingNodeOptions {
                             .toString());
         }
         if (role == NodeRole.COORDINATOR) {
+            AccountCheck.checkNodeCredentials(new Settings(settings), options.credentialsDirectory);
             settings.putIfAbsent("http.url", NodeUrls.formatUrl(new Settings(settings), host, httpPort));
         }
         Path directory = options.directory.toAbsolutePath().normalize();

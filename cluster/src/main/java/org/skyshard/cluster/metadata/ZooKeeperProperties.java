@@ -18,6 +18,10 @@ final class ZooKeeperProperties {
         // Closing a TLS socket waits for a write that is blocked on the dead peer, which would stall the next election.
         System.setProperty("zookeeper.learner.closeSocketAsync", "true");
         System.setProperty("zookeeper.leader.closeSocketAsync", "true");
+        // With TLS, each of Netty's heap arenas would keep 4 MB that HeapQuota does not count.
+        System.setProperty("io.netty.allocator.numHeapArenas", "0");
+        // The default of 400 responses is a second copy of as many entries, of any size.
+        System.setProperty("zookeeper.maxResponseCacheSize", "32");
         // A request costs less than its transfer to a worker thread. See journal/scan-fixed-cost.md.
         System.setProperty("zookeeper.nio.numWorkerThreads", "0");
         System.setProperty("zookeeper.commitProcessor.numWorkerThreads", "0");

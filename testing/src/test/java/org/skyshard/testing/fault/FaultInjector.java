@@ -190,7 +190,7 @@ final class FaultInjector {
                         step.duration());
             case DRAIN -> {
                 try (ClusterAdministration administration =
-                        new ClusterAdministration(cluster.getMetadataAddresses(), null)) {
+                        new ClusterAdministration(cluster.getMetadataAddresses(), cluster.findNodeCredentials())) {
                     administration.setDraining(node.getId(), true);
                     Concurrency.sleepFor(step.duration());
                     administration.setDraining(node.getId(), false);

@@ -105,8 +105,8 @@ class ExtraTablesTest {
         cluster.wipeNode("worker-0");
         cluster.wipeNode("worker-1");
         cluster.restartNodes("worker-1");
-        try (ZooKeeperStore metadata =
-                new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null)) {
+        try (ZooKeeperStore metadata = new ZooKeeperStore(
+                cluster.getMetadataAddresses(), Duration.ofSeconds(30), cluster.findNodeCredentials())) {
             await().atMost(TIMEOUT)
                     .untilAsserted(() -> assertThat(listDataFiles("worker-1"))
                             .containsAll(listReferencedFiles("worker-2", metadata)));

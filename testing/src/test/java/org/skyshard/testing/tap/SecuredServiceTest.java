@@ -69,6 +69,28 @@ class SecuredServiceTest {
     }
 
     @Test
+    void closesTheMetadataPortsToCallersWithoutNodeCredentials() throws Exception {
+        assertThat(ProcessCluster.runCommand("metadata", "status", "--dir=" + cluster.getDirectory())
+                        .getSuccessfulOutput())
+                .contains("leading");
+        assertThat(ProcessCluster.runCommand("metadata", "status", "--metadata=" + cluster.getMetadataAddresses())
+                        .errorOutput())
+                .contains("no metadata quorum");
+    }
+
+    @Test
+    void refusesAccountsWithoutNodeCredentials() throws Exception {
+        assertThat(ProcessCluster.runCommand(
+                                "node",
+                                "coordinator",
+                                "--dir=" + directory.resolve("unprotected"),
+                                "--metadata=" + cluster.getMetadataAddresses(),
+                                "--set=http.configuration=" + directory.resolve("http.yaml"))
+                        .errorOutput())
+                .contains("has accounts", "--credentials");
+    }
+
+    @Test
     void isolatesUsersOfPyvo() throws Exception {
         assertThat(programs.runPythonTests("test_isolation.py").getSuccessfulOutput())
                 .contains("\nOK");
