@@ -11,6 +11,6 @@ reversible mistake must not destroy data that cannot be replaced.
 - **Chosen:** the store counts each worker's reports, and the worker keeps the count in `skyshard-report-receipt`. Only that worker raises it, so a lower count
   in the store proves a loss, and the same commit replaces the generation. That commit replaces the report's write barrier, so there is no further quorum write.
 
-**Limit.** A worker that has sent no report since the copy was taken proves nothing. It reports a second after a write, or after 20 ms for each worker.
+**Limit.** A worker that has sent no report since the copy was taken proves nothing. [LOSS38](loss38-older-metadata-deleted-newer-files.md) covers that case.
 
 **Test.** `JobFileCollectionTest`.

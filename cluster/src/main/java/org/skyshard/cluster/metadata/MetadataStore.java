@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.skyshard.cluster.concurrent.Subscription;
@@ -40,6 +41,14 @@ public interface MetadataStore {
      */
     default boolean spansRecovery(String path) {
         return false;
+    }
+
+    /**
+     * Returns the random numbers that identify the processes of a majority of the members, or of all that answer if none of those is in
+     * {@code knownIncarnations}.
+     */
+    default Set<Long> fetchIncarnations(Set<Long> knownIncarnations) {
+        return Set.of(0L);
     }
 
     /** Returns the store's identity, which a restore changes. */

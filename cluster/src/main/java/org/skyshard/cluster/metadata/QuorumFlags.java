@@ -2,8 +2,11 @@ package org.skyshard.cluster.metadata;
 
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -69,6 +72,20 @@ public final class QuorumFlags {
             }
         }
         return Value.UNKNOWN;
+    }
+
+    /** See {@link MetadataStore#fetchIncarnations}. */
+    Set<Long> fetchIncarnations(Set<Long> knownIncarnations) {
+        Set<Long> incarnations = new HashSet<>();
+        for (Iterator<FlagState> states = streamStates(0, false).iterator(); states.hasNext(); ) {
+            FlagState state = states.next();
+            incarnations.add(state.getIncarnation());
+            if (incarnations.size() > state.getMemberCount() / 2
+                    && !Collections.disjoint(incarnations, knownIncarnations)) {
+                break;
+            }
+        }
+        return incarnations;
     }
 
     private static boolean hasMajority(Stream<FlagState> states) {

@@ -169,6 +169,11 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     }
 
     @Override
+    public Set<Long> fetchIncarnations(Set<Long> knownIncarnations) {
+        return createFlags().fetchIncarnations(knownIncarnations);
+    }
+
+    @Override
     public long fetchStoreId() {
         return session.sendIdempotent(client -> {
             Stat barrier = client.exists(BARRIER_PATH, false);

@@ -3,6 +3,7 @@ package org.skyshard.coordinator.job;
 import com.google.common.collect.Maps;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.skyshard.coordinator.job.store.FileRetention;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.ResultPins;
+import org.skyshard.coordinator.job.store.StoreGeneration;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +55,8 @@ final class JobFileClassifier extends JobFileServiceGrpc.JobFileServiceImplBase 
         private final JobFileReport report;
         private final Set<String> expiredNames;
         private final JobFileVerdict.Builder verdict = JobFileVerdict.newBuilder();
+        private final Map<String, List<String>> unlistedNamesById = new HashMap<>();
+        private final Map<String, List<String>> replacedNamesById = new HashMap<>();
         private final long deadlineNanos = System.nanoTime() + VERIFICATION_TIMEOUT.toNanos();
 
         Classification(JobFileReport report) {
@@ -81,14 +85,50 @@ final class JobFileClassifier extends JobFileServiceGrpc.JobFileServiceImplBase 
                     verdict.addAllPendingNames(names);
                 }
             });
-            if (!namesByAbsentId.isEmpty()) {
-                // Read after the records, so that it reflects any recovery that has lost one of them.
-                String token = storage.store().getGeneration().fetchCurrentToken();
-                Maps.filterKeys(namesByAbsentId, id -> JobIds.hasGeneration(id, token))
-                        .values()
-                        .forEach(verdict::addAllObsoleteNames);
+            if (!namesByAbsentId.isEmpty() || !unlistedNamesById.isEmpty() || !replacedNamesById.isEmpty()) {
+                applyGeneration(namesByAbsentId);
             }
             return verdict.build();
+        }
+
+        /** For a job of an earlier generation, newer metadata that a recovery has replaced may list what its record does not. */
+        private void applyGeneration(Map<String, List<String>> namesByAbsentId) {
+            StoreGeneration generation = storage.store().getGeneration();
+            // Read after the records, so that it reflects any recovery that has lost one of their versions.
+            String token = generation.fetchCurrentToken();
+            Maps.filterKeys(namesByAbsentId, id -> JobIds.hasGeneration(id, token))
+                    .values()
+                    .forEach(verdict::addAllObsoleteNames);
+            unlistedNamesById.forEach((id, names) -> {
+                if (JobIds.hasGeneration(id, token)) {
+                    verdict.addAllObsoleteNames(names);
+                } else if (!retainUntilDeletion(id)) {
+                    verdict.addAllPendingNames(names);
+                }
+            });
+            replacedNamesById.forEach((id, names) -> {
+                if (JobIds.hasGeneration(id, token)
+                        || storage.clock()
+                                .hasPassed(generation.fetchUndoEndTime(
+                                        storage.clock().getMillis()))) {
+                    verdict.addAllObsoleteNames(names);
+                } else {
+                    verdict.addAllPendingNames(names);
+                }
+            });
+        }
+
+        /** Makes the deletion of the job include the reporting worker. Returns false if that has failed. */
+        private boolean retainUntilDeletion(String jobId) {
+            try {
+                var _ = storage.store()
+                        .updateRecord(
+                                jobId, record -> JobRemover.addFormerHolders(record, List.of(report.getWorkerId())));
+                return true;
+            } catch (SkyshardException failure) {
+                LOG.debug("cannot add holder {} to job {}: {}", report.getWorkerId(), jobId, failure.getMessage());
+                return false;
+            }
         }
 
         private void classifyJob(JobRecord record, List<String> names) {
@@ -97,15 +137,25 @@ final class JobFileClassifier extends JobFileServiceGrpc.JobFileServiceImplBase 
                 return;
             }
             FileRetention retention = new FileRetention(record, storage.files().listFiles(record));
-            Map<FileRetention.State, List<String>> namesByState = names.stream().collect(Collectors.groupingBy(name -> {
-                FileRetention.State state = retention.classifyFile(name, report.getWorkerId());
-                return state == FileRetention.State.SURPLUS && canDeleteReplica(retention, name)
-                        ? FileRetention.State.OBSOLETE
-                        : state;
-            }));
-            verdict.addAllObsoleteNames(namesByState.getOrDefault(FileRetention.State.OBSOLETE, List.of()))
-                    .addAllSurplusNames(namesByState.getOrDefault(FileRetention.State.SURPLUS, List.of()))
-                    .addAllPendingNames(namesByState.getOrDefault(FileRetention.State.PENDING, List.of()));
+            for (String name : names) {
+                switch (retention.classifyFile(name, report.getWorkerId())) {
+                    case OBSOLETE ->
+                        unlistedNamesById
+                                .computeIfAbsent(record.getId(), _ -> new ArrayList<>())
+                                .add(name);
+                    case SURPLUS -> {
+                        if (canDeleteReplica(retention, name)) {
+                            replacedNamesById
+                                    .computeIfAbsent(record.getId(), _ -> new ArrayList<>())
+                                    .add(name);
+                        } else {
+                            verdict.addSurplusNames(name);
+                        }
+                    }
+                    case PENDING -> verdict.addPendingNames(name);
+                    case RETAINED -> {}
+                }
+            }
         }
 
         /** Returns true only after the delay for readers, and if the record's own replicas have just matched their checksums. */

@@ -3,6 +3,7 @@ package org.skyshard.coordinator.job;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.skyshard.cluster.concurrent.Subscription;
@@ -57,13 +58,22 @@ record JobSubmitter(
         boolean needsFiles =
                 JobFiles.needsRequestFiles(Payload.getDefaultInstance(), submission.parameters(), submission.uploads());
         // The commit detects a repeated request, so an earlier read only saves writing its files again.
+        AtomicBoolean isCreated = new AtomicBoolean();
+        Supplier<JobRecord> trackedCreator = () -> {
+            JobRecord created = creator.get();
+            isCreated.set(true);
+            return created;
+        };
         JobRecord record = findOrCreateJob(
-                keyHash, needsFiles ? () -> store.findKeyRecord(keyHash).orElseGet(creator) : creator);
+                keyHash, needsFiles ? () -> store.findKeyRecord(keyHash).orElseGet(trackedCreator) : creator);
         if (!record.getRequestDigest().equals(digest)) {
             throw new SkyshardException(
                     ErrorCode.CONFLICT,
                     "Idempotency-Key '" + submission.idempotencyKey()
                             + "' was used for a request with a different endpoint, parameter or upload; send a new key with each new request");
+        }
+        if (needsFiles && !isCreated.get()) {
+            fileGuard.checkRepeatedRequest(record);
         }
         return record;
     }

@@ -141,6 +141,10 @@ final class JobSweeper {
     void sweepJobs() {
         // After a forced start, new jobs must get the new token.
         var _ = storage.store().getGeneration().fetchCurrentToken();
+        // A clock that no other has confirmed must not start the period.
+        if (storage.clock().hasPassed(0)) {
+            var _ = fetchUndoEndTime();
+        }
         int previousDeferredCount = Integer.MAX_VALUE;
         while (true) {
             CompletableFuture<SweepSummary> sweep = requireNonNull(nextSweep.getAndSet(new CompletableFuture<>()));
@@ -323,14 +327,34 @@ final class JobSweeper {
         index.clearVerification(id);
     }
 
+    /** After a recovery, an earlier job expires late, once: the replaced metadata may have extended it, or made it a table. */
     private JobRecord expireJob(JobRecord record) {
-        return record.getDeleted() || !storage.clock().hasPassed(record.getDestructionTime())
-                ? record
-                : storage.store().updateRecord(record.getId(), current -> {
-                    if (storage.clock().hasPassed(current.getDestructionTime())) {
-                        markDeleted(current);
-                    }
-                });
+        if (record.getDeleted() || !storage.clock().hasPassed(record.getDestructionTime())) {
+            return record;
+        }
+        long undoEndMillis = JobIds.hasGeneration(
+                                record.getId(), storage.store().getGeneration().getRecentToken())
+                        || isExpiryPostponed(record)
+                ? 0
+                : fetchUndoEndTime();
+        return storage.store().updateRecord(record.getId(), current -> {
+            if (!storage.clock().hasPassed(current.getDestructionTime())) {
+                return;
+            }
+            if (storage.clock().hasPassed(undoEndMillis)) {
+                markDeleted(current);
+            } else {
+                current.setDestructionTime(undoEndMillis);
+            }
+        });
+    }
+
+    private boolean isExpiryPostponed(JobRecord record) {
+        return storage.store().getGeneration().isUndoEndTime(record.getDestructionTime());
+    }
+
+    private long fetchUndoEndTime() {
+        return storage.store().getGeneration().fetchUndoEndTime(storage.clock().getMillis());
     }
 
     private void recordRepair(RecordRepair repair) {
@@ -342,7 +366,12 @@ final class JobSweeper {
                     ErrorCode.UNAVAILABLE,
                     "its files lack replicas, because too few failure domains have a usable worker");
         }
-        if (repair.hasLostFiles()) {
+        if (repair.hasLostFiles()
+                && isExpiryPostponed(repair.getRecord())
+                && !TableDirectory.holdsTable(repair.getRecord())) {
+            // It had expired before the recovery too.
+            indexJob(storage.store().updateRecord(id, this::markDeleted));
+        } else if (repair.hasLostFiles()) {
             LOG.warn(
                     "job {} of user {} has files of which no replica is left",
                     id,

@@ -3,6 +3,7 @@ package org.skyshard.coordinator.job;
 import java.util.ArrayList;
 import java.util.List;
 import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.proto.FileReferenceMessage;
@@ -12,6 +13,7 @@ import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobRequest;
 import org.skyshard.coordinator.protocol.Payload;
 
@@ -30,10 +32,7 @@ record RequestFileGuard(JobFiles files, ReleaseCatalog catalog, MetadataStore me
      * @param workers the workers before the write; one that has stopped since may have been drained, emptied and undrained
      */
     void checkHolders(JobRequest request, Payload payload, List<NodeInfo> workers) {
-        List<FileReferenceMessage> references = new ArrayList<>(request.getUploadsList());
-        if (payload.hasFile()) {
-            references.add(payload.getFile());
-        }
+        List<FileReferenceMessage> references = listRequestFiles(request, payload);
         if (references.isEmpty()) {
             return;
         }
@@ -47,6 +46,44 @@ record RequestFileGuard(JobFiles files, ReleaseCatalog catalog, MetadataStore me
                                 + ", were drained or stopped during the request; send it again");
             }
         }
+    }
+
+    /**
+     * Fails unless each file of the job that a repeated request has found has an intact replica. The first request may have committed
+     * the job and then failed {@link #checkHolders}.
+     */
+    void checkRepeatedRequest(JobRecord record) {
+        if (record.getEndTime() != 0 || record.getDeleted()) {
+            return;
+        }
+        List<String> drainingIds =
+                new CatalogStore(metadataStore).readCatalog().catalog().getDrainingWorkerIdsList();
+        for (FileReferenceMessage file : listRequestFiles(files.readRequest(record), record.getRequest())) {
+            if (file.getHolderIdsList().stream()
+                    .noneMatch(id -> !drainingIds.contains(id) && hasIntactReplica(id, file))) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        "the holders of file " + file.getName() + ", " + file.getHolderIdsList()
+                                + ", were drained or stopped during the request that first had this Idempotency-Key, or since;"
+                                + " send it again later, or with a new key");
+            }
+        }
+    }
+
+    private boolean hasIntactReplica(String workerId, FileReferenceMessage file) {
+        try {
+            return files.getReplicatedFiles().scrubReplica(FileInfo.fromMessage(file), workerId);
+        } catch (SkyshardException _) {
+            return false;
+        }
+    }
+
+    private static List<FileReferenceMessage> listRequestFiles(JobRequest request, Payload payload) {
+        List<FileReferenceMessage> references = new ArrayList<>(request.getUploadsList());
+        if (payload.hasFile()) {
+            references.add(payload.getFile());
+        }
+        return references;
     }
 
     private boolean hasStopped(String workerId, List<NodeInfo> formerWorkers) {

@@ -19,6 +19,7 @@ import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.coordinator.job.store.JobIds;
+import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.testing.ProcessCluster;
 
 /** Places files on a worker that no coordinator knows of, as a hedged write does whose coordinator stops. */
@@ -105,6 +106,51 @@ class JobFileCollectionTest {
         byte[] receipt = Files.readAllBytes(receiptFile);
         await().atMost(TIMEOUT).until(() -> !Arrays.equals(receipt, Files.readAllBytes(receiptFile)));
         checkLostJobKeepsFiles(laterId);
+    }
+
+    @Test
+    void keepsWhatOnlyNewerMetadataLists() throws IOException {
+        cluster = ProcessCluster.startCluster(
+                directory, 1, 1, 1, Map.of("repair.deletion_delay", "0s", "job.sweep_interval", "200ms"));
+        Path memberDirectory = cluster.getNode("metadata-0").getDataDirectory();
+        String earlierId = completeJob();
+        Path backup = backupDirectory.resolve("metadata.zip");
+        runCommand("metadata", "backup", backup.toString());
+        Path oldCopy = Files.createDirectory(backupDirectory.resolve("old"));
+        cluster.killAllNodes();
+        NodeDisks.replaceContents(memberDirectory, oldCopy);
+        runCommand("cluster", "start");
+        String laterId = completeJob();
+        cluster.killAllNodes();
+
+        // Without its receipt, the worker is like one that has sent no report since the copy.
+        Files.deleteIfExists(cluster.getNode("worker-0").getDataDirectory().resolve("skyshard-report-receipt"));
+        NodeDisks.replaceContents(oldCopy, memberDirectory);
+        runCommand("cluster", "start");
+        checkLostJobKeepsFiles(laterId);
+
+        cluster.killAllNodes();
+        Path unlistedPart = Files.createFile(
+                Files.createDirectories(getJobDirectory(earlierId).resolve("result-2"))
+                        .resolve("part_2"));
+        cluster.wipeNode("metadata-0");
+        var _ = ProcessCluster.runCommand("metadata", "restore", "--member-dir=" + memberDirectory, backup.toString())
+                .getSuccessfulOutput();
+        runCommand("cluster", "start");
+        try (ZooKeeperStore metadata =
+                new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null)) {
+            JobStore store = new JobStore(metadata, null, null);
+            var _ = store.updateRecord(earlierId, record -> record.setDestructionTime(1));
+            await().atMost(TIMEOUT)
+                    .until(() -> store.findRecord(earlierId).orElseThrow().getDestructionTime() > 1);
+        }
+        awaitCollectionOfDeletedJob();
+        assertThat(unlistedPart).exists();
+        try (TapClient client = new TapClient(cluster.getUrl(0))) {
+            client.waitForJob(earlierId).checkCompleted();
+            client.deleteJob(earlierId);
+        }
+        await().atMost(TIMEOUT).until(() -> Files.notExists(getJobDirectory(earlierId)));
     }
 
     @Test

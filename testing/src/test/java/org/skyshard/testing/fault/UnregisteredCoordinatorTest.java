@@ -87,7 +87,7 @@ class UnregisteredCoordinatorTest {
             throws Exception {
         TapQuery query = new TapQuery("SELECT * FROM TAP_UPLOAD.t", "csv")
                 .withUpload("t", Files.writeString(directory.resolve("t.csv"), "id\n7\n"));
-        FutureTask<String> submission = new FutureTask<>(() -> client.submitJob(query));
+        FutureTask<String> submission = new FutureTask<>(() -> client.submitJob(query, "key"));
         try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
             debugger.addBreakpoint("coordinator.job." + className + "." + methodName);
             Thread.startVirtualThread(submission);
@@ -111,6 +111,10 @@ class UnregisteredCoordinatorTest {
 
         if (removedCount == 2) {
             assertThatThrownBy(submission::get).hasMessageContaining("were drained or stopped during the request");
+            if (methodName.equals("replaceRecord")) {
+                assertThatThrownBy(() -> client.submitJob(query, "key"))
+                        .hasMessageContaining("first had this Idempotency-Key");
+            }
         } else {
             client.waitForJob(submission.get()).checkCompleted();
             assertThat(client.openResult(submission.get()).readCsvRows()).containsExactly(List.of("7"));

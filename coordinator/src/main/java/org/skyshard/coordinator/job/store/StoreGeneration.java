@@ -1,8 +1,12 @@
 package org.skyshard.coordinator.job.store;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.metadata.CommitConflictException;
@@ -13,16 +17,33 @@ import org.skyshard.cluster.metadata.VersionedValue;
 import org.skyshard.cluster.proto.ReportReceipt;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.protocol.GenerationState;
 
 /**
  * A random token that identifies a period in which the metadata store has lost no write. A restore or a forced start replaces it,
- * as does a worker's proof that the members have started from old disks.
+ * as does a worker's proof that the members have started from old disks, and a restart of all members, which may have been one.
  * Job IDs are tagged with it, which distinguishes a deleted job from one whose record the store has lost. Thread-safe.
  */
 public final class StoreGeneration {
     private static final String PATH = "/job-generation";
     private static final String RECEIPTS_ROOT = "/job-file-reports";
+    private static final String STATE_PATH = "/job-generation-state";
     private static final int MAXIMUM_ATTEMPT_COUNT = 30;
+    private static final int MAXIMUM_HISTORY_LENGTH = 32;
+
+    /** How long after a recovery the files of earlier jobs are deleted only at their users' request. */
+    private static final Duration UNDO_PERIOD = Duration.ofDays(1);
+
+    /** {@code version} is null if the entry does not exist. */
+    private record VersionedState(
+            GenerationState state, @Nullable Integer version) {
+        MetadataOperation createWrite(GenerationState.Builder updated) {
+            byte[] data = updated.build().toByteArray();
+            return version == null
+                    ? new MetadataOperation.Create(STATE_PATH, data)
+                    : new MetadataOperation.Update(STATE_PATH, data, version);
+        }
+    }
 
     private final MetadataStore metadata;
     private volatile @Nullable String recentToken;
@@ -45,24 +66,97 @@ public final class StoreGeneration {
                 // current.
                 List<String> tokens = metadata.listChildren(PATH);
                 if (tokens.isEmpty()) {
-                    metadata.commit(new MetadataOperation.Create(PATH, new byte[0]), createToken());
+                    metadata.commit(
+                            new MetadataOperation.Create(PATH, new byte[0]),
+                            createToken(),
+                            readState()
+                                    .createWrite(GenerationState.newBuilder()
+                                            .addAllMemberIncarnations(metadata.fetchIncarnations(Set.of()))));
                     continue;
                 }
                 String tokenPath = PATH + "/" + tokens.getFirst();
                 metadata.commit(new MetadataOperation.Update(tokenPath, new byte[0], MetadataOperation.ANY_VERSION));
-                if (!metadata.spansRecovery(tokenPath)
+                boolean spansRecovery = metadata.spansRecovery(tokenPath);
+                VersionedState stored = readState();
+                Set<Long> knownIncarnations = new LinkedHashSet<>(stored.state().getMemberIncarnationsList());
+                Set<Long> incarnations = metadata.fetchIncarnations(knownIncarnations);
+                if (!spansRecovery
+                        && !Collections.disjoint(incarnations, knownIncarnations)
                         && metadata.getValue(tokenPath).isPresent()) {
+                    addIncarnations(stored, incarnations);
                     // The identity changes even if a wrong clock hides a restore from spansRecovery.
                     String token = tokens.getFirst() + "-" + metadata.fetchStoreId();
                     recentToken = token;
                     return token;
                 }
-                metadata.commit(new MetadataOperation.Delete(tokenPath, MetadataOperation.ANY_VERSION), createToken());
+                if (incarnations.isEmpty()) {
+                    throw new SkyshardException(
+                            ErrorCode.UNAVAILABLE, "no metadata member answers; see 'skyshard metadata status'");
+                }
+                metadata.commit(
+                        new MetadataOperation.Delete(tokenPath, MetadataOperation.ANY_VERSION),
+                        createToken(),
+                        stored.createWrite(stored.state().toBuilder()
+                                .clearMemberIncarnations()
+                                .addAllMemberIncarnations(incarnations)
+                                .setStartsUndoPeriod(
+                                        spansRecovery || stored.state().getStartsUndoPeriod())));
             } catch (UnknownCommitOutcomeException | CommitConflictException _) {
                 metadata.awaitWriteBarrier();
             }
         }
         throw createUpdateFailure(PATH);
+    }
+
+    /** Lets the generation outlast a restart of the members in turn. */
+    private void addIncarnations(VersionedState stored, Set<Long> incarnations) {
+        List<Long> known = stored.state().getMemberIncarnationsList();
+        if (!known.containsAll(incarnations)) {
+            List<Long> all = new ArrayList<>(known);
+            all.removeAll(incarnations);
+            all.addAll(incarnations);
+            metadata.commit(stored.createWrite(
+                    stored.state().toBuilder().clearMemberIncarnations().addAllMemberIncarnations(keepNewest(all))));
+        }
+    }
+
+    /**
+     * Returns the time until which newer metadata, which the last recovery has replaced, may still need what this store would
+     * delete. The first call after a recovery starts that period at {@code nowMillis}.
+     */
+    public long fetchUndoEndTime(long nowMillis) {
+        for (int attempt = 0; attempt < MAXIMUM_ATTEMPT_COUNT; attempt++) {
+            VersionedState stored = readState();
+            if (!stored.state().getStartsUndoPeriod()) {
+                return stored.state().getUndoEndTimesList().stream().reduce(0L, Math::max);
+            }
+            try {
+                metadata.commit(stored.createWrite(stored.state().toBuilder()
+                        .setStartsUndoPeriod(false)
+                        .clearUndoEndTimes()
+                        .addAllUndoEndTimes(keepNewest(stored.state().getUndoEndTimesList()))
+                        .addUndoEndTimes(nowMillis + UNDO_PERIOD.toMillis())));
+            } catch (UnknownCommitOutcomeException | CommitConflictException _) {
+                metadata.awaitWriteBarrier();
+            }
+        }
+        throw createUpdateFailure(STATE_PATH);
+    }
+
+    /** Returns whether {@link #fetchUndoEndTime} has returned {@code millis}. */
+    public boolean isUndoEndTime(long millis) {
+        return readState().state().getUndoEndTimesList().contains(millis);
+    }
+
+    private static List<Long> keepNewest(List<Long> values) {
+        return values.subList(Math.max(0, values.size() - MAXIMUM_HISTORY_LENGTH), values.size());
+    }
+
+    private VersionedState readState() {
+        return metadata.getValue(STATE_PATH)
+                .map(value -> new VersionedState(
+                        JobFiles.parseMessage(value.data(), GenerationState.parser()), value.version()))
+                .orElse(new VersionedState(GenerationState.getDefaultInstance(), null));
     }
 
     /**
@@ -86,11 +180,14 @@ public final class StoreGeneration {
                             ? new MetadataOperation.Create(path, next.toByteArray())
                             : new MetadataOperation.Update(
                                     path, next.toByteArray(), value.get().version()));
-            if (stored.getSequence() < previous.getSequence()
-                    && !generation.isEmpty()
-                    && (generation.equals(stored.getGeneration()) || generation.equals(previous.getGeneration()))) {
-                operations.add(new MetadataOperation.Delete(PATH + "/" + generation, MetadataOperation.ANY_VERSION));
-                operations.add(createToken());
+            if (stored.getSequence() < previous.getSequence() && !generation.isEmpty()) {
+                VersionedState state = readState();
+                operations.add(state.createWrite(state.state().toBuilder().setStartsUndoPeriod(true)));
+                if (generation.equals(stored.getGeneration()) || generation.equals(previous.getGeneration())) {
+                    operations.add(
+                            new MetadataOperation.Delete(PATH + "/" + generation, MetadataOperation.ANY_VERSION));
+                    operations.add(createToken());
+                }
             }
             try {
                 metadata.commit(operations);
