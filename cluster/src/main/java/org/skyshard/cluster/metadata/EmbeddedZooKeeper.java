@@ -4,6 +4,7 @@ import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,20 +14,26 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
+import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberState;
@@ -37,7 +44,7 @@ import org.skyshard.common.SkyshardException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One run of a ZooKeeper quorum peer in this process, without any restriction on voting. */
+/** One run of a ZooKeeper quorum peer in this process. */
 final class EmbeddedZooKeeper implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
     private static final int TICK_MILLIS = 250;
@@ -48,6 +55,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     /** The epochs of two forced starts differ only by the seconds between them, so a larger increment may come from one. */
     private static final long MAX_ELECTION_EPOCH_INCREMENT = 3;
 
+    private static final Duration CONNECTION_RESET_INTERVAL = Duration.ofSeconds(2);
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(4);
 
@@ -70,13 +78,18 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     private final Peer peer;
     private final FailStopTransactionLog log;
     private final BooleanSupplier isSuspended;
+    private final ElectionGuard electionGuard;
+    private final LogBacklog backlog = new LogBacklog(Runtime.getRuntime().maxMemory());
+    private final BackgroundTask connectionReset;
+    private boolean wasLooking;
     private volatile boolean hasServed;
     private volatile boolean expectsForcedEpoch;
     private volatile boolean hasRefusedEpoch;
-    private volatile @Nullable ShutdownRecord shutdown;
+    private volatile boolean hasRejectedLeader;
+    private volatile @Nullable QuorumCnxManager electionConnections;
 
     EmbeddedZooKeeper(MemberConfiguration member, Path dataDirectory) throws IOException {
-        this(member, dataDirectory, () -> false, () -> {});
+        this(member, dataDirectory, ElectionGuard.createUnrestricted(), () -> false, () -> {});
     }
 
     /**
@@ -86,9 +99,14 @@ final class EmbeddedZooKeeper implements AutoCloseable {
      * @param exitListener runs before the process exits on an unrecoverable error, such as a failed write
      */
     EmbeddedZooKeeper(
-            MemberConfiguration member, Path dataDirectory, BooleanSupplier isSuspended, Runnable exitListener)
+            MemberConfiguration member,
+            Path dataDirectory,
+            ElectionGuard electionGuard,
+            BooleanSupplier isSuspended,
+            Runnable exitListener)
             throws IOException {
-        this.isSuspended = isSuspended;
+        this.isSuspended = () -> isSuspended.getAsBoolean() || backlog.isExceeded();
+        this.electionGuard = electionGuard;
         ServiceUtils.setSystemExitProcedure(exitCode -> haltProcess(exitCode, exitListener));
         Files.writeString(dataDirectory.resolve("myid"), Integer.toString(member.index() + 1));
         QuorumPeerConfig configuration = new QuorumPeerConfig();
@@ -108,6 +126,9 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         }
         cleanup = new DatadirCleanupManager(dataDirectory.toFile(), dataDirectory.toFile(), 3, 1);
         cleanup.start();
+        connectionReset =
+                new BackgroundTask("metadata-election", CONNECTION_RESET_INTERVAL, this::resetElectionConnections);
+        connectionReset.start();
     }
 
     boolean isRunning() {
@@ -152,14 +173,16 @@ final class EmbeddedZooKeeper implements AutoCloseable {
             };
         }
         try {
-            MemberState.Builder state = MemberState.newBuilder();
-            ShutdownRecord record = shutdown;
-            if (record != null && record.getEpoch() == peer.getAcceptedEpoch()) {
-                state.setShutdown(record);
-            }
-            return state.setPhase(phase)
-                    .setEpoch(peer.getCurrentEpoch())
-                    .setLastZxid(peer.getLastProcessedZxid())
+            long epoch = peer.getCurrentEpoch();
+            // A follower has acknowledged transactions that its tree does not have yet.
+            long syncedZxid = log.getSyncedZxid();
+            return MemberState.newBuilder()
+                    .setPhase(phase)
+                    .setEpoch(epoch)
+                    .setLastZxid(
+                            ZxidUtils.getEpochFromZxid(syncedZxid) == epoch
+                                    ? Math.max(syncedZxid, peer.getLastProcessedZxid())
+                                    : peer.getLastProcessedZxid())
                     .setStoreId(StoreIdentity.readStoreId(peer.getDatabase().getDataTree()))
                     .build();
         } catch (IOException failure) {
@@ -171,11 +194,18 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         return peer.getDatabase().getDataTree();
     }
 
-    /** Keeps {@code record} if this member loses its quorum within {@code timeout}. */
-    void recordShutdown(ShutdownRecord record, Duration timeout) {
-        if (Concurrency.waitUntil(() -> peer.getPeerState() == QuorumPeer.ServerState.LOOKING, timeout)) {
-            shutdown = record;
-        }
+    /** Returns whether the peer has no role, not even one that it is still starting or ending. */
+    boolean isElecting() {
+        return peer.getZabState() == QuorumPeer.ZabState.ELECTION;
+    }
+
+    ElectionGuard getElectionGuard() {
+        return electionGuard;
+    }
+
+    /** Returns whether this run has rejected the result of an election. */
+    boolean hasRejectedLeader() {
+        return hasRejectedLeader;
     }
 
     /** From now on, this run acknowledges no transaction and no epoch. The process must exit afterwards. */
@@ -188,7 +218,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         return ShutdownRecord.newBuilder()
                 .setMemberIndex(memberIndex)
                 .setEpoch(getState().getEpoch())
-                .setLastZxid(log.getSyncedZxid())
+                .setLastZxid(log.getStoredZxid())
                 .build();
     }
 
@@ -227,9 +257,24 @@ final class EmbeddedZooKeeper implements AutoCloseable {
 
     @Override
     public void close() {
+        connectionReset.close();
         cleanup.shutdown();
         peer.shutdown();
         Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(10));
+    }
+
+    /**
+     * ZooKeeper replaces an election connection only after an I/O error. After lost packets its votes would wait for TCP's
+     * retransmission timer, of up to two minutes. Each new connection repeats the last vote.
+     */
+    private void resetElectionConnections() {
+        boolean isLooking = isElecting();
+        QuorumCnxManager connections = electionConnections;
+        if (isLooking && wasLooking && connections != null) {
+            connections.softHalt();
+            connections.connectAll();
+        }
+        wasLooking = isLooking;
     }
 
     /** {@code System.exit} would run the shutdown hook, which waits for the very thread that has failed. */
@@ -273,6 +318,16 @@ final class EmbeddedZooKeeper implements AutoCloseable {
                 public DataTree createDataTree() {
                     return new ReplayableTree();
                 }
+
+                @Override
+                public void addCommittedProposal(Request request) {
+                    super.addCommittedProposal(request);
+                    if (getZabState() == ZabState.BROADCAST) {
+                        byte[] data = request.getSerializeData();
+                        backlog.addTransaction(
+                                request.zxid, data == null ? 0 : data.length, log.getSyncedZxid(), System.nanoTime());
+                    }
+                }
             });
         }
 
@@ -315,10 +370,65 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         protected Election makeLEStrategy() {
             // A suspension may have begun between an election and the role that it assigned.
             setPeerState(ServerState.LOOKING);
+            if (backlog.isExceeded()) {
+                LOG.warn("this member left the quorum, because its disk fell too far behind the others");
+            }
+            backlog.clearTransactions();
             while (isSuspended.getAsBoolean() && super.isRunning()) {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(TICK_MILLIS));
             }
             return super.makeLEStrategy();
+        }
+
+        /** Follows each election. The peer takes no role if its state is LOOKING again, and so accepts no epoch from that leader. */
+        @Override
+        public synchronized void setCurrentVote(@Nullable Vote vote) {
+            // Without data, ZooKeeper joins only an established quorum.
+            if (vote != null
+                    && getZabState() == ZabState.ELECTION
+                    && getLastProcessedZxid() >= 0
+                    && !electionGuard.acceptsLeader(vote.getPeerEpoch(), vote.getZxid())) {
+                LOG.warn(
+                        "rejecting metadata-{} as the leader: its log (epoch {}, zxid 0x{}) may lack an acknowledged write",
+                        vote.getId() - 1,
+                        vote.getPeerEpoch(),
+                        Long.toHexString(vote.getZxid()));
+                hasRejectedLeader = true;
+                setPeerState(ServerState.LOOKING);
+            } else {
+                super.setCurrentVote(vote);
+            }
+        }
+
+        /**
+         * ZooKeeper takes a new leader's snapshot before a quorum has its log. If another leader then truncated that log, the snapshot
+         * would bring the truncated transactions back.
+         */
+        @Override
+        protected Leader makeLeader(FileTxnSnapLog logFactory) throws IOException, X509Exception {
+            return new Leader(this, new LeaderZooKeeperServer(logFactory, this, getZkDb()) {
+                @Override
+                public @Nullable File takeSnapshot() throws IOException {
+                    return getZabState() == ZabState.DISCOVERY ? null : super.takeSnapshot();
+                }
+
+                @Override
+                public synchronized void startup() {
+                    try {
+                        var _ = takeSnapshot();
+                    } catch (IOException failure) {
+                        throw new UncheckedIOException(failure);
+                    }
+                    super.startup();
+                }
+            });
+        }
+
+        @Override
+        public QuorumCnxManager createCnxnManager() {
+            QuorumCnxManager connections = super.createCnxnManager();
+            electionConnections = connections;
+            return connections;
         }
 
         /** The configured limit is long enough to transfer a snapshot, which follows the discovery. */
@@ -331,6 +441,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         public void setZabState(ZabState state) {
             if (state == ZabState.BROADCAST) {
                 hasServed = true;
+                electionGuard.removeRestriction();
             }
             super.setZabState(state);
             if (state == ZabState.BROADCAST) {

@@ -44,6 +44,7 @@ final class FailStopTransactionLog extends FileTxnSnapLog {
     private volatile boolean syncsBlocked;
     private volatile long appendedZxid = -1;
     private volatile long syncedZxid = -1;
+    private volatile long snapshotZxid = -1;
 
     FailStopTransactionLog(Path dataDirectory) throws IOException {
         super(dataDirectory.toFile(), dataDirectory.toFile());
@@ -98,13 +99,18 @@ final class FailStopTransactionLog extends FileTxnSnapLog {
     @Override
     public boolean truncateLog(long zxid) {
         logClosed = true;
+        appendedZxid = Math.min(appendedZxid, zxid);
+        syncedZxid = Math.min(syncedZxid, zxid);
+        snapshotZxid = Math.min(snapshotZxid, zxid);
         return super.truncateLog(zxid);
     }
 
     /** An unsynced snapshot would be written in place, over an intact one of the same zxid. */
     @Override
     public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync) throws IOException {
+        long zxid = tree.lastProcessedZxid;
         File snapshot = super.save(tree, sessions, true);
+        snapshotZxid = zxid;
         syncDirectory();
         return snapshot;
     }
@@ -112,6 +118,11 @@ final class FailStopTransactionLog extends FileTxnSnapLog {
     /** Returns the last transaction that this process has made durable, or -1. */
     long getSyncedZxid() {
         return syncedZxid;
+    }
+
+    /** Like {@link #getSyncedZxid}, but includes the transactions that this process has stored only in a snapshot. */
+    long getStoredZxid() {
+        return Math.max(syncedZxid, snapshotZxid);
     }
 
     void syncDirectory() throws IOException {

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -31,6 +32,7 @@ import org.skyshard.cluster.proto.MemberState;
 import org.skyshard.cluster.proto.ProbeRequest;
 import org.skyshard.cluster.proto.Quota;
 import org.skyshard.cluster.proto.QuotaRequest;
+import org.skyshard.cluster.proto.ShutdownClaim;
 import org.skyshard.cluster.proto.ShutdownRecord;
 import org.skyshard.cluster.rpc.GrpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
@@ -146,10 +148,34 @@ public final class MemberClient implements AutoCloseable {
         }
     }
 
+    /** Sends {@code claim} to the members at {@code indexes}, and returns the records of each that answers. */
+    List<List<ShutdownRecord>> claimShutdown(List<Integer> indexes, ShutdownClaim claim, Duration timeout) {
+        return Concurrency.mapInParallel(indexes, index -> tryClaimShutdown(index, claim, timeout)).stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Optional<List<ShutdownRecord>> tryClaimShutdown(int index, ShutdownClaim claim, Duration timeout) {
+        try {
+            return Optional.of(
+                    createStub(members.get(index), timeout).claimShutdown(claim).getRecordsList());
+        } catch (StatusRuntimeException failure) {
+            // A member of an earlier version holds no record that this version uses.
+            return failure.getStatus().getCode() == Status.Code.UNIMPLEMENTED
+                    ? Optional.of(List.of())
+                    : Optional.empty();
+        }
+    }
+
     /** Sends {@code record} to the members at {@code indexes}. Without it they only wait for more members. */
     void reportShutdown(List<Integer> indexes, ShutdownRecord record, Duration timeout) {
+        ShutdownClaim claim = ShutdownClaim.newBuilder()
+                .setMemberIndex(record.getMemberIndex())
+                .setIncarnation(record.getIncarnation())
+                .build();
         var _ = Concurrency.mapInParallel(indexes, index -> {
             try {
+                var _ = createStub(members.get(index), timeout).claimShutdown(claim);
                 return createStub(members.get(index), timeout).recordShutdown(record);
             } catch (StatusRuntimeException _) {
                 return EmptyMessage.getDefaultInstance();

@@ -19,7 +19,9 @@ import org.skyshard.cluster.proto.MemberState;
 import org.skyshard.cluster.proto.ProbeRequest;
 import org.skyshard.cluster.proto.Quota;
 import org.skyshard.cluster.proto.QuotaRequest;
+import org.skyshard.cluster.proto.ShutdownClaim;
 import org.skyshard.cluster.proto.ShutdownRecord;
+import org.skyshard.cluster.proto.ShutdownRecords;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -111,11 +113,17 @@ final class MemberControlService extends MemberServiceGrpc.MemberServiceImplBase
 
     @Override
     public void recordShutdown(ShutdownRecord request, StreamObserver<EmptyMessage> observer) {
-        EmbeddedZooKeeper running = member.getZooKeeper();
-        if (running != null && running.hasServed()) {
-            running.recordShutdown(request, MemberPeers.SHUTDOWN_TIMEOUT);
-        }
+        member.getShutdowns().addRecord(request);
         RpcErrors.sendResponse(observer, EmptyMessage::getDefaultInstance);
+    }
+
+    @Override
+    public void claimShutdown(ShutdownClaim request, StreamObserver<ShutdownRecords> observer) {
+        RpcErrors.sendResponse(
+                observer,
+                () -> ShutdownRecords.newBuilder()
+                        .addAllRecords(member.getShutdowns().claimRecord(request))
+                        .build());
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.proto.MemberState;
+import org.skyshard.cluster.proto.ShutdownClaim;
 import org.skyshard.cluster.proto.ShutdownRecord;
 
 /** Asks the other members whether they take this process for its member, and gives them its final position. */
@@ -72,16 +73,38 @@ final class MemberPeers {
      * @param states the members' states before this one left the quorum
      */
     void reportShutdown(ShutdownRecord record, List<MemberState> states) {
-        List<Integer> otherIndexes = IntStream.range(0, states.size())
-                .filter(index -> index != configuration.index() && StartupChecks.isReachable(states.get(index)))
-                .boxed()
-                .toList();
+        List<Integer> otherIndexes = listOtherIndexes(states, StartupChecks::isReachable);
         if (otherIndexes.size() == states.size() / 2
                 && StartupPolicy.findLeader(states)
                         .filter(leader -> leader.getEpoch() == record.getEpoch())
                         .isPresent()) {
-            client.reportShutdown(otherIndexes, record, SHUTDOWN_TIMEOUT.multipliedBy(2));
+            client.reportShutdown(
+                    otherIndexes,
+                    record.toBuilder().setIncarnation(incarnation).build(),
+                    SHUTDOWN_TIMEOUT.multipliedBy(2));
         }
+    }
+
+    /** Returns whether no later process can use the final position of an earlier one. Must precede each start of ZooKeeper. */
+    boolean claimShutdown(List<MemberState> states) {
+        ShutdownClaim claim = ShutdownClaim.newBuilder()
+                .setMemberIndex(configuration.index())
+                .setIncarnation(incarnation)
+                .build();
+        // A member whose disk hangs reports itself as unreachable, with a reason, but still answers a claim.
+        List<Integer> indexes = listOtherIndexes(
+                states,
+                state -> StartupChecks.isReachable(state)
+                        || !state.getWaitReason().isEmpty());
+        return ShutdownRegistry.isClaimComplete(
+                claim, client.claimShutdown(indexes, claim, POLL_TIMEOUT), states.size());
+    }
+
+    private List<Integer> listOtherIndexes(List<MemberState> states, Predicate<MemberState> filter) {
+        return IntStream.range(0, states.size())
+                .filter(index -> index != configuration.index() && filter.test(states.get(index)))
+                .boxed()
+                .toList();
     }
 
     /**

@@ -32,6 +32,10 @@ public final class MetadataMember implements AutoCloseable {
     private static final Duration LOG_DELAY = Duration.ofSeconds(3);
     private static final Duration MEMBERSHIP_CHECK_INTERVAL = Duration.ofMillis(500);
 
+    /** After this time without a leader, the members outside the bare quorum vote too: a link within it may have failed. */
+    private static final Duration BARE_QUORUM_TIMEOUT = Duration.ofSeconds(3);
+
+    private final ShutdownRegistry shutdowns = new ShutdownRegistry();
     private final long incarnation = new SecureRandom().nextLong();
     private final MemberConfiguration configuration;
     private final Subscription directoryLock;
@@ -52,8 +56,10 @@ public final class MetadataMember implements AutoCloseable {
     private volatile boolean replaced;
     private volatile boolean diskStalled;
     private volatile boolean suspended;
+    private volatile boolean peerSuspended;
     private volatile long smallestHeapBytes = Runtime.getRuntime().maxMemory();
     private boolean oldDataDiscarded;
+    private long eligibleSinceNanos = System.nanoTime();
     private long nextLogNanos = System.nanoTime() + LOG_DELAY.toNanos();
 
     /** Starts the member and returns without waiting for a quorum. */
@@ -96,6 +102,12 @@ public final class MetadataMember implements AutoCloseable {
     /** While {@code isSuspended} is set, the member neither leads, follows nor votes. It forgets no write, so it needs no catch-up afterwards. */
     public void setSuspended(boolean isSuspended) {
         suspended = isSuspended;
+        setPeerSuspended(isSuspended);
+    }
+
+    /** Like {@link #setSuspended}, but the member still reports its state. */
+    void setPeerSuspended(boolean isSuspended) {
+        peerSuspended = isSuspended;
     }
 
     public MemberState getState() {
@@ -120,6 +132,7 @@ public final class MetadataMember implements AutoCloseable {
                 .setHeapBytes(Runtime.getRuntime().maxMemory())
                 .setIncarnation(incarnation)
                 .setWaitReason(waitReason)
+                .addAllShutdowns(shutdowns.listRecords())
                 .build();
     }
 
@@ -137,6 +150,10 @@ public final class MetadataMember implements AutoCloseable {
         return zooKeeper;
     }
 
+    ShutdownRegistry getShutdowns() {
+        return shutdowns;
+    }
+
     long getSmallestHeapBytes() {
         return smallestHeapBytes;
     }
@@ -147,7 +164,10 @@ public final class MetadataMember implements AutoCloseable {
         } catch (IOException failure) {
             throw SkyshardException.classify(failure);
         }
-        Optional.ofNullable(zooKeeper).ifPresent(EmbeddedZooKeeper::expectForcedEpoch);
+        Optional.ofNullable(zooKeeper).ifPresent(running -> {
+            running.expectForcedEpoch();
+            running.getElectionGuard().removeRestriction();
+        });
         forcedIndexes = request.getReachableIndexesList();
         forcedUntilNanos = System.nanoTime() + FORCE_DURATION.toNanos();
     }
@@ -200,7 +220,9 @@ public final class MetadataMember implements AutoCloseable {
                             "joined the quorum at zxid 0x{}",
                             Long.toHexString(running.getState().getLastZxid()));
                 }
-            } else if (catchingUp && !peers.isLeaderEstablished() && !running.hasServed()) {
+            } else if (catchingUp
+                    && (running.hasRejectedLeader() || !peers.isLeaderEstablished())
+                    && !running.hasServed()) {
                 LOG.warn("the leader disappeared before this member caught up");
                 stopZooKeeper(running);
             }
@@ -219,7 +241,7 @@ public final class MetadataMember implements AutoCloseable {
         if (running != null) {
             running.blockAcknowledgments();
             List<MemberState> states = fetchStatesBeforeShutdown();
-            suspended = true;
+            setSuspended(true);
             peers.reportShutdown(running.describeShutdown(configuration.index()), states);
         }
     }
@@ -242,6 +264,8 @@ public final class MetadataMember implements AutoCloseable {
                     .mapToLong(MemberState::getHeapBytes)
                     .filter(bytes -> bytes > 0)
                     .reduce(Runtime.getRuntime().maxMemory(), Math::min);
+            StartupPolicy.findRequiredPosition(configuration.index(), states)
+                    .ifPresent(running.getElectionGuard()::lowerRequiredPosition);
             Optional<String> reason = peers.findReplacementReason(getState(), states, epoch);
             if (reason.isPresent()) {
                 LOG.error("leaving the quorum: {}", reason.get());
@@ -257,6 +281,7 @@ public final class MetadataMember implements AutoCloseable {
     private void startIfAllowed() throws IOException {
         if (catchingUp) {
             recovery.reloadState();
+            eligibleSinceNanos = System.nanoTime();
             catchingUp = false;
         }
         List<MemberState> states = peers.fetchStates();
@@ -277,17 +302,29 @@ public final class MetadataMember implements AutoCloseable {
         StartupPolicy.Action action = waitReason.isEmpty()
                 ? StartupPolicy.chooseAction(configuration.index(), states, forced)
                 : StartupPolicy.Action.WAIT;
-        switch (action) {
-            case WAIT -> {
-                logWaiting(states);
-                return;
-            }
-            case CATCH_UP -> {
-                recovery.keepDivergentData(leader.orElseThrow());
-                catchingUp = true;
-                storage.prepareCatchUp();
-            }
-            case VOTE -> recovery.prepareVote(states, forced);
+        Optional<MemberState> requiredPosition = waitReason.isEmpty() && !forced
+                ? StartupPolicy.findRequiredPosition(configuration.index(), states)
+                : Optional.empty();
+        if (requiredPosition.isEmpty()) {
+            eligibleSinceNanos = System.nanoTime();
+        } else if (System.nanoTime() - eligibleSinceNanos > BARE_QUORUM_TIMEOUT.toNanos()) {
+            action = StartupPolicy.Action.VOTE;
+        }
+        // The members that a forced start omits cannot answer.
+        if (action == StartupPolicy.Action.WAIT || !(peers.claimShutdown(states) || forced)) {
+            logWaiting(states);
+            return;
+        }
+        ElectionGuard electionGuard;
+        if (action == StartupPolicy.Action.CATCH_UP) {
+            recovery.keepDivergentData(leader.orElseThrow());
+            catchingUp = true;
+            storage.prepareCatchUp();
+            electionGuard = ElectionGuard.createForCatchUp();
+        } else {
+            recovery.prepareVote(states, forced);
+            electionGuard =
+                    forced ? ElectionGuard.createUnrestricted() : new ElectionGuard(requiredPosition.orElseThrow());
         }
         LOG.info(
                 "starting ZooKeeper: action={}, epoch={}, lastZxid=0x{}",
@@ -297,8 +334,8 @@ public final class MetadataMember implements AutoCloseable {
         oldDataDiscarded = false;
         recovery.recordZooKeeperStart();
         replaced = false;
-        zooKeeper =
-                new EmbeddedZooKeeper(configuration, storage.getDataDirectory(), () -> suspended, this::prepareExit);
+        zooKeeper = new EmbeddedZooKeeper(
+                configuration, storage.getDataDirectory(), electionGuard, () -> peerSuspended, this::prepareExit);
     }
 
     private void logWaiting(List<MemberState> states) {

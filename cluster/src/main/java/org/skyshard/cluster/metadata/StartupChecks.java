@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberState;
-import org.skyshard.cluster.proto.ShutdownRecord;
+import org.skyshard.cluster.proto.ShutdownClaim;
 
 /**
  * The conditions under which a metadata member must neither vote nor copy a leader. Each check returns a message for the
@@ -77,11 +77,12 @@ final class StartupChecks {
     }
 
     /** Checks that the newest log of a cluster without a leader has every acknowledged write. */
-    static Optional<String> checkElection(List<MemberState> states, boolean forced) {
+    static Optional<String> checkElection(int ownIndex, List<MemberState> states, boolean forced) {
         int quorumSize = states.size() / 2 + 1;
         List<MemberState> reachable =
                 states.stream().filter(StartupChecks::isReachable).toList();
-        if (reachable.size() < (forced || followsOrderlyShutdown(states) ? quorumSize : states.size())) {
+        if (reachable.size()
+                < (forced || findFinalPosition(ownIndex, states).isPresent() ? quorumSize : states.size())) {
             return Optional.of("there is no leader, and no answer from "
                     + listMembers(states, state -> !isReachable(state))
                     + "; start every member, or, if one is lost for good, run " + FORCE_COMMAND);
@@ -173,26 +174,21 @@ final class StartupChecks {
     }
 
     /**
-     * Returns whether the reachable members are those of the last quorum, of which one has stopped in order and returned. The others
-     * have run since without accepting an epoch, and the one that stopped cannot have voted without them. So nothing was
-     * committed after its final position.
+     * Returns the position at which the previous process of member {@code ownIndex} stopped in order, if this process may use that
+     * record and a reachable log has reached the position.
      */
-    private static boolean followsOrderlyShutdown(List<MemberState> states) {
-        return states.stream().filter(MemberState::hasShutdown).anyMatch(witness -> {
-            ShutdownRecord record = witness.getShutdown();
-            MemberState finalPosition = MemberState.newBuilder()
-                    .setEpoch(record.getEpoch())
-                    .setLastZxid(record.getLastZxid())
-                    .build();
-            return states.stream()
-                                    .filter(state -> state.hasShutdown()
-                                            && state.getShutdown().equals(record))
-                                    .count()
-                            >= states.size() / 2
-                    && isReachable(states.get(record.getMemberIndex()))
-                    && states.stream()
-                            .anyMatch(state -> isReachable(state) && LOG_ORDER.compare(state, finalPosition) >= 0);
-        });
+    static Optional<MemberState> findFinalPosition(int ownIndex, List<MemberState> states) {
+        ShutdownClaim claim = ShutdownClaim.newBuilder()
+                .setMemberIndex(ownIndex)
+                .setIncarnation(states.get(ownIndex).getIncarnation())
+                .build();
+        return ShutdownRegistry.findUsableRecord(
+                        claim,
+                        states.stream().map(MemberState::getShutdownsList).toList(),
+                        states.size())
+                .map(record -> StartupPolicy.createPosition(record.getEpoch(), record.getLastZxid()))
+                .filter(position -> states.stream()
+                        .anyMatch(state -> isReachable(state) && LOG_ORDER.compare(state, position) >= 0));
     }
 
     static boolean isReachable(MemberState state) {

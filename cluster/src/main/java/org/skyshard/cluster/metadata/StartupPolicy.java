@@ -18,11 +18,15 @@ import org.skyshard.cluster.proto.MemberState;
  *
  * <ul>
  *   <li>If a leader is established, the member copies the leader's state without voting.
- *   <li>Otherwise all members must answer, unless the quorum ended with an orderly shutdown. Only a bare quorum that includes the newest log starts voting. Every vote in
- *       it is needed, so the newest log wins; the other members then catch up.
+ *   <li>Otherwise it needs a position that covers every write that it has acknowledged: the newest log of all members, or its
+ *       final position in the {@link ShutdownRegistry}. It then neither leads nor follows with a log below that position.
  * </ul>
  *
- * <p>In both cases it waits while one of the {@link StartupChecks} fails.
+ * <p>A write's quorum and a leader's quorum share a member, which either has the write or requires it of the leader. So no
+ * election discards an acknowledged write, whichever members vote. At first only a bare quorum with the newest log does, so that the
+ * first election succeeds; the other members then catch up.
+ *
+ * <p>In all cases the member waits while one of the {@link StartupChecks} fails.
  */
 final class StartupPolicy {
     enum Action {
@@ -98,7 +102,27 @@ final class StartupPolicy {
         Optional<MemberState> leader = findLeader(states);
         return leader.isPresent()
                 ? StartupChecks.checkCatchUp(states.get(ownIndex), leader.get())
-                : StartupChecks.checkElection(states, forced);
+                : StartupChecks.checkElection(ownIndex, states, forced);
+    }
+
+    static MemberState createPosition(long epoch, long lastZxid) {
+        return MemberState.newBuilder().setEpoch(epoch).setLastZxid(lastZxid).build();
+    }
+
+    /** Returns the lowest log that member {@code ownIndex} may accept of a leader, if {@code states} allow it to vote without force. */
+    static Optional<MemberState> findRequiredPosition(int ownIndex, List<MemberState> states) {
+        if (findLeader(states).isPresent()
+                || isAnyCatchingUp(states)
+                || findWaitReason(ownIndex, states, false).isPresent()) {
+            return Optional.empty();
+        }
+        return states.stream().allMatch(StartupChecks::isReachable)
+                ? states.stream().max(LOG_ORDER)
+                : StartupChecks.findFinalPosition(ownIndex, states);
+    }
+
+    private static boolean isAnyCatchingUp(List<MemberState> states) {
+        return states.stream().anyMatch(state -> state.getPhase() == MemberPhase.MEMBER_PHASE_CATCHING_UP);
     }
 
     /** @param forced whether an operator has accepted the loss of writes that only unreachable, empty or damaged members had */
@@ -115,8 +139,12 @@ final class StartupPolicy {
                 .filter(index -> states.get(index).getPhase() != MemberPhase.MEMBER_PHASE_UNREACHABLE)
                 .sorted(Comparator.comparing(states::get, LOG_ORDER.reversed()))
                 .toList();
-        if (states.stream().anyMatch(state -> state.getPhase() == MemberPhase.MEMBER_PHASE_CATCHING_UP)) {
+        if (isAnyCatchingUp(states)) {
             return Action.WAIT;
+        }
+        if (!forced && newestFirst.size() < states.size()) {
+            // Only this member may use its final position.
+            return Action.VOTE;
         }
         Set<Integer> voters = newestFirst.stream()
                 .filter(index -> states.get(index).getPhase() != MemberPhase.MEMBER_PHASE_WAITING)

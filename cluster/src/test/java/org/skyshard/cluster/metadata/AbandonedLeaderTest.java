@@ -1,5 +1,6 @@
 package org.skyshard.cluster.metadata;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.File;
@@ -15,6 +16,7 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.junit.jupiter.api.Test;
+import org.skyshard.cluster.file.LocalFileStore;
 
 /** A member wins an election, but its only voter stops before it connects. The third member has a newer log, and so votes for itself. */
 class AbandonedLeaderTest extends MemberFixture {
@@ -33,6 +35,21 @@ class AbandonedLeaderTest extends MemberFixture {
                 await().atMost(ELECTION_TIMEOUT).until(() -> elected.hasServed() && other.hasServed());
             }
         }
+    }
+
+    @Test
+    void takesNoSnapshotOfALogThatNoQuorumHasAccepted() throws Exception {
+        startMembers(0, 1, 2);
+        awaitQuorum();
+        createEntry(2, "/jobs/last");
+        stopAllMembers();
+        LocalFileStore.deleteTree(configureMember(0).dataDirectory());
+        List<Path> snapshots = listFiles(2, "snapshot");
+        try (EmbeddedZooKeeper _ =
+                new EmbeddedZooKeeper(configureMember(2), getVersionDirectory(2).resolveSibling(""))) {
+            voteWithoutFollowing(0);
+        }
+        assertThat(listFiles(2, "snapshot")).isEqualTo(snapshots);
     }
 
     private void voteWithoutFollowing(int index) throws Exception {

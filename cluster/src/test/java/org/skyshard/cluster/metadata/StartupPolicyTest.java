@@ -79,7 +79,7 @@ class StartupPolicyTest {
         MemberState unreachable = MemberState.getDefaultInstance();
         MemberState survivor = createState(MemberPhase.MEMBER_PHASE_ELECTING, 2, 5);
         MemberState witness = survivor.toBuilder()
-                .setShutdown(ShutdownRecord.newBuilder()
+                .addShutdowns(ShutdownRecord.newBuilder()
                         .setMemberIndex(0)
                         .setEpoch(2)
                         .setLastZxid(7))
