@@ -22,6 +22,7 @@ import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.release.ReleaseServices;
 import org.skyshard.cluster.replica.WorkerReleases;
+import org.skyshard.cluster.rpc.DiskBoundCalls;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.setting.NodeSettings;
@@ -119,7 +120,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
 
     @Override
     public void openPhase(PhaseContext context, StreamObserver<Acknowledgment> observer) {
-        RpcErrors.sendResponse(observer, () -> {
+        DiskBoundCalls.sendResponse(observer, () -> {
             String release = context.getKey().getRelease();
             // An outdated coordinator does not know which formats this worker writes.
             FormatLevel.checkNodes(membership, FormatLevel.CURRENT, "write release " + release);
@@ -167,7 +168,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     @Override
     public void listUnits(ListRequest request, StreamObserver<UnitSet> observer) {
         liveWorkerIds.put(request.getKey().getRelease(), Set.copyOf(request.getWorkerIdsList()));
-        RpcErrors.sendResponse(observer, () -> {
+        DiskBoundCalls.sendResponse(observer, () -> {
             // The coordinator runs its attempt on the workers that answer this request.
             watchdog.checkRelease(request.getKey().getRelease());
             return UnitSet.newBuilder()
@@ -179,7 +180,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
 
     @Override
     public void discardUnits(UnitSet request, StreamObserver<Acknowledgment> observer) {
-        RpcErrors.sendResponse(observer, () -> {
+        DiskBoundCalls.sendResponse(observer, () -> {
             for (long fingerprint : request.getFingerprintsList()) {
                 units.cancelUnit(request.getKey(), fingerprint);
                 store.deleteUnit(request.getKey(), fingerprint);
@@ -190,7 +191,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
 
     @Override
     public void retainUnits(Retention request, StreamObserver<Retention> observer) {
-        RpcErrors.sendResponse(
+        DiskBoundCalls.sendResponse(
                 observer,
                 () -> request.toBuilder()
                         .setRetained(retention.setRetained(request.getRelease(), request.getRetained()))

@@ -60,7 +60,7 @@ public final class RunningTask implements FragmentContext {
         this.request = request;
         this.stage = PlanCodec.parseStage(request.getStage());
         this.events = new TaskEventStream(executor, listener);
-        this.permits = new TaskPermits(executor, request, stage, events::isStopped);
+        this.permits = new TaskPermits(executor, request, stage, events);
         this.inlineByteLimit = request.getInlineByteLimit();
         this.sealInterval = new SealInterval(
                 request,
@@ -105,7 +105,7 @@ public final class RunningTask implements FragmentContext {
     }
 
     public void sendPartial(PartialWriter writer, RoaringBitmap units, long executionNanos) {
-        events.sendEvent(createPartialEvent(writer, units, executionNanos));
+        events.runOwnWork(() -> events.sendEvent(createPartialEvent(writer, units, executionNanos)));
     }
 
     /** Sends a lookup's partial as the task's last event, which saves one message. */

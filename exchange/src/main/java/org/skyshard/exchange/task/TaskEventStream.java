@@ -1,17 +1,24 @@
 package org.skyshard.exchange.task;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.exchange.protocol.TaskEvent;
 
-/** The events of one task to its owner. Each also reports the task's cost and the node's progress. None is sent after {@link #stop}. Thread-safe. */
+/** The events of one task to its owner. Each also reports the task's cost and progress: that of the node while the task waits for its turn, and otherwise its own. None is sent after {@link #stop}. Thread-safe. */
 final class TaskEventStream {
     private final TaskExecutor executor;
     private final Consumer<TaskEvent> listener;
     private final LongAdder unreportedNanos = new LongAdder();
     private final LongAdder unreportedBytes = new LongAdder();
+    private final AtomicInteger workingThreadCount = new AtomicInteger();
+    private volatile boolean hasUnreportedProgress;
+
+    /** Guarded by {@code this}. */
+    private long progressCount;
+
     private volatile boolean started;
     private volatile boolean stopped;
     private volatile boolean scanning;
@@ -41,6 +48,24 @@ final class TaskEventStream {
 
     void recordProgress() {
         (scanning ? executor.scanProgressCount : executor.otherProgressCount).increment();
+        recordActivity();
+    }
+
+    /** Shows that a thread of this task is not blocked, although it may be waiting for the permits of other tasks. */
+    void recordActivity() {
+        if (!hasUnreportedProgress) {
+            hasUnreportedProgress = true;
+        }
+    }
+
+    /** Runs {@code work}, so that the progress of other tasks does not hide a thread that is blocked in it. */
+    void runOwnWork(Runnable work) {
+        workingThreadCount.incrementAndGet();
+        try {
+            work.run();
+        } finally {
+            workingThreadCount.decrementAndGet();
+        }
     }
 
     void reportBacklog(LongSupplier newBacklogNanos) {
@@ -69,7 +94,10 @@ final class TaskEventStream {
             if (backlog != null) {
                 event.setBacklogNanos(backlog.getAsLong());
             }
-            long progressCount = executor.scanProgressCount.sum() + (scanning ? 0 : executor.otherProgressCount.sum());
+            if (workingThreadCount.get() == 0 || hasUnreportedProgress || event.hasPartial()) {
+                hasUnreportedProgress = false;
+                progressCount = executor.scanProgressCount.sum() + (scanning ? 0 : executor.otherProgressCount.sum());
+            }
             listener.accept(
                     event.setProgressCount(progressCount).setStarted(started).build());
         }

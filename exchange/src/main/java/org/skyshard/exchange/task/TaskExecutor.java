@@ -1,6 +1,8 @@
 package org.skyshard.exchange.task;
 
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +87,12 @@ public final class TaskExecutor implements AutoCloseable {
             Duration.ofMillis(500),
             () -> tasks.forEach(task -> task.events.sendHeartbeat(HEARTBEAT_SILENCE_NANOS)));
     private final BackgroundTask scopeExpiry;
+    private final FileStore fileStore;
+    private final BackgroundTask diskMonitor =
+            new BackgroundTask("task-disk-monitor", Duration.ofMillis(500), this::checkDisks);
+
+    /** The disks that did not hang at the last check. Used by the thread of {@link #diskMonitor} only. */
+    private List<Path> responsiveDirectories;
 
     public TaskExecutor(
             NodeConfiguration configuration,
@@ -100,6 +108,8 @@ public final class TaskExecutor implements AutoCloseable {
         this.coreCount = configuration.coreCount();
         this.scopes = new QueryScopes(configuration, memory, localNode, membership, channels, fileStore);
         this.tables = tables;
+        this.fileStore = fileStore;
+        this.responsiveDirectories = fileStore.listDataDirectories();
         this.scanPermits = AdmissionQueue.createForMemory(memory.scanTasks(), memory.scanTaskBytes());
         this.wideBatchMemory = AdmissionQueue.createForMemory(memory.wideBatches(), 1 << 20);
         this.wideScanMemory = AdmissionQueue.createWithHeadroom(memory.wideScans(), 1 << 20);
@@ -123,6 +133,7 @@ public final class TaskExecutor implements AutoCloseable {
                 counters.getCounter("adopted_chunks"));
         this.orphanMonitor = new OrphanMonitor(adoptableTasks, scopes, membership, channels);
         heartbeats.start();
+        diskMonitor.start();
         scopeExpiry.start();
         counters.registerGauge("running_tasks", tasks::size);
         counters.registerGauge("queued_interactive_tasks", interactiveSlots::getWaitingCount);
@@ -169,6 +180,22 @@ public final class TaskExecutor implements AutoCloseable {
             stageThreads.execute(work);
         }
         return task::cancel;
+    }
+
+    /** Moves all tasks when one of several disks is found to hang, since any of them may be blocked in a read or a page fault. */
+    private void checkDisks() {
+        List<Path> directories = fileStore.listDataDirectories();
+        List<Path> hungDirectories = responsiveDirectories.stream()
+                .filter(directory -> !directories.contains(directory))
+                .toList();
+        responsiveDirectories = directories;
+        if (!hungDirectories.isEmpty()) {
+            for (RunningTask task : List.copyOf(tasks)) {
+                task.fail(new SkyshardException(
+                        ErrorCode.UNAVAILABLE, "the disk of " + hungDirectories.getFirst() + " hangs"));
+                task.permits.releaseAllPermits();
+            }
+        }
     }
 
     /** Only a newer plan is worth a retry, on a replica that has been upgraded. */
@@ -247,7 +274,8 @@ public final class TaskExecutor implements AutoCloseable {
                 unit = units.nextInt();
             }
             try {
-                inputBuffers.runWithBuffers(task, true, () -> runUnit(task, fragment, unit));
+                inputBuffers.runWithBuffers(
+                        task, true, () -> task.events.runOwnWork(() -> runUnit(task, fragment, unit)));
                 task.inputs.releaseInputs(unit);
             } catch (RuntimeException | Error e) {
                 task.fail(e);
@@ -290,6 +318,7 @@ public final class TaskExecutor implements AutoCloseable {
     public void close() {
         orphanMonitor.close();
         heartbeats.close();
+        diskMonitor.close();
         scopeExpiry.close();
         interactiveSlots.close();
         stageThreads.shutdownNow();

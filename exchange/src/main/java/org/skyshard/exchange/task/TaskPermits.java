@@ -3,7 +3,6 @@ package org.skyshard.exchange.task;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -38,16 +37,16 @@ final class TaskPermits {
     private final TaskExecutor executor;
     private final TaskRequest request;
     private final Stage stage;
-    private final BooleanSupplier isStopped;
+    private final TaskEventStream events;
     private volatile AdmissionQueue.@Nullable Ticket isolationPermit;
     private volatile AdmissionQueue.@Nullable Ticket scanPermit;
     private volatile AdmissionQueue.@Nullable Ticket wideBatchPermit;
 
-    TaskPermits(TaskExecutor executor, TaskRequest request, Stage stage, BooleanSupplier isStopped) {
+    TaskPermits(TaskExecutor executor, TaskRequest request, Stage stage, TaskEventStream events) {
         this.executor = executor;
         this.request = request;
         this.stage = stage;
-        this.isStopped = isStopped;
+        this.events = events;
     }
 
     /** Waits until no other isolated task runs. */
@@ -108,7 +107,8 @@ final class TaskPermits {
     AdmissionQueue.Ticket acquirePermits(AdmissionQueue permits, int count) {
         AdmissionQueue.Ticket ticket = permits.enqueueWeighted(request.getUser(), count);
         try {
-            while (!isStopped.getAsBoolean()) {
+            while (!events.isStopped()) {
+                events.recordActivity();
                 if (ticket.awaitAdmission(Duration.ofSeconds(1))) {
                     return ticket;
                 }

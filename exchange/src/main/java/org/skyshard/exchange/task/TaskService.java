@@ -1,9 +1,13 @@
 package org.skyshard.exchange.task;
 
+import com.google.common.base.Suppliers;
 import io.grpc.MethodDescriptor;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.Iterator;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.skyshard.cluster.rpc.DiskBoundCalls;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.cluster.rpc.RpcServer;
@@ -78,12 +82,16 @@ public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase imple
         if (request.getPartialsList().stream().allMatch(partial -> partial.getPartitionCount() <= 1)) {
             call.setOnReadyThreshold(RpcChannels.BULK_QUEUE_BYTES);
         }
-        call.setOnReadyHandler(new FrameSender(call, executor.getFetcher().serveRequest(request)));
+        FrameSender sender = new FrameSender(
+                call, Suppliers.memoize(() -> executor.getFetcher().serveRequest(request)));
+        Executor diskThread = DiskBoundCalls.createSequentialExecutor();
+        call.setOnReadyHandler(() -> diskThread.execute(sender));
     }
 
     @Override
     public void updateLeases(LeaseRequest request, StreamObserver<LeaseResponse> observer) {
-        RpcErrors.sendResponse(observer, () -> {
+        // The release of a lease deletes files.
+        DiskBoundCalls.sendResponse(observer, () -> {
             if (closed) {
                 throw new SkyshardException(ErrorCode.UNAVAILABLE, "the node is shutting down");
             }
@@ -98,10 +106,10 @@ public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase imple
     /** Sends while the transport accepts data, and holds no thread while the reader stalls. */
     private static final class FrameSender implements Runnable {
         private final ServerCallStreamObserver<Frames> call;
-        private final Iterator<Frames> frames;
+        private final Supplier<Iterator<Frames>> frames;
         private boolean finished;
 
-        FrameSender(ServerCallStreamObserver<Frames> call, Iterator<Frames> frames) {
+        FrameSender(ServerCallStreamObserver<Frames> call, Supplier<Iterator<Frames>> frames) {
             this.call = call;
             this.frames = frames;
         }
@@ -110,14 +118,14 @@ public final class TaskService extends TaskServiceGrpc.TaskServiceImplBase imple
         public void run() {
             try {
                 while (!finished && call.isReady()) {
-                    finished = !frames.hasNext();
+                    finished = !frames.get().hasNext();
                     if (finished) {
                         call.onCompleted();
                     } else {
-                        call.onNext(frames.next());
+                        call.onNext(frames.get().next());
                     }
                 }
-            } catch (SkyshardException e) {
+            } catch (RuntimeException e) {
                 finished = true;
                 RpcErrors.sendResponse(call, () -> {
                     throw e;

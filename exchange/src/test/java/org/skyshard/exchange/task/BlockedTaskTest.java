@@ -1,0 +1,162 @@
+package org.skyshard.exchange.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.stub.StreamObserver;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cluster.file.DataDirectory;
+import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.node.NodeConfiguration;
+import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.setting.Settings;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.chunk.TableData;
+import org.skyshard.exchange.Failures;
+import org.skyshard.exchange.memory.WorkerMemory;
+import org.skyshard.exchange.protocol.LeaseRequest;
+import org.skyshard.exchange.protocol.LeaseResponse;
+import org.skyshard.exchange.protocol.QueryKey;
+import org.skyshard.exchange.protocol.TaskEvent;
+import org.skyshard.exchange.protocol.TaskRequest;
+import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.Stage;
+
+class BlockedTaskTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final TaskRequest REQUEST = TaskRequest.newBuilder()
+            .setQuery(QueryKey.newBuilder().setId("query"))
+            .setPlanFormatVersion(PlanTypes.FORMAT_VERSION)
+            .setStage(Stage.newBuilder().setKind(Stage.Kind.PARTITIONS).build().toByteString())
+            .build();
+
+    private final CountDownLatch diskCallStart = new CountDownLatch(1);
+    private final CountDownLatch diskCallEnd = new CountDownLatch(1);
+    private List<DataDirectory> disks;
+    private TaskExecutor executor;
+
+    @BeforeEach
+    void createExecutor(@TempDir Path directory) {
+        NodeConfiguration configuration =
+                NodeConfiguration.createLocal("worker-0", NodeRole.WORKER, directory, "", new Settings(Map.of()));
+        disks = Stream.of("main", "extra")
+                .map(name -> new DataDirectory(directory.resolve(name)).prepareDirectories())
+                .toList();
+        executor = new TaskExecutor(
+                configuration,
+                new WorkerMemory(configuration).tasks,
+                new NodeInfo("worker-0", NodeRole.WORKER, 1, "127.0.0.1", 0, "", 2, 0, ""),
+                new Counters(),
+                null,
+                null,
+                new LocalFileStore(disks, 0),
+                null,
+                new BlockingTables(),
+                null);
+    }
+
+    @AfterEach
+    void closeExecutor() {
+        diskCallEnd.countDown();
+        executor.close();
+    }
+
+    @Test
+    void failsABlockedTaskWhenADiskIsMarkedAsHung() throws InterruptedException {
+        CompletableFuture<TaskEvent> lastEvent = new CompletableFuture<>();
+        var _ = executor.startTask(REQUEST, event -> {
+            if (event.getLast()) {
+                lastEvent.complete(event);
+            }
+        });
+        diskCallStart.await();
+
+        disks.getLast().setHung(true);
+
+        assertThat(lastEvent).succeedsWithin(TIMEOUT);
+        assertThat(Failures.toException(lastEvent.join().getFailure()))
+                .hasMessageContaining("extra hangs")
+                .matches(failure -> ((SkyshardException) failure).getCode().isRetryable());
+    }
+
+    @Test
+    void reportsTheProgressOfOtherTasksOnlyWhileATaskWaitsForItsTurn() {
+        List<Long> progressCounts = new ArrayList<>();
+        RunningTask task = new RunningTask(executor, REQUEST, event -> progressCounts.add(event.getProgressCount()));
+        RunningTask other = new RunningTask(executor, REQUEST, _ -> {});
+        Runnable heartbeat = () -> {
+            other.recordProgress();
+            task.events.sendHeartbeat(-1);
+        };
+
+        heartbeat.run();
+        task.events.runOwnWork(() -> {
+            heartbeat.run();
+            task.recordProgress();
+            heartbeat.run();
+            heartbeat.run();
+        });
+
+        assertThat(progressCounts).containsExactly(1L, 1L, 4L, 4L);
+    }
+
+    @Test
+    void releasesLeasesOnPlatformThreads() {
+        CompletableFuture<Thread> thread = new CompletableFuture<>();
+        StreamObserver<LeaseResponse> observer = new StreamObserver<>() {
+            @Override
+            public void onNext(LeaseResponse response) {
+                thread.complete(Thread.currentThread());
+            }
+
+            @Override
+            public void onError(Throwable failure) {
+                thread.completeExceptionally(failure);
+            }
+
+            @Override
+            public void onCompleted() {}
+        };
+
+        Thread.startVirtualThread(() -> new TaskService(executor)
+                .updateLeases(
+                        LeaseRequest.newBuilder()
+                                .addReleased(REQUEST.getQuery())
+                                .build(),
+                        observer));
+
+        assertThat(thread.join().isVirtual()).isFalse();
+    }
+
+    private final class BlockingTables implements TableProvider {
+        @Override
+        public TableData getTable(TaskRequest request, String table) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public int getIdColumn(TaskRequest request, String table) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public long estimateCopiedBytes(TaskRequest request, Stage stage) {
+            diskCallStart.countDown();
+            Uninterruptibles.awaitUninterruptibly(diskCallEnd);
+            return 0;
+        }
+    }
+}
