@@ -117,7 +117,8 @@ final class LargeValueQueries {
             "ARG_MIN(text, n)",
             "ARG_MAX(n, text)",
             "COUNT(DISTINCT text)",
-            "COUNT(numbers)");
+            "COUNT(numbers)",
+            "ARRAY_AGG(text)");
 
     private static final int MEASUREMENT_COUNT = 8000;
     /** One batch of this many large values exceeds the heap of {@link #main}. */
@@ -183,6 +184,10 @@ final class LargeValueQueries {
         EXPRESSIONS.forEach(expression -> queries.add("SELECT COUNT(%s) FROM %s".formatted(expression, repeatedRows)));
         TEXT_CALLS.forEach(call -> queries.add(
                 "SELECT COUNT(v) FROM (SELECT %s AS v FROM %s GROUP BY n) AS t".formatted(call, repeatedRows)));
+        for (String call : List.of("MODE(text)", "MAX(text)", "ARG_MAX(numbers, x)", "COUNT(DISTINCT text)")) {
+            queries.add("SELECT COUNT(v) FROM (SELECT %s OVER (ORDER BY n ROWS 2 PRECEDING) AS v FROM %s) AS t"
+                    .formatted(call, repeatedRows));
+        }
         for (String call : COMBINABLE_CALLS) {
             queries.add(
                     "SELECT COUNT(v) FROM (SELECT %s OVER (ORDER BY n ROWS BETWEEN 2000 PRECEDING AND 2000 FOLLOWING EXCLUDE TIES) AS v FROM measurement) AS t"

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -99,6 +100,20 @@ class LargeValueTest {
             })
     void cancelsAFunctionWithinOneRow(String expression) {
         assertCancelledInKernel("SELECT %s FROM (SELECT * FROM large WHERE id = 0 LIMIT 1) AS t".formatted(expression));
+    }
+
+    @Test
+    void checksForCancellationBetweenTheFramesOfAMovingMode() {
+        AtomicInteger checkCount = new AtomicInteger();
+        String sql = "SELECT MODE(x) OVER (ORDER BY n ROWS 999 PRECEDING) FROM measurement";
+        List<List<Object>> rows = new PlanRunner(QUERIES.getRelease(), QUERIES.planQuery(sql), 1, 1L << 30) {
+            @Override
+            public void checkCancelled() {
+                checkCount.incrementAndGet();
+            }
+        }.executePlan();
+
+        assertThat(checkCount.get()).isGreaterThan(rows.size() / 100);
     }
 
     private static void assertCancelledInKernel(String sql) {

@@ -12,6 +12,7 @@ import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
@@ -37,6 +38,9 @@ public final class ArrayAccumulator implements Accumulator {
     private final BatchBuilder values;
     private final IntArrayList rowGroups = new IntArrayList();
     private int[] rowCounts = {};
+    /** Counts a text for each of its rows, as in a result, whereas {@link #values} may store it once. */
+    private long textBytes;
+
     private @Nullable GroupedRows groupedRows;
 
     /** Segment i of {@code rows} has the rows of group i. */
@@ -89,6 +93,7 @@ public final class ArrayAccumulator implements Accumulator {
         }
         rowGroups.addElements(rowGroups.size(), validGroups, 0, count);
         values.appendRows(new Batch(count, arguments), validRows, 0, count);
+        countTextBytes(count);
     }
 
     /** Writes each argument as an array. */
@@ -119,6 +124,7 @@ public final class ArrayAccumulator implements Accumulator {
         int count = (int) input.readCount();
         countRows(group, count);
         appendElements(readArrays(input, types), 0, count, values);
+        countTextBytes(count);
         for (int row = 0; row < count; row++) {
             rowGroups.add(group);
         }
@@ -174,8 +180,20 @@ public final class ArrayAccumulator implements Accumulator {
     @Override
     public long getRetainedBytes() {
         return 2 * values.getRetainedBytes()
+                + textBytes
                 + (long) ROW_OVERHEAD_BYTES * rowGroups.size()
                 + 2L * Integer.BYTES * rowCounts.length;
+    }
+
+    private void countTextBytes(int lastRowCount) {
+        for (int column = 0; column < types.size(); column++) {
+            if (types.get(column).isBytes()) {
+                BytesColumn texts = (BytesColumn) values.getColumn(column).getVector();
+                for (int row = values.getRowCount() - lastRowCount; row < values.getRowCount(); row++) {
+                    textBytes += texts.getLength(row);
+                }
+            }
+        }
     }
 
     private void countRows(int group, int count) {

@@ -1,13 +1,17 @@
 package org.skyshard.executor.aggregate.accumulator;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.Preemption;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Bitmaps;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.aggregate.input.InputRows;
@@ -46,9 +50,17 @@ final class BytesPercentileAccumulator implements ValueRetainingAccumulator {
         ColumnVector column = arguments.getFirst();
         rows.excludeNulls(column, valid);
         int[] groupIds = grouping.getGroupIds();
+        // The groups share a repeated text, which the frames of a window would otherwise copy many times.
+        Int2ObjectOpenHashMap<byte[]> textsByCode = new Int2ObjectOpenHashMap<>();
         for (int i = 0; i < rows.getCount(); i++) {
             if (Bitmaps.isSet(valid, i)) {
-                addValue(groupIds[i], OrderedBytes.encodeValue(column, rows.getRows()[i]), 1);
+                int row = rows.getRows()[i];
+                byte[] value = column instanceof BytesColumn texts
+                        ? textsByCode.computeIfAbsent(
+                                texts.codes()[row], (int _) -> OrderedBytes.encodeValue(column, row))
+                        : OrderedBytes.encodeValue(column, row);
+                Preemption.countSteps(value.length);
+                addValue(groupIds[i], value, 1);
             }
         }
     }
@@ -82,6 +94,9 @@ final class BytesPercentileAccumulator implements ValueRetainingAccumulator {
 
     @Override
     public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
+        if (call.getFunction() == AggregateFunction.MODE || call.getFunction() == AggregateFunction.PERCENTILE_DISC) {
+            return OrderedBytes.decodeValues(type, count, index -> selectValue(call, occurrences.get(groups[index])));
+        }
         ColumnBuilder results = ColumnBuilder.create(PlanTypes.toDataType(call.getResultType()));
         for (int i = 0; i < count; i++) {
             Map<byte[], long[]> values = occurrences.get(groups[i]);
@@ -89,21 +104,10 @@ final class BytesPercentileAccumulator implements ValueRetainingAccumulator {
                 results.appendNull();
                 continue;
             }
-            if (call.getFunction() == AggregateFunction.MODE) {
-                OrderedBytes.appendValue(findMode(values), type, results);
-                continue;
-            }
-            long valueCount =
-                    values.values().stream().mapToLong(cell -> cell[0]).sum();
-            PercentileRanks ranks = PercentileRanks.computeRanks(call, valueCount);
-            byte[] lower = findValue(values, ranks.lower());
-            if (call.getFunction() == AggregateFunction.PERCENTILE_DISC) {
-                OrderedBytes.appendValue(lower, type, results);
-            } else {
-                results.appendDouble(ranks.interpolateValues(
-                        OrderedBytes.convertToDouble(lower),
-                        OrderedBytes.convertToDouble(findValue(values, ranks.upper()))));
-            }
+            PercentileRanks ranks = computeRanks(call, values);
+            results.appendDouble(ranks.interpolateValues(
+                    OrderedBytes.convertToDouble(findValue(values, ranks.lower())),
+                    OrderedBytes.convertToDouble(findValue(values, ranks.upper()))));
         }
         return results.build();
     }
@@ -117,6 +121,20 @@ final class BytesPercentileAccumulator implements ValueRetainingAccumulator {
         long[] cell = occurrences.get(group).computeIfAbsent(value, _ -> new long[1]);
         entryBytes += cell[0] == 0 ? ENTRY_OVERHEAD_BYTES + value.length : 0;
         cell[0] += count;
+    }
+
+    private static byte @Nullable [] selectValue(AggregateCall call, Map<byte[], long[]> values) {
+        if (values.isEmpty()) {
+            return null;
+        }
+        return call.getFunction() == AggregateFunction.MODE
+                ? findMode(values)
+                : findValue(values, computeRanks(call, values).lower());
+    }
+
+    private static PercentileRanks computeRanks(AggregateCall call, Map<byte[], long[]> values) {
+        return PercentileRanks.computeRanks(
+                call, values.values().stream().mapToLong(cell -> cell[0]).sum());
     }
 
     private static byte[] findMode(Map<byte[], long[]> values) {
