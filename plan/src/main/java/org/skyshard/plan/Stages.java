@@ -87,6 +87,7 @@ public final class Stages {
                     case SCAN,
                             STAGE_INPUT,
                             VALUES,
+                            SERIES,
                             FILTER,
                             PROJECT,
                             AGGREGATE,

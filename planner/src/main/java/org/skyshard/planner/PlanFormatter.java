@@ -207,6 +207,7 @@ public final class PlanFormatter {
             case VALUES ->
                 "Values, " + node.getValues().getRowsCount() + " row(s)"
                         + (node.getValues().getUnitIndex() ? " with the unit index" : "");
+            case SERIES -> "Series, " + node.getSeries().getRowCount() + " row(s)";
             case EXPAND -> "Expand into " + node.getExpand().getProjectionsCount() + " grouping sets";
             default -> {
                 names.addAll(input.subList(0, Math.min(input.size(), node.getOutputTypesCount())));

@@ -53,6 +53,14 @@ class DialectErrorsTest {
     }
 
     @Test
+    void keepsThePlanOfASeriesSmall() {
+        assertThat(FunctionDomainTest.planQuery(
+                                "SELECT COUNT(*) FROM generate_series(1, 100000) x JOIN generate_series(0, 9999.9, 0.1) y ON x = y")
+                        .getSerializedSize())
+                .isLessThan(1000);
+    }
+
+    @Test
     void matchesLargeAndAmbiguousPatterns() {
         for (String pattern : List.of(
                 "(a+)+b", "(".repeat(999) + "b" + ")".repeat(999), "a?".repeat(999) + "b", "a{0,1000}a{0,980}b")) {

@@ -49,7 +49,7 @@ class FunctionDomainTest {
                 .containsExactlyInAnyOrderElementsOf(executeQuery(sql.replace("ivo_", "")));
     }
 
-    private static QueryPlan planQuery(String sql) {
+    static QueryPlan planQuery(String sql) {
         return new Planner()
                 .plan(sql, TestCatalog.WITHOUT_ORPHANS.createPlanningContext(2, false))
                 .plan();

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
 final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
 
-    /** Version 3 has the layout of version 2, but its plan may have fields that a coordinator of 0.3.0 cannot interpret. */
-    private static final int FORMAT_VERSION = 3;
+    /** Versions 2 to 4 have one layout, but a plan may have fields that a coordinator of an earlier version cannot interpret. */
+    private static final int FORMAT_VERSION = 4;
 
     private static final int OLDEST_FORMAT_VERSION = 2;
     private static final long MINIMUM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);

@@ -10,7 +10,7 @@ import org.skyshard.plan.QueryPlan;
 
 class CheckpointerTest {
     @ParameterizedTest
-    @CsvSource({"0, false", "1, false", "2, true", "3, true", "4, false"})
+    @CsvSource({"0, false", "1, false", "2, true", "3, true", "4, true", "5, false"})
     void parsesThePlanOfSupportedFormatVersions(int version, boolean isSupported) {
         QueryPlan plan = QueryPlan.newBuilder()
                 .setFormatVersion(PlanTypes.FORMAT_VERSION)

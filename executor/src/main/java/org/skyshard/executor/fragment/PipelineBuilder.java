@@ -63,7 +63,7 @@ final class PipelineBuilder {
         }
         Operator next = source != node || source.hasScan() ? new ViewOperator(views, node, downstream) : downstream;
         return switch (source.getKindCase()) {
-            case SCAN, STAGE_INPUT, VALUES -> addPipeline(source, source, next, firstPass);
+            case SCAN, STAGE_INPUT, VALUES, SERIES -> addPipeline(source, source, next, firstPass);
             case JOIN, NEIGHBOR_JOIN -> addJoin(source, next, firstPass, isBuild);
             case UNION_ALL -> {
                 Operator union = new UnionOperator(source.getInputsCount(), next);

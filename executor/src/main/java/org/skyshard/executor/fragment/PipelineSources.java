@@ -100,6 +100,9 @@ final class PipelineSources {
             return context.openInput(stageId, context.isGatherOutput(stageId) ? 0 : unit);
         }
         List<DataType> types = PlanTypes.getOutputTypes(source);
+        if (source.hasSeries()) {
+            return new SeriesSource(source.getSeries(), types);
+        }
         BatchBuilder builder = new BatchBuilder(types);
         for (Values.Row row : source.getValues().getRowsList()) {
             for (int column = 0; column < types.size(); column++) {

@@ -147,7 +147,7 @@ final class SetOperationBinder {
             return value instanceof Constant;
         }
         return switch (relation) {
-            case Relation.Values values -> values.columns().contains(column);
+            case Relation.Values _, Relation.Series _ -> relation.getColumns().contains(column);
             case Relation.Project(var input, var assignments) ->
                 isConstant(input, assignments.getOrDefault(column, column));
             case Relation.Union union -> union.inputs().stream().allMatch(input -> isConstant(input, column));

@@ -20,7 +20,7 @@ public final class NumberSeries {
 
     private NumberSeries() {}
 
-    /** Returns a relation of one column. Steps are added in decimal, so that three steps of 0.1 reach 0.3. */
+    /** Returns a relation whose first column has the numbers. Steps are added in decimal, so that three steps of 0.1 reach 0.3. */
     public static Relation createRelation(List<Scalar> arguments) {
         Coercions.checkArgumentCount(NAME, arguments.size(), 2, 3);
         List<Scalar> converted = Coercions.toArithmetic(NAME, arguments);
@@ -41,18 +41,16 @@ public final class NumberSeries {
         if (step.signum() == 0) {
             throw new InvalidCallException("the step of " + NAME + " must not be 0");
         }
-        List<List<Constant>> rows = new ArrayList<>();
-        for (BigDecimal value = numbers.getFirst();
-                value.subtract(numbers.get(1)).signum() != step.signum();
-                value = value.add(step)) {
-            rows.add(List.of(
-                    switch (type) {
-                        case BIGINT -> Constant.of(value.longValueExact());
-                        case DECIMAL -> new Constant(type, value.toBigIntegerExact());
-                        default -> Constant.of(value.doubleValue());
-                    }));
-            QueryLimits.SERIES_ROWS.check(rows.size());
+        BigDecimal distance = numbers.get(1).subtract(numbers.getFirst());
+        if (distance.signum() == -step.signum()) {
+            return Relations.createEmpty(columns);
         }
-        return new Relation.Values(columns, rows);
+        int rowCount = 1
+                + distance.divideToIntegralValue(step)
+                        .min(BigDecimal.valueOf(Integer.MAX_VALUE - 1))
+                        .intValue();
+        QueryLimits.SERIES_ROWS.check(rowCount);
+        return new Relation.Series(
+                columns.getFirst(), new Column(ValueType.BIGINT), numbers.getFirst(), step, rowCount);
     }
 }

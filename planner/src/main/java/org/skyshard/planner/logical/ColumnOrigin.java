@@ -34,7 +34,7 @@ public record ColumnOrigin(Relation.Scan scan, int index) {
             }
             case Relation.Join join ->
                 find(join.left().getColumns().contains(column) ? join.left() : join.right(), column);
-            case Relation.Values _, Relation.Union _, Relation.Expand _ -> null;
+            case Relation.Values _, Relation.Series _, Relation.Union _, Relation.Expand _ -> null;
             case Relation.Unary unary -> find(unary.input(), column);
         };
     }

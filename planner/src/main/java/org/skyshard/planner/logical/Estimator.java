@@ -140,6 +140,7 @@ public final class Estimator {
         return switch (relation) {
             case Relation.Scan scan -> (double) scan.table().rowCount();
             case Relation.Values values -> values.rows().size();
+            case Relation.Series series -> series.rowCount();
             case Relation.Filter(var input, var condition) ->
                 estimateRows(input) * estimateSelectivity(input, condition);
             case Relation.Aggregate(Relation.Expand(var input, var projections), var keys, var _) ->
@@ -233,7 +234,7 @@ public final class Estimator {
                 union.inputs().stream()
                         .mapToDouble(input -> estimateDistinct(input, column))
                         .sum();
-            case Relation.Values _ -> estimateRows(relation);
+            case Relation.Values _, Relation.Series _ -> estimateRows(relation);
             case Relation.Aggregate aggregate
             when aggregate.calls().containsKey(column) ->
                 aggregate.calls().get(column).isCount()

@@ -34,6 +34,7 @@ public record KeyedRelation(Relation relation, List<Column> keys) {
         return switch (relation) {
             case Relation.Scan scan -> addScanKey(scan);
             case Relation.Values values -> addValuesKey(values);
+            case Relation.Series series -> new KeyedRelation(series, List.of(series.position()));
             case Relation.Aggregate aggregate ->
                 new KeyedRelation(aggregate, removeUntyped(aggregate.keys())).addMarker();
             case Relation.Project project -> addProjectKeys(project, hashesUnions);

@@ -45,7 +45,7 @@ public final class KnownRows {
                 find(input, columns.stream().map(assignments::get).toList(), maximumRows);
             case Relation.Join join ->
                 find(join.left(), values, maximumRows).or(() -> find(join.right(), values, maximumRows));
-            case Relation.Union _, Relation.Expand _ -> Optional.empty();
+            case Relation.Series _, Relation.Union _, Relation.Expand _ -> Optional.empty();
             case Relation.Unary unary -> find(unary.input(), values, maximumRows);
         };
     }

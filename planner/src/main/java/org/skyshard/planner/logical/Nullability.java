@@ -63,6 +63,7 @@ public final class Nullability {
                 ColumnStatistics statistics = origin == null ? null : origin.getStatistics();
                 yield statistics != null && statistics.nullCount() == 0;
             }
+            case Relation.Series series -> series.getColumns().contains(column);
             case Relation.Values(var columns, var rows) -> {
                 int index = columns.indexOf(column);
                 yield index >= 0

@@ -1,5 +1,6 @@
 package org.skyshard.planner.logical;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,6 +75,18 @@ public sealed interface Relation {
         @Override
         public List<Column> getColumns() {
             return columns;
+        }
+    }
+
+    /** The rows {@code start + position * step} for each position from 0 to {@code rowCount - 1}. It is not empty. */
+    record Series(Column value, Column position, BigDecimal start, BigDecimal step, int rowCount) implements Leaf {
+        @Override
+        public List<Column> getColumns() {
+            return List.of(value, position);
+        }
+
+        public BigDecimal computeLastValue() {
+            return start.add(step.multiply(BigDecimal.valueOf(rowCount - 1)));
         }
     }
 

@@ -57,6 +57,12 @@ public record ValueRange(double minimum, double maximum) {
                         ? enclose(origin.findExtremes())
                         : enclose(statistics.minimum(), statistics.maximum());
             }
+            case Relation.Series series ->
+                column.equals(series.value())
+                        ? enclose(
+                                series.start().doubleValue(),
+                                series.computeLastValue().doubleValue())
+                        : UNBOUNDED;
             case Relation.Values(var columns, var rows) -> {
                 int index = columns.indexOf(column);
                 yield index < 0

@@ -151,9 +151,14 @@ final class JoinRouting {
     }
 
     private boolean isClientTable(Relation node) {
-        return node instanceof Relation.Values values
-                ? values.rows().size() > stages.getOptions().constantRows()
-                : node instanceof Relation.Scan scan && scan.table().kind() == TableKind.ATTACHED;
+        return switch (node) {
+            case Relation.Values values ->
+                values.rows().size() > stages.getOptions().constantRows();
+            case Relation.Series series ->
+                series.rowCount() > stages.getOptions().constantRows();
+            case Relation.Scan scan -> scan.table().kind() == TableKind.ATTACHED;
+            default -> false;
+        };
     }
 
     private @Nullable Target findTarget(double maximumAddedCopies, double maximumDisplacedCopiesPerRow) {

@@ -14,6 +14,7 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.plan.Scan;
+import org.skyshard.plan.Series;
 import org.skyshard.plan.Values;
 import org.skyshard.planner.api.PlannerOptions;
 import org.skyshard.planner.api.PlanningContext;
@@ -96,6 +97,7 @@ public final class StagePlanner {
         return switch (relation) {
             case Relation.Scan scan -> List.of(planScan(scan));
             case Relation.Values values -> List.of(planValues(values));
+            case Relation.Series series -> List.of(planSeries(series));
             case Relation.Filter filter -> {
                 RankLimit limit = RankLimit.match(filter);
                 if (limit != null) {
@@ -206,6 +208,14 @@ public final class StagePlanner {
             }
         };
         return Fragment.create(PlanNode.newBuilder().setScan(message), scan.getColumns(), distribution);
+    }
+
+    private static Fragment planSeries(Relation.Series series) {
+        Series.Builder message = Series.newBuilder()
+                .setStart(series.start().toString())
+                .setStep(series.step().toString())
+                .setRowCount(series.rowCount());
+        return Fragment.create(PlanNode.newBuilder().setSeries(message), series.getColumns(), Distribution.UNPLACED);
     }
 
     private static Fragment planValues(Relation.Values values) {

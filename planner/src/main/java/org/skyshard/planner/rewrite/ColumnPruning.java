@@ -29,7 +29,7 @@ final class ColumnPruning {
         return switch (relation) {
             case Relation.Scan(var table, var indexes, var batches) ->
                 new Relation.Scan(table, retain(indexes, required), batches);
-            case Relation.Values values -> values;
+            case Relation.Values _, Relation.Series _ -> relation;
             case Relation.Reference reference -> reference.withColumns(retain(reference.columns(), required));
             case Relation.Let(var source, var input, var key) -> {
                 Relation pruned = prune(input, required);
