@@ -299,7 +299,7 @@ final class FakeJobService implements JobService {
     }
 
     @Override
-    public boolean mayHaveEarlierParquetFile(String id) {
+    public boolean mayHaveEarlierEncoding(String id) {
         return spansUpgrade;
     }
 }

@@ -208,10 +208,10 @@ class ResultDownloadTest extends ServerFixture {
         CRC32C checksum = new CRC32C();
         for (String format : List.of("votable", "votable/td", "csv", "tsv", "fits", "parquet")) {
             HttpResponse<byte[]> response = fetchBytes(RESULTS + "/parts/part-00002-of-00004.csv?FORMAT=" + format);
-            assertThat(response.headers().firstValue("ETag").orElseThrow()).endsWith("-7\"");
+            assertThat(response.headers().firstValue("ETag").orElseThrow()).endsWith("-8\"");
             checksum.update(response.body());
         }
-        assertThat(checksum.getValue()).isEqualTo(1696831184L);
+        assertThat(checksum.getValue()).isEqualTo(3344877353L);
 
         // Parquet encodes repeated values in ways that ROWS does not reach.
         BatchBuilder builder = new BatchBuilder(List.of(DataType.BIGINT, DataType.DOUBLE, DataType.VARCHAR));
@@ -230,7 +230,7 @@ class ResultDownloadTest extends ServerFixture {
                         List.of(builder.build())));
         String jobId = client.submitJob(new TapQuery("repeated", "parquet"));
         checksum.update(fetchBytes("/tap/async/" + jobId + "/results/result").body());
-        assertThat(checksum.getValue()).isEqualTo(4289035669L);
+        assertThat(checksum.getValue()).isEqualTo(1846873667L);
     }
 
     @Test

@@ -90,8 +90,8 @@ public interface JobService {
     /** Returns whether a metadata restore or forced start may have lost an earlier result of a completed job. */
     boolean mayHaveEarlierResult(String jobId);
 
-    /** Returns whether a coordinator before version 0.4.0, whose Parquet files have other bytes, may have sent a completed job's result. */
-    boolean mayHaveEarlierParquetFile(String jobId);
+    /** Returns whether a coordinator of an earlier version, whose files can have other bytes, may have sent a completed job's result. */
+    boolean mayHaveEarlierEncoding(String jobId);
 
     /**
      * Has the workers that hold a range of the result's rows encode it as Parquet, and returns the row groups in order. Throws a

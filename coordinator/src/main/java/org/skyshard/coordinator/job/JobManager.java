@@ -164,8 +164,8 @@ record JobManager(
     }
 
     @Override
-    public boolean mayHaveEarlierParquetFile(String jobId) {
-        return results.mayHaveEarlierParquetFile(jobId);
+    public boolean mayHaveEarlierEncoding(String jobId) {
+        return results.mayHaveEarlierEncoding(jobId);
     }
 
     @Override

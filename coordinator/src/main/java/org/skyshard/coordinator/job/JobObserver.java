@@ -6,6 +6,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.PinnedVersions;
@@ -25,6 +26,7 @@ import org.skyshard.coordinator.query.QueryOutput;
 import org.skyshard.coordinator.schedule.ExecutionProgress;
 import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.exchange.AdmissionQueue;
+import org.skyshard.exchange.partial.RowGroupMeasurer;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.planner.api.PlannedQuery;
 import org.skyshard.planner.api.TableChange;
@@ -199,7 +201,10 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
                 .sum();
         boolean prefersFile = tableChange != null || !storage.store().hasQuota(query.user());
         Payload result = storage.files().writeResult(lease.key().getId(), stored, prefersFile);
+        boolean hasOutdatedCoordinator = storage.membership().listRecentOutdatedNodes().stream()
+                .anyMatch(node -> node.role() == NodeRole.COORDINATOR);
         Consumer<JobRecord.Builder> completion = record -> record.setPhase(JobRecord.Phase.COMPLETED)
+                .setResultEncodingVersion(hasOutdatedCoordinator ? 0 : RowGroupMeasurer.ENCODING_VERSION)
                 .setEndTime(storage.clock().getMillis())
                 .setResult(result)
                 .clearOpenWriteSequences()

@@ -1,9 +1,7 @@
 package org.skyshard.coordinator.job;
 
 import java.util.Iterator;
-import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
-import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.job.store.JobFiles;
@@ -14,10 +12,10 @@ import org.skyshard.coordinator.job.store.ResultRowGroups;
 import org.skyshard.coordinator.job.store.SectionRequests;
 import org.skyshard.coordinator.job.store.StoredTables;
 import org.skyshard.coordinator.job.store.TableDirectory;
-import org.skyshard.coordinator.job.store.WriteSequences;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.coordinator.query.StreamedResult;
+import org.skyshard.exchange.partial.RowGroupMeasurer;
 import org.skyshard.exchange.protocol.MeasuredRowGroup;
 
 /** Reads the results of completed jobs. Thread-safe. */
@@ -43,11 +41,8 @@ record ResultReader(JobStore store, JobFiles files, Membership membership, RpcCh
                 () -> {});
     }
 
-    /** Version 0.4.0 is the first to set a write sequence in each record. */
-    boolean mayHaveEarlierParquetFile(String jobId) {
-        return store.getRecentRecord(jobId).getLastWriteSequence() == WriteSequences.NONE
-                || membership.listRecentNodesBelow(FormatLevel.VERSION_0_4_0).stream()
-                        .anyMatch(node -> node.role() == NodeRole.COORDINATOR);
+    boolean mayHaveEarlierEncoding(String jobId) {
+        return store.getRecentRecord(jobId).getResultEncodingVersion() != RowGroupMeasurer.ENCODING_VERSION;
     }
 
     Iterator<MeasuredRowGroup> measureRowGroups(

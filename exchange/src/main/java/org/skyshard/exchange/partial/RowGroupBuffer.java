@@ -12,7 +12,6 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchCodec;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.BytesColumn;
-import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.exchange.protocol.MeasuredRowGroup;
@@ -83,11 +82,9 @@ final class RowGroupBuffer {
     private static long computeExpandedBytes(Batch batch) {
         long bytes = 0;
         for (ColumnVector column : batch.columns()) {
-            if (column instanceof BytesColumn(int[] codes, BytesDictionary dictionary)) {
-                for (int row = 0; row < batch.rowCount(); row++) {
-                    bytes += Integer.BYTES
-                            + (codes[row] == BytesColumn.NULL_CODE ? 0 : dictionary.getLength(codes[row]));
-                }
+            if (column instanceof BytesColumn) {
+                bytes += (long) Integer.BYTES * batch.rowCount()
+                        + SegmentReader.sumValueLengths(column, 0, batch.rowCount());
             } else {
                 bytes += Vectors.getByteSize(column, batch.rowCount());
             }

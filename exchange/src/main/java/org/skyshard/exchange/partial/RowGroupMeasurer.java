@@ -27,7 +27,7 @@ import org.skyshard.storage.parquet.RowGroupEncoder;
 /** A worker's part in finding the layout of a result's Parquet file. Thread-safe. */
 public final class RowGroupMeasurer {
     /** Change it whenever the bytes of any result format change, so that neither a download nor a layout is used across versions. */
-    public static final int ENCODING_VERSION = 7;
+    public static final int ENCODING_VERSION = 8;
 
     private final PartialFetcher fetcher;
     private final int memoryMebibytes;

@@ -1,5 +1,6 @@
 package org.skyshard.exchange.partial;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,8 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchCodec;
 import org.skyshard.common.vector.BatchSource;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.common.vector.Vectors;
@@ -24,16 +27,32 @@ public final class SegmentReader {
     private final long segmentBytes;
     private final long firstRow;
     private final long sectionRowCount;
+    private final int paddedRowBytes;
     private long rowCount;
-    private @Nullable Batch remainder;
+    private @Nullable Batch sourceBatch;
+
+    /** The first row of {@link #sourceBatch} that no segment has. */
+    private int sourceRow;
+
+    public SegmentReader(
+            BatchSource source, long firstRow, long expectedRowCount, long segmentBytes, long sectionRowCount) {
+        this(source, firstRow, expectedRowCount, segmentBytes, sectionRowCount, 0);
+    }
 
     /**
      * A file's rows are divided into sections, which no segment spans. Each section can therefore be encoded by itself.
      *
      * @param firstRow the index in the file of the source's first row
+     * @param paddedRowBytes the bytes that the format pads each row to
      */
     public SegmentReader(
-            BatchSource source, long firstRow, long expectedRowCount, long segmentBytes, long sectionRowCount) {
+            BatchSource source,
+            long firstRow,
+            long expectedRowCount,
+            long segmentBytes,
+            long sectionRowCount,
+            int paddedRowBytes) {
+        this.paddedRowBytes = paddedRowBytes;
         this.firstRow = firstRow;
         this.sectionRowCount = sectionRowCount;
         this.source = source;
@@ -46,7 +65,7 @@ public final class SegmentReader {
         return rowCount;
     }
 
-    /** Reads until the segment has its size, in which each value counts as 4 bytes at least. */
+    /** Reads until the segment has its size, in which each value counts as 4 bytes at least, and a repeated one for each of its rows. */
     public Segment readSegment() {
         List<Batch> batches = new ArrayList<>();
         for (long byteCount = 0; byteCount < segmentBytes; ) {
@@ -61,11 +80,13 @@ public final class SegmentReader {
                 // The segments must not depend on whether another coordinator has forwarded the batch.
                 batch = BatchCodec.compactDictionaries(batch);
                 batches.add(batch);
+                byteCount += (long) paddedRowBytes * batch.rowCount();
                 for (ColumnVector column : batch.columns()) {
                     byteCount += VECTOR_OVERHEAD_BYTES
-                            + Math.max(
+                            + Longs.max(
                                     (long) Float.BYTES * batch.rowCount(),
-                                    Vectors.getByteSize(column, batch.rowCount()));
+                                    Vectors.getByteSize(column, batch.rowCount()),
+                                    sumValueLengths(column, 0, batch.rowCount()));
                 }
                 if ((firstRow + rowCount) % sectionRowCount == 0) {
                     break;
@@ -76,14 +97,48 @@ public final class SegmentReader {
     }
 
     private @Nullable Batch readWithinSection() {
-        Batch batch = remainder == null ? source.readBatch() : remainder;
-        remainder = null;
-        long remainingRowCount = sectionRowCount - (firstRow + rowCount) % sectionRowCount;
-        if (batch == null || batch.rowCount() <= remainingRowCount) {
-            return batch;
+        Batch batch = sourceBatch == null ? source.readBatch() : sourceBatch;
+        if (batch == null) {
+            return null;
         }
-        remainder =
-                RowRangeSource.sliceBatch(batch, (int) remainingRowCount, batch.rowCount() - (int) remainingRowCount);
-        return RowRangeSource.sliceBatch(batch, 0, (int) remainingRowCount);
+        int startRow = sourceRow;
+        int count =
+                (int) Math.min(batch.rowCount() - startRow, sectionRowCount - (firstRow + rowCount) % sectionRowCount);
+        count = countFittingRows(batch, startRow, count);
+        boolean hasRemainder = startRow + count < batch.rowCount();
+        sourceBatch = hasRemainder ? batch : null;
+        sourceRow = hasRemainder ? startRow + count : 0;
+        return count == batch.rowCount() ? batch : RowRangeSource.sliceBatch(batch, startRow, count);
+    }
+
+    /**
+     * Returns how many of {@code count} rows first fill a segment with their strings, arrays and padding. Earlier rows have no
+     * influence, so a reader that starts at any segment forms the same later segments.
+     */
+    private int countFittingRows(Batch batch, int startRow, int count) {
+        List<ColumnVector> columns =
+                batch.columns().stream().filter(BytesColumn.class::isInstance).toList();
+        long byteCount = 0;
+        for (int row = startRow; row < startRow + count && !columns.isEmpty(); row++) {
+            byteCount += paddedRowBytes;
+            for (ColumnVector column : columns) {
+                byteCount += sumValueLengths(column, row, row + 1);
+            }
+            if (byteCount >= segmentBytes) {
+                return row + 1 - startRow;
+            }
+        }
+        return count;
+    }
+
+    /** Returns the bytes of the strings or arrays in the rows {@code [startRow, endRow)}, or 0 for another type. */
+    static long sumValueLengths(ColumnVector column, int startRow, int endRow) {
+        long byteCount = 0;
+        if (column instanceof BytesColumn(int[] codes, BytesDictionary dictionary)) {
+            for (int row = startRow; row < endRow; row++) {
+                byteCount += codes[row] == BytesColumn.NULL_CODE ? 0 : dictionary.getLength(codes[row]);
+            }
+        }
+        return byteCount;
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
@@ -40,6 +41,22 @@ class SegmentReaderTest {
                     .as("seed=%d", seed)
                     .isEqualTo(describeSegments(new SegmentReader(local, 0, rowCount, segmentBytes, sectionRowCount)));
         }
+    }
+
+    @Test
+    void countsARepeatedValueForEachRowAndResumesAtAnySegment() {
+        ColumnBuilder value = ColumnBuilder.create(DataType.VARCHAR);
+        value.appendBytes(new byte[1000], 0, 1000);
+        List<Batch> stored = Collections.nCopies(
+                2,
+                new Batch(25, List.of(new BytesColumn(new int[25], ((BytesColumn) value.getVector()).dictionary()))));
+
+        assertThat(describeSegments(new SegmentReader(openRange(stored, 0, 50), 0, 50, 10_000, Long.MAX_VALUE)))
+                .hasToString("[[10/1], [10/1], [5/1, 10/1], [10/1], [5/1]]");
+        assertThat(describeSegments(new SegmentReader(openRange(stored, 10, 40), 10, 40, 10_000, Long.MAX_VALUE)))
+                .hasToString("[[10/1], [5/1, 10/1], [10/1], [5/1]]");
+        assertThat(describeSegments(new SegmentReader(openRange(stored, 0, 5), 0, 5, 10_000, Long.MAX_VALUE, 4000)))
+                .hasToString("[[2/1], [2/1], [1/1]]");
     }
 
     private static Batch createBatch(Random random, int valueCount) {

@@ -127,6 +127,11 @@ final class FitsEncoder implements ResultEncoder {
     }
 
     @Override
+    public int getPaddedRowBytes() {
+        return rowBytes;
+    }
+
+    @Override
     public int getPassCount() {
         return heapBytes > 0 ? 2 : 1;
     }

@@ -23,6 +23,11 @@ interface ResultEncoder {
 
     SegmentEncoder createSegmentEncoder();
 
+    /** Returns the bytes that each row takes, however short its values are. */
+    default int getPaddedRowBytes() {
+        return 0;
+    }
+
     /** Returns how often all rows are encoded, one pass after the other. */
     default int getPassCount() {
         return 1;

@@ -199,6 +199,9 @@ public final class ResultStreamer implements AutoCloseable {
         }
         OutputBuffer buffer = new OutputBuffer();
         ResultEncoder encoder = format.createEncoder(result, List.of(), buffer);
+        if (result.getRowCount() * encoder.getPaddedRowBytes() > segmentBytes) {
+            return null;
+        }
         for (int passIndex = 0; passIndex < encoder.getPassCount(); passIndex++) {
             SegmentEncoder segmentEncoder = encoder.createSegmentEncoder(passIndex);
             segmentEncoder.encodeRows(segment.batches(), 0, result.getColumns().size());

@@ -142,8 +142,13 @@ final class SegmentPipeline implements AutoCloseable {
                 throws IOException {
             try (BatchSource source = result.openRows(firstRow, rowCount);
                     BackgroundWriter writer = createWriter(output)) {
-                SegmentReader reader =
-                        new SegmentReader(source, firstRow, rowCount, plan.segmentBytes(), plan.sectionRowCount());
+                SegmentReader reader = new SegmentReader(
+                        source,
+                        firstRow,
+                        rowCount,
+                        plan.segmentBytes(),
+                        plan.sectionRowCount(),
+                        encoder.getPaddedRowBytes());
                 for (boolean last = false; !last; ) {
                     last = startSegment(reader, result.getColumns().size(), encoder, writer, listener);
                 }

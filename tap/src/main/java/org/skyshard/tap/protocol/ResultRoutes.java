@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
@@ -30,6 +31,9 @@ import org.skyshard.tap.monitoring.QueryEvent;
 /** Serves a job's result: as TAP's single file, and as an extension in parts. A request's format overrides the job's. */
 public final class ResultRoutes implements Routes {
     private static final String RESULTS_PATTERN = "/tap/async/{id}/results";
+
+    /** The formats whose bytes are the same in all released versions. */
+    private static final Set<ResultFormat> STABLE_FORMATS = Set.of(ResultFormat.CSV, ResultFormat.TSV);
 
     private interface Download {
         void sendResponse() throws IOException;
@@ -138,9 +142,9 @@ public final class ResultRoutes implements Routes {
             throw createResumeConflict(file, "may have run again after a metadata restore or forced start");
         }
         if (resumesUnconditionally
-                && file.format() == ResultFormat.PARQUET
-                && backend.getJobService().mayHaveEarlierParquetFile(file.jobId())) {
-            throw createResumeConflict(file, "may have had another Parquet file before the cluster's upgrade");
+                && !STABLE_FORMATS.contains(file.format())
+                && backend.getJobService().mayHaveEarlierEncoding(file.jobId())) {
+            throw createResumeConflict(file, "may have had a file with other bytes before the cluster's upgrade");
         }
     }
 
