@@ -157,9 +157,28 @@ class AsyncQueryTest extends ServerFixture {
                         fetchBytes(path + "?RESULT_ID=6"),
                         fetchBytes(path + "?RESULT_ID=7", "Range", "bytes=1-"),
                         fetchBytes(path, "Range", "bytes=1-2"),
+                        fetchBytes(path, "Range", "bytes=0-2"),
+                        fetchBytes(JOB + "/results/parts/part-00001-of-00002.csv"),
+                        fetchBytes(JOB + "/results/parts/part-00001-of-00002.csv?RESULT_ID=7"),
                         fetchBytes(path)))
                 .extracting(HttpResponse::statusCode)
-                .containsExactly(409, 409, 206, 206, 200);
+                .containsExactly(409, 409, 206, 409, 409, 409, 200, 200);
+    }
+
+    @Test
+    void evaluatesIfMatch() throws Exception {
+        client.submitJob(new TapQuery("one", "csv"));
+        ((FakeJobService) backend.getJobService()).spansRecovery = true;
+        String path = JOB + "/results/result";
+        String entityTag = fetchBytes(path).headers().firstValue("ETag").orElseThrow();
+        assertThat(List.of(
+                        fetchBytes(path, "Range", "bytes=1-", "If-Match", "\"other\", " + entityTag),
+                        fetchBytes(path, "Range", "bytes=1-", "If-Match", "\"other\""),
+                        fetchBytes(path, "Range", "bytes=1-", "If-Match", "*"),
+                        fetchBytes(path, "If-Match", "W/" + entityTag),
+                        fetchBytes(path, "If-Match", "*")))
+                .extracting(HttpResponse::statusCode)
+                .containsExactly(206, 412, 409, 412, 200);
     }
 
     private void assertRedirect(HttpResponse<String> response, String expectedPath) {

@@ -242,11 +242,14 @@ class ResultDownloadTest extends ServerFixture {
         assertThat(List.of(
                         fetchBytes(path, "Range", "bytes=1-"),
                         fetchBytes(path + "?RESULT_ID=7", "Range", "bytes=1-"),
+                        fetchBytes(path + "?RESULT_ID=7&ENCODING=7", "Range", "bytes=1-"),
+                        fetchBytes(path + "?RESULT_ID=7&ENCODING=8", "Range", "bytes=1-"),
+                        fetchBytes(path + "?FORMAT=votable", "Range", "bytes=1-"),
                         fetchBytes(path + "?FORMAT=csv", "Range", "bytes=1-"),
                         fetchBytes(path, "Range", "bytes=1-2"),
                         fetchBytes(path)))
                 .extracting(HttpResponse::statusCode)
-                .containsExactly(409, 206, 206, 206, 200);
+                .containsExactly(409, 409, 409, 206, 409, 206, 409, 200);
     }
 
     @Test
@@ -282,7 +285,9 @@ class ResultDownloadTest extends ServerFixture {
         assertThat(list.parts()).hasSize(16);
         List<List<String>> rows = new ArrayList<>();
         for (ResultPartList.Part part : list.parts()) {
-            assertThat(part.url()).isEqualTo(server.getUrl() + RESULTS + "/parts/" + part.name());
+            assertThat(part.url())
+                    .isEqualTo(server.getUrl() + RESULTS + "/parts/" + part.name() + "?RESULT_ID=" + list.resultId()
+                            + "&ENCODING=8");
             List<List<String>> partRows = client.openResultPart("job1", part.name(), "csv", Duration.ZERO)
                     .readCsvRows();
             assertThat(partRows).hasSize((int) part.rowCount());

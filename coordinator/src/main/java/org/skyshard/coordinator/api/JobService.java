@@ -87,7 +87,7 @@ public interface JobService {
 
     QueryResult openResult(String jobId);
 
-    /** Returns whether a metadata restore or forced start may have lost an earlier result of a completed job. */
+    /** Returns whether the metadata may have lost writes since the job was created, and with them another of its results. */
     boolean mayHaveEarlierResult(String jobId);
 
     /** Returns whether a coordinator of an earlier version, whose files can have other bytes, may have sent a completed job's result. */

@@ -25,6 +25,7 @@ import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.coordinator.api.StoredJobTotals;
 import org.skyshard.coordinator.api.UserRole;
 import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.JobLister;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.JobViews;
@@ -160,7 +161,8 @@ record JobManager(
 
     @Override
     public boolean mayHaveEarlierResult(String jobId) {
-        return store.spansRecovery(jobId);
+        // The recent token can predate a forced start, which then shows in the record of a job that ran again.
+        return !JobIds.hasGeneration(jobId, store.getGeneration().getRecentToken()) || store.spansRecovery(jobId);
     }
 
     @Override

@@ -19,6 +19,10 @@ record ResultFile(String jobId, long endMillis, ResultPart part, ResultFormat fo
                 + RowGroupMeasurer.ENCODING_VERSION;
     }
 
+    String formatEntityTag() {
+        return "\"" + getKey() + "\"";
+    }
+
     QueryResult openResult() {
         return part.selectRows(jobResult.get());
     }

@@ -9,8 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
+import org.eclipse.jetty.http.HttpStatus;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -31,9 +31,6 @@ import org.skyshard.tap.monitoring.QueryEvent;
 /** Serves a job's result: as TAP's single file, and as an extension in parts. A request's format overrides the job's. */
 public final class ResultRoutes implements Routes {
     private static final String RESULTS_PATTERN = "/tap/async/{id}/results";
-
-    /** The formats whose bytes are the same in all released versions. */
-    private static final Set<ResultFormat> STABLE_FORMATS = Set.of(ResultFormat.CSV, ResultFormat.TSV);
 
     private interface Download {
         void sendResponse() throws IOException;
@@ -88,7 +85,13 @@ public final class ResultRoutes implements Routes {
     }
 
     private void sendFile(HttpCall call, QueryEvent event, String baseName, ResultFile file) throws IOException {
-        checkResultIdentity(call, file);
+        if (!ResultIdentity.matchesIfMatch(call, file)) {
+            call.setStatus(HttpStatus.PRECONDITION_FAILED_412);
+            call.sendText(
+                    "If-Match does not name the file's ETag " + file.formatEntityTag() + "; restart the download\n");
+            return;
+        }
+        ResultIdentity.checkRequest(call, file, backend.getJobService());
         call.setHeader(
                 "Content-Disposition",
                 "attachment; filename=\"" + baseName + "." + file.format().getFileExtension() + "\"");
@@ -125,37 +128,6 @@ public final class ResultRoutes implements Routes {
                                         .flatMap(part -> links.createLink(part, rowGroup))));
     }
 
-    /** Two executions of a job can order their rows differently, so their bytes and parts must not be combined. */
-    private void checkResultIdentity(HttpCall call, ResultFile file) {
-        String resultId = Long.toString(file.endMillis());
-        String expectedId = call.getParameters().getValue("RESULT_ID");
-        if (expectedId != null && !expectedId.equals(resultId)) {
-            throw new SkyshardException(
-                    ErrorCode.CONFLICT,
-                    "the result of job " + file.jobId() + " has RESULT_ID=" + resultId + ", not " + expectedId
-                            + "; the job may have run again, so restart the download");
-        }
-        boolean resumesUnconditionally = expectedId == null
-                && call.getHeader("If-Range") == null
-                && Objects.toString(call.getHeader("Range"), "").matches("bytes=0*[1-9]\\d*-");
-        if (resumesUnconditionally && backend.getJobService().mayHaveEarlierResult(file.jobId())) {
-            throw createResumeConflict(file, "may have run again after a metadata restore or forced start");
-        }
-        if (resumesUnconditionally
-                && !STABLE_FORMATS.contains(file.format())
-                && backend.getJobService().mayHaveEarlierEncoding(file.jobId())) {
-            throw createResumeConflict(file, "may have had a file with other bytes before the cluster's upgrade");
-        }
-    }
-
-    private static SkyshardException createResumeConflict(ResultFile file, String cause) {
-        return new SkyshardException(
-                ErrorCode.CONFLICT,
-                "job " + file.jobId() + " " + cause
-                        + "; delete the partial file and restart the download, with RESULT_ID=" + file.endMillis()
-                        + " in the URL to make it resumable");
-    }
-
     /** The failed reads of a download may be what shows that this coordinator is cut off. */
     private void sendOrForward(HttpCall call, Download download) throws IOException {
         boolean wasForwarding = backend.getQueryService().isForwarding();
@@ -175,9 +147,10 @@ public final class ResultRoutes implements Routes {
     private void sendPartList(HttpCall call) throws IOException {
         JobStatus job = getCompletedJob(call);
         ResultFormat format = selectFormat(call, ResultFormat.PARQUET);
-        String query = ResultFormat.findByExtension(format.getFileExtension()).orElseThrow() == format
-                ? ""
-                : "?RESPONSEFORMAT=" + URLEncoder.encode(format.getMediaType(), StandardCharsets.UTF_8);
+        String query = "?" + ResultIdentity.formatParameters(getEndMillis(job))
+                + (ResultFormat.findByExtension(format.getFileExtension()).orElseThrow() == format
+                        ? ""
+                        : "&RESPONSEFORMAT=" + URLEncoder.encode(format.getMediaType(), StandardCharsets.UTF_8));
         List<String> baseUrls = listBaseUrls(call);
         int partCount = format == ResultFormat.PARQUET
                         && Boolean.parseBoolean(call.getParameters().getValue("LINKS"))

@@ -68,7 +68,7 @@ public final class ResultSender {
 
     /** Sends a file or the requested range of it, and returns the bytes sent. {@code result} has the file's rows. */
     long sendFile(HttpCall call, ResultFile file, QueryResult result) throws IOException {
-        String entityTag = formatEntityTag(file);
+        String entityTag = file.formatEntityTag();
         call.setHeader("ETag", entityTag);
         call.setHeader("Accept-Ranges", "bytes");
         setResultHeaders(call, result, file.format());
@@ -121,7 +121,7 @@ public final class ResultSender {
         setResultHeaders(call, result, file.format());
         call.setHeader("Content-Type", ResultSegment.MEDIA_TYPE);
         call.setHeader("Cache-Control", "no-store");
-        call.setHeader(TapHeaders.FILE_TAG, formatEntityTag(file));
+        call.setHeader(TapHeaders.FILE_TAG, file.formatEntityTag());
         String user = call.getUser().name();
         SegmentOutput output = new SegmentOutput(pacer.paceOutput(result, call::writeBody), createLink);
         if (offset == 0) {
@@ -136,10 +136,6 @@ public final class ResultSender {
         }
         streamer.streamRange(user, result, file.format(), layout, offset, length, output);
         return length - offset;
-    }
-
-    private static String formatEntityTag(ResultFile file) {
-        return "\"" + file.getKey() + "\"";
     }
 
     /** Returns null unless the request is for a single range of this version of the file. */

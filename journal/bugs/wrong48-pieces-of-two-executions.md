@@ -1,0 +1,9 @@
+# WRONG48: a download combined pieces of two executions of a job
+
+- **Found by:** an independent model-run test of downloads across metadata restores.
+- **Symptom:** Parts and closed ranges from before and after a restore had duplicate and missing rows, with status 200 or 206. So did `curl -C -` after a second restore. `If-Match` was ignored.
+- **Cause:** Only a range with an open end was checked. The check compared the record's times with those of the latest restore, which forgot an earlier one. The listed URLs of parts named no execution.
+- **Fix:** `ResultIdentity` checks every range and part. A job's ID carries the generation of the metadata store, so any recovery since its creation counts. Listed URLs name the execution and the encoding. A false `If-Match` gets 412.
+- **Options:** `RESULT_ID` could have included the encoding, but a coordinator of 0.4.0 would then refuse whole parts during a rolling upgrade. So `ENCODING` is a parameter of its own.
+- **Cost:** After a recovery, ranges and parts of all earlier jobs need those parameters, also if the job never ran again. So do those of jobs from before 0.4.0, whose IDs have no generation.
+- **Tests:** `AsyncQueryTest.refusesToResumeAnUnidentifiedResultAfterARecovery` and `evaluatesIfMatch`, `ResultDownloadTest.refusesToResumeAnUnidentifiedParquetFileAfterAnUpgrade`.
