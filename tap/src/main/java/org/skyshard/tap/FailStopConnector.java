@@ -1,5 +1,6 @@
 package org.skyshard.tap;
 
+import java.io.IOException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.Executor;
@@ -15,12 +16,23 @@ import org.skyshard.cluster.concurrent.EssentialThreadError;
 
 /** Ends the node when a selector fails. Jetty would go on assigning connections to it, and never serve them. */
 final class FailStopConnector extends ServerConnector {
+    private boolean usesPoolThreads;
+
     FailStopConnector(Server server, int acceptorCount, int selectorCount, ConnectionFactory... factories) {
         super(server, acceptorCount, selectorCount, factories);
     }
 
+    /** Makes requests run on the server's bounded pool, and not each on a virtual thread. Call it before the start. */
+    void usePoolThreads() {
+        usesPoolThreads = true;
+    }
+
     @Override
-    protected SocketChannelEndPoint newEndPoint(SocketChannel channel, ManagedSelector selector, SelectionKey key) {
+    protected SocketChannelEndPoint newEndPoint(SocketChannel channel, ManagedSelector selector, SelectionKey key)
+            throws IOException {
+        if (usesPoolThreads) {
+            return super.newEndPoint(channel, selector, key);
+        }
         SocketChannelEndPoint endPoint = new ReadAheadEndPoint(channel, selector, key, getScheduler());
         endPoint.setIdleTimeout(getIdleTimeout());
         return endPoint;

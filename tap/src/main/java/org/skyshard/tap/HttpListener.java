@@ -21,7 +21,6 @@ import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
-import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,7 @@ final class HttpListener implements AutoCloseable {
     private static final int MAX_REQUEST_HEADER_BYTES = 256 << 10;
 
     private final Server server;
-    private final ServerConnector connector;
+    private final FailStopConnector connector;
     private final SocketFactory ownClientSockets;
 
     HttpListener(
@@ -69,6 +68,9 @@ final class HttpListener implements AutoCloseable {
         int selectorCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
         connector = new FailStopConnector(
                 server, 1, selectorCount, AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));
+        if (!usesVirtualThreads) {
+            connector.usePoolThreads();
+        }
         connector.setHost(options.host());
         connector.setPort(options.port());
         connector.setAcceptQueueSize(4096);

@@ -1,0 +1,7 @@
+# CRASH25: link downloads took all of a worker's direct memory
+
+- **Found by:** an independent model-run test with 1,600 connections to one worker's download port.
+- **Symptom:** Requests got status 500, the memory was never returned, and the worker exited at a later query.
+- **Cause:** The download server was meant to use 64 threads, and keeps a buffer for each. Its connector always created the coordinator's endpoint, which starts every request on a virtual thread.
+- **Fix:** A listener without virtual threads uses Jetty's own endpoint. Further requests queue, and the buffers take at most 16 MiB. Reads and encryption also leave the carriers of lookups.
+- **Tests:** `HttpListenerTest`.
