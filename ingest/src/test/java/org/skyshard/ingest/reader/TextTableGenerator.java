@@ -1,5 +1,7 @@
 package org.skyshard.ingest.reader;
 
+import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,8 +9,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Writes a random table in the layout of a real program, and then edits it as people, Windows and spreadsheets do. */
 final class TextTableGenerator {
@@ -50,6 +54,19 @@ final class TextTableGenerator {
             this.separator = separator;
             this.extension = extension;
         }
+    }
+
+    /** Forms that have a second plausible reading. */
+    private enum Hazard {
+        METADATA_COMMENT,
+        LEGEND,
+        METADATA_ROW,
+        MISSING_NAME,
+        CONCATENATION,
+        SPACED_NAMES,
+        NAMED_INDEX,
+        LATE_BLANK_CELL,
+        TAB_STOPS
     }
 
     private enum ColumnKind {
@@ -121,6 +138,107 @@ final class TextTableGenerator {
                 || cells.stream().flatMap(List::stream).allMatch(cell -> cell.matches("\\S+"));
         boolean hasHeader = layout != Layout.ASTROPY_NO_HEADER;
         return new GeneratedFile("table." + layout.extension, text, cells, isOrdinary && hasHeader);
+    }
+
+    /** Returns a file of measurements with one of the {@link Hazard}s. */
+    GeneratedFile generateHazardousFile() {
+        Hazard hazard = Hazard.values()[random.nextInt(Hazard.values().length)];
+        List<String> names = new ArrayList<>(List.of(chooseItem("id/source_id/Seq/mjd/x")));
+        Stream.generate(() -> chooseItem("ra/dec/mag/flux/err/teff/declination/Vmag"))
+                .distinct()
+                .limit(random.nextInt(1, 5))
+                .forEach(names::add);
+        cells.add(names);
+        int rowCount = hazard == Hazard.LATE_BLANK_CELL ? 230 : random.nextInt(2, 7);
+        for (int row = 1; row <= rowCount; row++) {
+            List<String> values =
+                    new ArrayList<>(List.of(Integer.toString(hazard == Hazard.MISSING_NAME ? row : 7 * row)));
+            names.stream().skip(1).forEach(_ -> values.add(generateValue(ColumnKind.MEASUREMENT)));
+            cells.add(values);
+        }
+        String separator =
+                hazard == Hazard.SPACED_NAMES || hazard == Hazard.MISSING_NAME || random.nextBoolean() ? "," : " ";
+        List<String> lines = new ArrayList<>(Lists.transform(cells, row -> String.join(separator, row)));
+        switch (hazard) {
+            case METADATA_COMMENT -> {
+                lines.set(0, "# " + lines.getFirst());
+                lines.add(
+                        random.nextInt(2),
+                        "# "
+                                + chooseItem(
+                                        "object_id 12345/name Vega/Object \"SN 2011fe\"/Source ID J1234/Filter V/RA 10.5 Dec 20.25"));
+            }
+            case LEGEND -> {
+                lines.set(0, "# " + lines.getFirst());
+                lines.addAll(
+                        random.nextInt(2),
+                        random.nextBoolean()
+                                ? List.of("# 0 good", "# 1 saturated", "# 2 blended")
+                                : List.of("# 1 Magnitudes are AB", "# 2 Positions are J2000"));
+            }
+            case METADATA_ROW ->
+                lines.addFirst(chooseItem("Name Vega/ID 12345/Object Vega").replace(" ", separator));
+            case MISSING_NAME -> {
+                // Under another first name, such as x, the numbers are R's row names.
+                names.set(0, chooseItem("id/source_id/Seq"));
+                lines.set(0, String.join(separator, names.subList(0, names.size() - 1)));
+            }
+            case CONCATENATION -> {
+                String prefix = random.nextBoolean() ? "# " : "";
+                lines.set(0, prefix + lines.getFirst());
+                boolean isReordered = random.nextBoolean();
+                UnaryOperator<List<String>> reorder = row -> isReordered ? row.reversed() : row;
+                lines.add(prefix + String.join(separator, reorder.apply(names)));
+                lines.add(String.join(separator, reorder.apply(cells.get(1))));
+                cells.add(cells.get(1));
+            }
+            case SPACED_NAMES -> lines.set(0, chooseItem("# /") + String.join(" ", names));
+            case NAMED_INDEX -> {
+                lines = alignCells();
+                lines.set(
+                        0,
+                        lines.getFirst()
+                                .replaceFirst(
+                                        names.getFirst(),
+                                        " ".repeat(names.getFirst().length())));
+                lines.add(1, Strings.padEnd(names.getFirst(), lines.getFirst().length(), ' '));
+            }
+            case LATE_BLANK_CELL -> {
+                cells.get(220).set(random.nextInt(1, names.size()), "");
+                lines = alignCells();
+            }
+            case TAB_STOPS -> lines = cells.stream().map(this::alignAtTabStops).toList();
+        }
+        return new GeneratedFile(
+                lines.getLast().contains(",") ? "table.csv" : "table.txt",
+                String.join("\n", lines) + "\n",
+                cells,
+                false);
+    }
+
+    private int getWidth(int column) {
+        return cells.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow();
+    }
+
+    private List<String> alignCells() {
+        List<Integer> widths = IntStream.range(0, cells.getFirst().size())
+                .mapToObj(this::getWidth)
+                .toList();
+        return cells.stream()
+                .map(row -> IntStream.range(0, row.size())
+                        .mapToObj(column -> column == 0
+                                ? Strings.padEnd(row.get(0), widths.get(0), ' ')
+                                : Strings.padStart(row.get(column), widths.get(column), ' '))
+                        .collect(Collectors.joining("  ")))
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private String alignAtTabStops(List<String> row) {
+        return IntStream.range(0, row.size())
+                .mapToObj(column -> row.get(column)
+                        + "\t".repeat(getWidth(column) / 8 + 1 - row.get(column).length() / 8))
+                .collect(Collectors.joining())
+                .strip();
     }
 
     private void generateCells() {

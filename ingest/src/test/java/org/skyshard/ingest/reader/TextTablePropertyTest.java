@@ -9,7 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.ingest.reader.TextTableGenerator.GeneratedFile;
 import org.skyshard.ingest.reader.column.ColumnNames;
@@ -28,13 +29,15 @@ class TextTablePropertyTest {
 
     private static final Pattern SUGGESTED_OPTIONS = Pattern.compile("[a-z_]+=\\w+( [a-z_]+=\\w+)*");
 
-    @Test
-    void misreadsNoFileAndRefusesNoOrdinaryOne() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void misreadsNoFileAndRefusesNoOrdinaryOne(boolean isHazardous) {
         long firstSeed = Long.getLong("skyshard.textTableSeed", 0);
         Map<Outcome, Integer> counts = new TreeMap<>();
         List<String> failures = new ArrayList<>();
         for (long seed = firstSeed; seed < firstSeed + Long.getLong("skyshard.textTables", 2000); seed++) {
-            GeneratedFile file = new TextTableGenerator(seed).generateFile();
+            TextTableGenerator generator = new TextTableGenerator(seed);
+            GeneratedFile file = isHazardous ? generator.generateHazardousFile() : generator.generateFile();
             Outcome outcome;
             Object result;
             try {

@@ -226,6 +226,21 @@ record AlignedColumns(long firstLineNumber, List<Span> spans, boolean hasRule) {
                         new BitSet());
     }
 
+    /**
+     * For a table whose first rows are the same by white space and by these columns. Returns the reading that {@code line} does not
+     * contradict, or a single field if it allows two. A short line may be truncated, so it shows no blank cell.
+     */
+    List<String> reconcileWords(String line, List<String> words) {
+        List<String> cells = splitLine(line);
+        if (cells.equals(words) || cells.size() != spans.size() || line.contains("\t")) {
+            return words;
+        }
+        if (words.size() == spans.size()) {
+            return line.strip().contains("  ") ? List.of(line) : words;
+        }
+        return line.length() > spans.getLast().start() && line.contains("  ") ? cells : words;
+    }
+
     /** Cuts at the longest run of spaces between two columns. A line without one such run stays a single field. */
     List<String> splitLine(String line) {
         List<String> fields = new ArrayList<>();

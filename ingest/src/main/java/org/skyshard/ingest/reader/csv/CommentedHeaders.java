@@ -3,7 +3,6 @@ package org.skyshard.ingest.reader.csv;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +13,8 @@ final class CommentedHeaders {
     record NumberedHeader(CsvRow names, List<String> units) {}
 
     private static final Pattern NUMBERED_COLUMN = Pattern.compile("(\\d{1,4})\\s+([A-Za-z_]\\S*)(.*)");
+    private static final Pattern KEY_AND_INTEGER = Pattern.compile("\\S+( (?i:id|no|number))? \\d+");
+    private static final Pattern COMMON_NAME = Pattern.compile("(?i)ra|dec|g?lon|[bhm]?jd|\\w?mag");
     private static final Pattern NUMBERED_UNIT = Pattern.compile("\\[([^\\[]*)]\\s*$");
 
     private final CsvSample sample;
@@ -28,7 +29,7 @@ final class CommentedHeaders {
         firstRowText = text.getLine(firstRowLineNumber);
     }
 
-    /** Returns the comments that have a distinct name for each column. One with a known or quoted name excludes those without. */
+    /** Returns the comments that have a distinct name for each column. */
     List<CsvRow> listNames() {
         boolean isSpace = sample.delimiter.isSpace();
         // Commas may separate the names although white space separates the values.
@@ -37,7 +38,8 @@ final class CommentedHeaders {
                 sample.typedColumns.isEmpty() && !sample.rows.isEmpty() && !firstRowText.contains(", ");
         List<CsvRow> rows = comments.stream()
                 // SDSS's SkyServer writes this comment above the header.
-                .filter(comment -> !comment.text().equals("Table1"))
+                .filter(comment -> !comment.text().equals("Table1")
+                        && !NUMBERED_COLUMN.matcher(comment.text()).matches())
                 .filter(comment -> !spacesMarkProse || !comment.text().contains(", "))
                 .map(comment -> CsvRow.parseLine(
                         comment.number(),
@@ -49,15 +51,79 @@ final class CommentedHeaders {
                 .filter(row -> row.hasDistinctFields() && !HeaderRows.isRule(row, 0))
                 .filter(row -> !HeaderRows.hasProse(row)
                         || !isSpace && !String.join("", row.fields()).matches(".*[ :=].*"))
-                .filter(row -> !row.hasNumber() || HeaderRows.isEntityName(row.getField(0)))
+                .filter(row -> !row.hasNumber()
+                        || HeaderRows.isEntityName(row.getField(0))
+                                && !KEY_AND_INTEGER
+                                        .matcher(String.join(" ", row.fields()))
+                                        .matches())
                 .toList();
-        Predicate<CsvRow> isKnown =
-                row -> HeaderRows.hasKnownName(row) || !row.quoted().isEmpty();
-        boolean hasKnownName = rows.stream().anyMatch(isKnown);
         return rows.stream()
-                .filter(row ->
-                        hasKnownName ? isKnown.test(row) : row.equals(rows.getFirst()) || !HeaderRows.hasOnlyUnits(row))
+                .filter(row -> rows.stream().noneMatch(names -> excludesComment(names, row)))
                 .toList();
+    }
+
+    /** One known or quoted name does not suffice, because {@code name Vega} may be a key and its value. */
+    private static boolean excludesComment(CsvRow names, CsvRow other) {
+        boolean isAbove = other.lineNumber() < names.lineNumber();
+        if (HeaderRows.hasKnownName(other) || !other.quoted().isEmpty()) {
+            return false;
+        }
+        if (!HeaderRows.hasKnownName(names) && names.quoted().isEmpty()) {
+            return other.lineNumber() > names.lineNumber() && HeaderRows.hasOnlyUnits(other);
+        }
+        return HeaderRows.countKnownNames(names) > 1
+                || HeaderRows.hasOnlyUnits(other)
+                || 2 * HeaderRows.countUnits(other) > other.fields().size()
+                || isAbove
+                        && other.getField(0).matches("\\p{Lu}\\p{Ll}.*")
+                        && names.fields().getLast().matches("\\p{Ll}.*");
+    }
+
+    /** Returns whether a comment or row among the data is the header of another table. It shares names with {@code header}, or has other units. */
+    static boolean isOtherHeader(CsvHeader header, CsvRow row) {
+        boolean hasNames = header.names().getPopulatedCount() > 0;
+        List<String> names = hasNames ? header.names().fields() : header.columnNames();
+        if (!row.startsWithHash()) {
+            return names.contains(row.getField(0))
+                    && !row.fields().equals(names)
+                    && row.fields().stream()
+                                    .distinct()
+                                    .filter(field -> names.contains(field) && field.matches("\\p{L}.*"))
+                                    .count()
+                            > 1
+                    && !row.hasNumber();
+        }
+        String text = String.join(" ", row.fields()).replaceFirst("(?i)^#+ *(units? *[:=] *)?", "");
+        Matcher column = NUMBERED_COLUMN.matcher(text);
+        if (column.matches()) {
+            int offset = Integer.parseInt(column.group(1)) - names.indexOf(column.group(2));
+            return names.contains(column.group(2))
+                    ? offset != 0 && offset != 1
+                    : hasNames && column.group(2).matches("[A-Z]+_[A-Z_\\d]+");
+        }
+        CsvRow words = CsvRow.parseLine(0, text.replace(',', ' '), Delimiter.WHITESPACE);
+        CsvRow other = words.fields().size() == names.size()
+                ? words
+                : new CsvRow(
+                        0,
+                        row.fields().stream()
+                                .map(field -> field.replaceFirst("^#+ *", ""))
+                                .toList(),
+                        row.quoted());
+        if (other.fields().size() != names.size()
+                || other.fields().equals(names)
+                || other.hasNumber()
+                || HeaderRows.hasProse(other)
+                || HeaderRows.isRule(other, 0)
+                || names.size() == 1) {
+            return false;
+        }
+        return HeaderRows.hasOnlyUnits(other) || 2 * HeaderRows.countUnits(other) > names.size()
+                ? hasNames && !HeaderRows.parseUnits(other).equals(header.units())
+                : other.fields().stream()
+                        .anyMatch(
+                                field -> hasNames && COMMON_NAME.matcher(field).matches()
+                                        || !field.isEmpty() && names.stream().anyMatch(field::equalsIgnoreCase));
     }
 
     /** Returns the first comment under {@code names} that has a field for each column, and mostly units or the prefix "units:". */

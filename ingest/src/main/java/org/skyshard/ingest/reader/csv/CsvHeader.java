@@ -51,7 +51,7 @@ public record CsvHeader(
 
     /** Spreadsheets separate fields by semicolons where the comma is the decimal mark. */
     public boolean suggestsDecimalComma() {
-        return delimiter == Delimiter.SEMICOLON;
+        return delimiter.equals(Delimiter.SEMICOLON);
     }
 
     public String getUnit(int column) {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.ingest.reader.csv.CsvHeader.SkippedRows;
 import org.skyshard.ingest.reader.csv.Reading.Form;
 import org.skyshard.ingest.reader.input.ReadOptions;
@@ -17,6 +18,9 @@ public final class CsvHeaderDetector {
     private final TableFile file;
     private final ReadOptions options;
     private final TextSample text;
+
+    /** The columns of a fixed-width reading that agrees with the selected one by white space, or null. */
+    private @Nullable AlignedColumns alignment;
 
     private CsvHeaderDetector(TableFile file, TextSample text) {
         this.file = file;
@@ -71,7 +75,14 @@ public final class CsvHeaderDetector {
                             .map(Reading::formatChoice)
                             .collect(Collectors.joining("; or ")));
         }
-        return readings.getFirst();
+        Reading reading = readings.getFirst();
+        if (reading.getDelimiter().kind() == Delimiter.Kind.WHITESPACE && options.getDeclaredDelimiter() == null) {
+            candidates.stream()
+                    .filter(other -> other.getDelimiter().kind() == Delimiter.Kind.FIXED_WIDTH
+                            && other.getTable().equals(reading.getTable()))
+                    .forEach(other -> alignment = other.getDelimiter().columns());
+        }
+        return reading;
     }
 
     /** If no reading has a column for each of {@code column_names}, all remain, so that the error can give the counts. */
@@ -132,7 +143,7 @@ public final class CsvHeaderDetector {
         return new CsvHeader(
                 isSingleSpaced || hasPaddedNulls
                         ? reading.getDelimiter().withFieldCount(columnNames.size())
-                        : reading.getDelimiter(),
+                        : reading.getDelimiter().withAlignment(alignment),
                 names,
                 columnNames,
                 reading.units(),

@@ -47,7 +47,7 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
                 // A fixed-width line is parsed as one unquoted field, which the handler cuts.
                 .fieldSeparator(delimiter.columns() == null ? delimiter.character() : '\0')
                 .quoteCharacter(delimiter.columns() == null ? '"' : DittoMarkReader.DITTO_MARK)
-                .commentStrategy(delimiter.kind() == Kind.WHITESPACE ? CommentStrategy.SKIP : CommentStrategy.NONE)
+                .commentStrategy(delimiter.kind() == Kind.WHITESPACE ? CommentStrategy.READ : CommentStrategy.NONE)
                 .skipEmptyLines(false)
                 .allowExtraFields(true)
                 .allowMissingFields(true)
@@ -150,6 +150,7 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
         private List<String> fields = new ArrayList<>();
         private BitSet quotedFields = new BitSet();
         private final IntList emptyIndexes = new IntArrayList();
+        private final StringBuilder line = new StringBuilder();
         private boolean isIndented;
 
         Handler(Delimiter delimiter) {
@@ -162,6 +163,12 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
             quotedFields = new BitSet();
             emptyIndexes.clear();
             isIndented = false;
+            line.setLength(0);
+        }
+
+        @Override
+        protected void handleComment(char[] buffer, int offset, int length) {
+            fields.add("#" + new String(buffer, offset, length));
         }
 
         @Override
@@ -177,6 +184,9 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
                 fields.add(isIndented ? TOPCAT_ESCAPE.matcher(field).replaceAll("$1") : field);
             } else if (delimiter.kind() == Kind.WHITESPACE) {
                 isIndented |= index == 0 && length == 0;
+                if (delimiter.alignment() != null) {
+                    line.append(index == 0 ? "" : " ").append(field);
+                }
                 if (length == 0 && delimiter.fieldCount() > 0) {
                     emptyIndexes.add(fields.size() + emptyIndexes.size());
                 }
@@ -191,6 +201,12 @@ public record CsvRow(long lineNumber, List<String> fields, BitSet quoted) {
         protected CsvRow buildRecord() {
             if (fields.size() + emptyIndexes.size() == delimiter.fieldCount()) {
                 emptyIndexes.forEach(this::insertEmptyField);
+            }
+            if (delimiter.alignment() != null
+                    && quotedFields.isEmpty()
+                    && !fields.isEmpty()
+                    && !fields.getFirst().startsWith("#")) {
+                fields = delimiter.alignment().reconcileWords(line.toString(), fields);
             }
             return new CsvRow(getStartingLineNumber(), fields.isEmpty() ? List.of("") : fields, quotedFields);
         }

@@ -32,11 +32,13 @@ public final class CsvRows implements AutoCloseable {
     private final PeekingIterator<CsvRow> rows;
     private final List<String> names;
 
-    /** The line of a VizieR or SkyServer comment that starts another table, or 0. */
+    /** The line of a header, or of a VizieR or SkyServer comment, that starts another table, or 0. */
     private long nextTableLineNumber;
 
     /** The first empty line that may be a row, if {@code empty_lines} is not set, or 0. */
     private long ambiguousLineNumber;
+
+    private boolean hasRow;
 
     public CsvRows(TableFile file, CsvHeader header, FileSplit split) throws IOException {
         this(file, header, file.openRange(split.startByte(), split.endByte()), split.startByte() == 0);
@@ -84,15 +86,17 @@ public final class CsvRows implements AutoCloseable {
                 continue;
             }
             if (nextTableLineNumber > 0) {
-                throw file.createError(
-                        "a second table starts at line " + nextTableLineNumber + "; save each table in its own file");
+                throw file.createError("a second table starts at line " + nextTableLineNumber
+                        + "; save each table in its own file, or delete that line if it is no header");
             }
             if (ambiguousLineNumber > 0) {
                 throw file.createError("the file is ambiguous: it has one column, and line " + ambiguousLineNumber
                         + " is empty; set the read option empty_lines=keep if that is a row with NULL,"
                         + " or empty_lines=skip if it is no row");
             }
-            if (header.delimiter().columns() != null && fields.size() < names.size()) {
+            if (fields.size() < names.size()
+                    && (header.delimiter().columns() != null
+                            || header.delimiter().alignment() != null && fields.size() == 1)) {
                 throw file.createError("line " + lineNumber + " is not aligned with the fixed-width columns of line "
                         + header.names().lineNumber());
             }
@@ -103,6 +107,7 @@ public final class CsvRows implements AutoCloseable {
                 throw file.createError("line " + lineNumber + " has " + fields.size()
                         + " fields, but the header at line " + header.names().lineNumber() + " has " + names.size());
             }
+            hasRow = true;
             return header.hasTsvEscapes() && !row.quoted().isEmpty()
                     ? TsvEscapes.decodeRow(file, lineNumber, row)
                     : row;
@@ -135,6 +140,12 @@ public final class CsvRows implements AutoCloseable {
     private boolean isSkipped(CsvRow row) {
         List<String> fields = row.fields();
         boolean isComplete = fields.size() == header.names().fields().size();
+        if (hasRow
+                && nextTableLineNumber == 0
+                && header.skippedRows() != SkippedRows.NONE
+                && CommentedHeaders.isOtherHeader(header, row)) {
+            nextTableLineNumber = getLineNumber(row);
+        }
         if (row.startsWithHash()) {
             if (nextTableLineNumber == 0
                     && (fields.getFirst().equals("#Table2")

@@ -96,6 +96,7 @@ final class CsvSample {
                                                         other -> !other.quoted().get(0))));
         return (hasValues || hasQuotedNull || typedColumns.isEmpty() && hasDesignation(row))
                 && !row.getField(0).matches(HeaderRows.FIRST_NAME)
+                && !(countLabels(row) > 1 && HeaderRows.countKnownNames(row) > 1)
                 && !HeaderRows.isPandasRange(row);
     }
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the character offsets of a fixed-width table's columns, or null
  * @param fieldCount with {@link Kind#WHITESPACE}, a row keeps its empty fields if single spaces give this many, as pandas writes a NULL;
  *     for other kinds, see {@link #hasPaddedNulls}
+ * @param alignment with {@link Kind#WHITESPACE}, fixed-width columns that give the same first rows, or null
  */
 record Delimiter(
         Kind kind,
@@ -16,7 +17,8 @@ record Delimiter(
         String options,
         @Nullable AlignedColumns columns,
         boolean hasBackslashQuotes,
-        int fieldCount) {
+        int fieldCount,
+        @Nullable AlignedColumns alignment) {
     enum Kind {
         /** One character, so that two of them enclose an empty field. */
         CHARACTER,
@@ -38,23 +40,27 @@ record Delimiter(
     static final Delimiter SPACES = new Delimiter(Kind.SPACES, ' ', "format=ecsv");
 
     private Delimiter(Kind kind, char character, String options) {
-        this(kind, character, options, null, false, 0);
+        this(kind, character, options, null, false, 0, null);
     }
 
     Delimiter withBackslashQuotes() {
-        return new Delimiter(kind, character, options, columns, true, fieldCount);
+        return new Delimiter(kind, character, options, columns, true, fieldCount, alignment);
     }
 
     Delimiter withFieldCount(int count) {
-        return new Delimiter(kind, character, options, columns, hasBackslashQuotes, count);
+        return new Delimiter(kind, character, options, columns, hasBackslashQuotes, count, alignment);
+    }
+
+    Delimiter withAlignment(@Nullable AlignedColumns newAlignment) {
+        return new Delimiter(kind, character, options, columns, hasBackslashQuotes, fieldCount, newAlignment);
     }
 
     static Delimiter createBordered(AlignedColumns columns) {
-        return new Delimiter(Kind.BORDERED, '|', "delimiter=pipe", columns, false, 0);
+        return new Delimiter(Kind.BORDERED, '|', "delimiter=pipe", columns, false, 0, null);
     }
 
     static Delimiter createFixedWidth(AlignedColumns columns) {
-        return new Delimiter(Kind.FIXED_WIDTH, ' ', "format=fixed_width", columns, false, 0);
+        return new Delimiter(Kind.FIXED_WIDTH, ' ', "format=fixed_width", columns, false, 0, null);
     }
 
     /** Returns whether a line of spaces is a row, as astropy and VizieR write a NULL in one underlined column. */

@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader.csv;
 
+import java.util.stream.IntStream;
 import org.skyshard.ingest.reader.csv.Reading.Form;
 import org.skyshard.ingest.reader.csv.SingleColumnRules.Result;
 import org.skyshard.ingest.reader.input.ReadOptions;
@@ -21,7 +22,7 @@ final class ExclusionRules {
     boolean excludesReading(Reading reading, Reading other) {
         Delimiter delimiter = reading.getDelimiter();
         Delimiter otherDelimiter = other.getDelimiter();
-        if (delimiter.equals(otherDelimiter) || maySplitUnits(reading)) {
+        if (delimiter.equals(otherDelimiter) || maySplitUnits(reading) || mayBeAlignedByTabs(reading, other)) {
             return false;
         }
         if (reading.isSelfIdentifying() || other.isSelfIdentifying()) {
@@ -69,6 +70,19 @@ final class ExclusionRules {
                         : otherDelimiter.equals(Delimiter.COMMA)
                                 && !delimiter.isSpace()
                                 && !reading.names().hasUnquotedField(".*,\\S.*"));
+    }
+
+    /** Two tabs between names may align them, so that the values under the empty name belong to another one. */
+    private static boolean mayBeAlignedByTabs(Reading reading, Reading other) {
+        CsvRow names = reading.names();
+        return reading.getDelimiter().equals(Delimiter.TAB)
+                && other.getDelimiter().isSpace()
+                && other.isRectangular()
+                && IntStream.range(1, names.getWidth())
+                        .filter(column -> names.getField(column).isEmpty()
+                                && !names.getField(column - 1).isEmpty())
+                        .anyMatch(column -> reading.getRows().stream()
+                                .anyMatch(row -> !row.getField(column).isEmpty()));
     }
 
     /** "RA, deg" above "155,1" may be one column with a decimal comma. */

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.skyshard.ingest.reader.csv.CommentedHeaders.NumberedHeader;
 import org.skyshard.ingest.reader.csv.Reading.Form;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -108,13 +109,14 @@ final class HeaderFinder {
                         .skip(index + 1L)
                         .takeWhile(next -> next.fields().size() != sample.fieldCount)
                         .count();
-        if (nextIndex == rows.size() || HeaderRows.hasKnownName(row) && !isProse(row)) {
+        if (nextIndex == rows.size() || HeaderRows.countKnownNames(row) > 1 && !isProse(row)) {
             return List.of();
         }
         CsvRow next = rows.get(nextIndex);
-        boolean isCaption = isCaption(row);
+        boolean isCaption = isCaption(row) && (!HeaderRows.hasKnownName(row) || isProse(row));
         // A header is delimited and spaced like its rows.
         boolean isDetached = isSentence(row)
+                && (!HeaderRows.hasKnownName(row) || isProse(row))
                 && row.quoted().isEmpty()
                 && getText(row).matches("\\p{Lu}.* .*")
                 && sample.fieldCount > 1
@@ -250,9 +252,14 @@ final class HeaderFinder {
         List<CsvRow> data = sample.getRowsAfter(names.lineNumber());
         boolean isNumbered = IntStream.range(0, data.size())
                 .allMatch(index -> data.get(index).getField(0).equals(Integer.toString(index + 1)));
-        // The numbers may instead be the column id, or a value with a space may add the field.
-        boolean mayLackOtherName = names.getField(0).equalsIgnoreCase("id")
-                        && !data.stream().allMatch(row -> row.getField(1).matches("\\d+"))
+        // The numbers may instead be the first named column, and two tabs or a value with a space may add the field.
+        boolean mayLackOtherName = (HeaderRows.isEntityName(names.getField(0))
+                                || names.getField(0).matches("(?i)\\w*id|seq|n[or]?|num(ber)?|index|row|recno"))
+                        && data.stream().anyMatch(row -> !row.getField(1).matches("\\d+|\\p{L}.*"))
+                || sample.delimiter.equals(Delimiter.TAB)
+                        && IntStream.range(1, sample.fieldCount)
+                                .anyMatch(column -> data.stream()
+                                        .allMatch(row -> row.getField(column).isEmpty()))
                 || sample.delimiter.isSpace() && sample.typedColumns.cardinality() < sample.fieldCount;
         return names.fields().size() == sample.fieldCount - 1
                 && (names.quoted().cardinality() == names.fields().size()
@@ -269,12 +276,17 @@ final class HeaderFinder {
     private List<Reading> listCommentReadings(long dataLineNumber) {
         CommentedHeaders comments = new CommentedHeaders(text, sample, dataLineNumber);
         NumberedHeader numbered = comments.findNumberedHeader();
-        if (numbered != null) {
-            return List.of(new Reading(
-                    sample, Form.NUMBERED_COMMENTS, numbered.names(), numbered.units(), dataLineNumber - 1));
-        }
-        return comments.listNames().stream()
-                .map(names -> new Reading(sample, Form.COMMENT, names, comments.findUnits(names), dataLineNumber - 1))
+        return Stream.concat(
+                        Stream.ofNullable(numbered)
+                                .map(header -> new Reading(
+                                        sample,
+                                        Form.NUMBERED_COMMENTS,
+                                        header.names(),
+                                        header.units(),
+                                        dataLineNumber - 1)),
+                        comments.listNames().stream()
+                                .map(names -> new Reading(
+                                        sample, Form.COMMENT, names, comments.findUnits(names), dataLineNumber - 1)))
                 .toList();
     }
 
@@ -323,6 +335,9 @@ final class HeaderFinder {
                                 && (row.getField(0).endsWith("S") || sample.countLabels(row) > 0))) {
             decorated = createRowReading(names, List.of(), row);
             isCertain = sample.countLabels(row) > 0 && !isCaption(names) || file.hasExtension("rdb");
+        } else if (mayBeIndexName(row, names)) {
+            decorated = createRowReading(names, List.of(), row);
+            isCertain = false;
         } else {
             boolean hasUnits = HeaderRows.isUnitRow(row, sample)
                     && !HeaderRows.hasKnownName(row)
@@ -330,19 +345,29 @@ final class HeaderFinder {
             // A row such as "star mag" is a header if the line above it is a title.
             boolean mayBeNames = 2 * HeaderRows.countUnits(row) <= row.fields().size()
                     && row.fields().contains("mag")
-                    && !HeaderRows.hasKnownName(names);
+                    && HeaderRows.countKnownNames(names) < 2;
             if (hasUnits
                     && !isHeaderDeclared
-                    && sample.fieldCount == 1
-                    && mayBeCaption(names)
-                    && !HeaderRows.hasOnlyUnits(row)) {
+                    && !HeaderRows.hasOnlyUnits(row)
+                    && (sample.fieldCount == 1 ? mayBeCaption(names) : mayBeNames && HeaderRows.hasKnownName(names))) {
                 return List.of(
                         createRowReading(names, HeaderRows.parseUnits(row), row),
                         createRowReading(row, List.of(), row));
             }
-            return List.of(hasUnits && !mayBeNames ? createRowReading(names, HeaderRows.parseUnits(row), row) : plain);
+            return List.of(
+                    hasUnits && (!mayBeNames || HeaderRows.hasKnownName(names))
+                            ? createRowReading(names, HeaderRows.parseUnits(row), row)
+                            : plain);
         }
         return isCertain ? List.of(decorated) : List.of(decorated, plain);
+    }
+
+    /** pandas writes the names of an index alone on the second line. */
+    private boolean mayBeIndexName(CsvRow row, CsvRow names) {
+        return sample.delimiter.kind() == Delimiter.Kind.FIXED_WIDTH
+                && row.getWidth() < names.getWidth()
+                && !row.hasNumber()
+                && (names.getField(row.getWidth() - 1).isEmpty() || row.getWidth() == 1 && sample.countLabels(row) > 0);
     }
 
     private Reading createRowReading(CsvRow names, List<String> units, CsvRow lastRow) {

@@ -45,7 +45,11 @@ final class HeaderRows {
 
     /** Returns whether a field is one of the few names that are almost never values: id, name, ra and dec. */
     static boolean hasKnownName(CsvRow row) {
-        return row.fields().stream().anyMatch(KNOWN_NAME);
+        return countKnownNames(row) > 0;
+    }
+
+    static long countKnownNames(CsvRow row) {
+        return row.fields().stream().filter(KNOWN_NAME).count();
     }
 
     /** Returns whether the text may name a column of designations or classes, as "host galaxy" does. */

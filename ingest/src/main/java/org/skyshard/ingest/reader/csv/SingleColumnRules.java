@@ -36,10 +36,20 @@ record SingleColumnRules(TextSample text, boolean isDeclared, Reading single, Re
 
     /** The single column's name would be a title above rows without a header. */
     private Result compareWithHeaderless() {
-        boolean mayBeTable = isSpace()
-                ? table.sample().hasMeasurements() && table.isRectangular()
-                : !isDeclared && !HeaderRows.isEntityName(single.names().getField(0));
-        return mayBeTable && !hasSingleValues() ? Result.BOTH : Result.SINGLE_COLUMN;
+        String name = single.names().getField(0);
+        boolean mayBeTable = table.sample().hasMeasurements()
+                        && table.isRectangular()
+                        && (isSpace()
+                                || table.getDelimiter().equals(Delimiter.COMMA)
+                                || single.getRows().stream().anyMatch(row -> row.hasUnquotedField(".*\\d\\.\\d.*")))
+                || !isSpace() && !isDeclared && !HeaderRows.isEntityName(name);
+        // NumPy writes any header as a comment, and commas between the values whatever separates the names.
+        boolean mayBeNames = table.getDelimiter().equals(Delimiter.COMMA)
+                && table.isRectangular()
+                && !table.sample().typedColumns.isEmpty()
+                && (single.form() == Form.COMMENT
+                        || name.matches("\\w+( \\w+){" + (table.names().fields().size() - 1) + "}"));
+        return mayBeNames || mayBeTable && !hasSingleValues() ? Result.BOTH : Result.SINGLE_COLUMN;
     }
 
     /** The single column's name would be a title, and its first value the header. */
