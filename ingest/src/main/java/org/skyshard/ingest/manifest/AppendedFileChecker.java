@@ -14,6 +14,7 @@ import org.skyshard.common.geometry.BoundsColumns;
 import org.skyshard.common.schema.AngleUnit;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.Coordinate;
+import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.FrameName;
 import org.skyshard.ingest.reader.column.ColumnNames;
@@ -34,6 +35,9 @@ final class AppendedFileChecker {
     /** The indexes in the base of the columns that {@code ra_column} and {@code dec_column} name. */
     private final List<Integer> position;
 
+    /** Whether the base's manifest declares every type and UCD, as that of an export does. Such types ask for no conversion. */
+    private final boolean isExported;
+
     /** The frame in which the base's rows of those columns are read. */
     private final FrameName positionFrame;
 
@@ -52,6 +56,10 @@ final class AppendedFileChecker {
                     List.of(base.columns().get(base.raColumn()), base.columns().get(base.decColumn())));
         }
         names = ColumnNames.getNames(columns);
+        isExported = columns.stream().anyMatch(column -> !column.ucd().isEmpty())
+                && columns.stream()
+                        .allMatch(column -> isDeclared(column, LoadManifest.Column::type)
+                                && (column.ucd().isEmpty() || isDeclared(column, LoadManifest.Column::ucd)));
         List<Integer> sources = base.findPositionSources();
         position = sources.isEmpty() ? List.of(base.raColumn(), base.decColumn()) : sources;
         positionFrame = sources.isEmpty()
@@ -59,8 +67,9 @@ final class AppendedFileChecker {
                 : base.columns().get(sources.getFirst()).getCoordinate().frame();
     }
 
-    /** {@code layouts} has one element for each of the table's files. Returns the base's table with the units that only they give. */
-    TableSchema checkFiles(List<FileLayout> layouts) {
+    /** {@code fileLayouts} has one element for each of the table's files. Returns the base's table with the units that only they give. */
+    TableSchema checkFiles(List<FileLayout> fileLayouts) {
+        List<FileLayout> layouts = UntypedStructs.expandColumns(table, fileLayouts, columns);
         checkDefinition();
         table.columns().stream().filter(declared -> !declared.isInherited()).forEach(this::checkDeclaration);
         checkStoredFrame();
@@ -179,9 +188,12 @@ final class AppendedFileChecker {
                         "lacks the column " + column.name() + ", which table " + base.name() + " has in the base");
             }
             ColumnSchema fileColumn = layout.columns().get(index);
-            if (!layout.untypedColumns().contains(index)
-                    && !isDeclared(column, LoadManifest.Column::type)
-                    && !isConvertible(fileColumn.type(), column)) {
+            boolean isExact = layout.untypedColumns().contains(index)
+                    ? !changesText(fileColumn.type(), column)
+                    : isConvertible(fileColumn.type(), column);
+            if (!isExact
+                    && !isDeclaredByEntry(column, LoadManifest.Column::type)
+                    && (isExported || !isDeclared(column, LoadManifest.Column::type))) {
                 throw file.createError("the column " + column.name() + " is " + fileColumn.type() + ", but "
                         + column.type() + " in the base; to convert its values, declare that type under 'columns'");
             }
@@ -205,6 +217,23 @@ final class AppendedFileChecker {
                         file, fileColumn, new ColumnSchema(other.name(), other.type()), positionFrame);
             }
         }
+    }
+
+    /**
+     * Text is parsed as the base's type, which fails for an invalid value. Returns true if that would instead drop leading zeros, round a
+     * number, or keep an ID such as {@code 61.0}.
+     */
+    private boolean changesText(DataType narrowestType, ColumnSchema column) {
+        return switch (narrowestType) {
+            case VARCHAR -> ColumnTypes.isNumeric(column.type());
+            case BIGINT, DECIMAL -> column.type() == DataType.REAL;
+            case REAL, DOUBLE ->
+                narrowestType == DataType.DOUBLE && column.type() == DataType.REAL
+                        || column.type() == DataType.VARCHAR
+                                && base.kind() == TableKind.CHILD
+                                && base.columns().indexOf(column) == base.idColumn();
+            default -> false;
+        };
     }
 
     /** Returns true if the conversion rounds nothing. One to an integer fails for each value that it cannot represent. */

@@ -155,7 +155,15 @@ public final class SchemaResolver {
                 continue;
             }
             resolvers.put(
-                    table.name().text(), new SchemaResolver(table, removePartialColumns(table, layouts.get(index))));
+                    table.name().text(),
+                    new SchemaResolver(
+                            table,
+                            removePartialColumns(
+                                    table,
+                                    UntypedStructs.expandColumns(
+                                            table,
+                                            layouts.get(index),
+                                            UntypedStructs.findTypedColumns(layouts.get(index))))));
         }
         for (SchemaResolver parent : resolvers.values()) {
             if (parent.table.kind() == TableKind.PARTITIONED) {

@@ -3,11 +3,14 @@ package org.skyshard.ingest.reader;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.PathMatcher;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 import org.apache.commons.io.FilenameUtils;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -77,8 +80,7 @@ public final class CdsReadMe {
         for (Matcher title = DESCRIPTION.matcher(text); title.find(); ) {
             for (String pattern : NAME_SPLITTER.split(title.group(1))) {
                 if (names.contains(pattern)
-                        || offset < 0
-                                && names.stream().anyMatch(other -> FilenameUtils.wildcardMatch(other, pattern))) {
+                        || offset < 0 && names.stream().anyMatch(other -> matchesPattern(other, pattern))) {
                     offset = title.start();
                 }
             }
@@ -90,6 +92,19 @@ public final class CdsReadMe {
                 text.substring(offset).getBytes(StandardCharsets.UTF_8), "the ReadMe of " + file.name());
         try (FixedWidthLines lines = new FixedWidthLines(section)) {
             return new MrtDescription(section, lines);
+        }
+    }
+
+    /** {@code pattern} may have {@code *}, {@code ?}, {@code [1-4]} and a compressor's extension, and may lack {@code .dat}. */
+    private static boolean matchesPattern(String name, String pattern) {
+        String glob = pattern.replaceFirst(TableFile.COMPRESSION_SUFFIX + "$", "");
+        try {
+            PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + glob);
+            // The words of the title, such as "file", are among the patterns.
+            return matcher.matches(Path.of(name))
+                    || !glob.matches("of|files?") && matcher.matches(Path.of(name.replaceFirst("(?<=.)\\.dat$", "")));
+        } catch (PatternSyntaxException _) {
+            return false;
         }
     }
 }

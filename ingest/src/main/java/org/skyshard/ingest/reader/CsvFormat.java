@@ -2,6 +2,7 @@ package org.skyshard.ingest.reader;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +48,12 @@ final class CsvFormat implements TableFormat {
 
     @Override
     public FileLayout inspect(TableFile file) throws IOException {
+        return inspectRows(file, false);
+    }
+
+    /** See {@link TableFiles#inspect(TableFile, boolean)}. */
+    FileLayout inspectRows(TableFile file, boolean isAppended) throws IOException {
+        BitSet roundedColumns = new BitSet();
         CsvHeader header = CsvHeaderDetector.detectHeader(file);
         CsvSplitter splitter = new CsvSplitter(file, splitBytes);
         try (CsvRows rows = new CsvRows(file, header, splitter, true)) {
@@ -58,6 +65,7 @@ final class CsvFormat implements TableFormat {
             for (CsvRow row; (row = rows.readRow()) != null; rowCount++) {
                 splitter.addRow(rowCount, rows.getLineNumber(row));
                 describedUnits.addRow(row);
+                file.limits().checkRowCount(rowCount + 1);
                 for (int column = 0; column < names.size(); column++) {
                     inferences
                             .get(column)
@@ -65,6 +73,13 @@ final class CsvFormat implements TableFormat {
                                     rowCount,
                                     TextValues.normalizeText(row.fields().get(column)),
                                     row.quoted().get(column));
+                    if (isAppended
+                            && !roundedColumns.get(column)
+                            && TextValues.losesDigitsAsReal(
+                                    TextValues.normalizeText(row.fields().get(column))
+                                            .replace(',', '.'))) {
+                        roundedColumns.set(column);
+                    }
                 }
             }
             boolean decimalComma = TypeInference.usesDecimalComma(inferences);
@@ -86,8 +101,13 @@ final class CsvFormat implements TableFormat {
                     typeErrors.put(column, malformed.formatMessage(file, names.get(column)));
                 }
                 DataType type = inference.getType(decimalComma, dateOrder);
-                if (type == null) {
+                if (type == null || isAppended) {
                     untypedColumns.add(column);
+                }
+                if (isAppended && !roundedColumns.get(column)) {
+                    type = type == null || type == DataType.BIGINT
+                            ? DataType.SMALLINT
+                            : type == DataType.DOUBLE ? DataType.REAL : type;
                 }
                 columns.add(new ColumnSchema(
                         names.get(column),

@@ -45,6 +45,7 @@ final class EcsvFormat implements TableFormat {
         try (CsvRows rows = new CsvRows(file, header.csvHeader(), splitter, true)) {
             for (CsvRow row; (row = rows.readRow()) != null; rowCount++) {
                 splitter.addRow(rowCount, rows.getLineNumber(row));
+                file.limits().checkRowCount(rowCount + 1);
             }
         }
         return new FileLayout(

@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader;
 
+import com.google.common.base.Utf8;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -75,6 +76,10 @@ record FitsAsciiField(
     /** Returns the text of a malformed number, whose conversion then fails with its row and column. */
     @Nullable
     Object parseCell(byte[] row) {
+        if (!Utf8.isWellFormed(row, offset, width)) {
+            throw new IllegalArgumentException(
+                    "the field at byte " + (offset + 1) + " of a row is neither ASCII nor UTF-8");
+        }
         String text = new String(row, offset, width, StandardCharsets.UTF_8)
                 .replace('\0', ' ')
                 .strip();

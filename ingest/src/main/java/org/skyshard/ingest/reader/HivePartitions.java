@@ -75,7 +75,13 @@ public final class HivePartitions {
                                 .reduce(ColumnTypes::widen)
                                 .filter(type -> type != DataType.DOUBLE
                                         || distinctValues.stream().allMatch(HivePartitions::isExactDouble))
-                                .orElse(DataType.VARCHAR)));
+                                // Only NULLs fit any type of the base.
+                                .orElse(
+                                        baseColumns.isEmpty()
+                                                        || distinctValues.stream()
+                                                                .anyMatch(value -> inferType(value) != null)
+                                                ? DataType.VARCHAR
+                                                : DataType.SMALLINT)));
             }
         });
         return columns;

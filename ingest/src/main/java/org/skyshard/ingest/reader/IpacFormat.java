@@ -53,6 +53,7 @@ final class IpacFormat implements TableFormat {
                     Stream.generate(TypeInference::new).limit(names.size()).toList();
             long rowCount = 0;
             for (List<String> fields; (fields = rows.readRow()) != null; rowCount++) {
+                file.limits().checkRowCount(rowCount + 1);
                 for (int column = 0; column < names.size(); column++) {
                     inferences.get(column).add(rowCount, TextValues.normalizeText(fields.get(column)), false);
                 }

@@ -1,5 +1,7 @@
 package org.skyshard.ingest.reader;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,24 +11,48 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.ingest.reader.column.ArrayCell;
 import org.skyshard.ingest.reader.column.TextValues;
 import org.skyshard.ingest.reader.input.TableFile;
 
 /** The byte-by-byte description of a table's columns, which machine-readable tables and CDS ReadMe files share. */
 final class MrtDescription {
     /** {@code start} and {@code end} are zero-based character offsets; {@code nullText} may be empty. */
-    record Field(ColumnSchema schema, int start, int end, String nullText) {
-        boolean isNull(String text) {
+    record Field(ColumnSchema schema, int start, int end, int elementCount, String nullText) {
+        private boolean isNull(String text) {
             if (text.equals(nullText)) {
                 return true;
             }
-            if (schema.type() != DataType.VARCHAR && TextValues.isNumber(nullText) && TextValues.isNumber(text)) {
+            if (getElementType() != DataType.VARCHAR && TextValues.isNumber(nullText) && TextValues.isNumber(text)) {
                 return TextValues.parseNumber(text, DataType.DOUBLE)
                         == TextValues.parseNumber(nullText, DataType.DOUBLE);
             }
-            // A single hyphen in a column of one character is a sign.
-            return (nullText.isEmpty() ? end - start > 1 : nullText.endsWith("-"))
+            // In text, hyphens are signs or flags unless they are declared as the null value.
+            return (nullText.isEmpty() ? getElementType() != DataType.VARCHAR : nullText.endsWith("-"))
                     && text.chars().allMatch(character -> character == '-');
+        }
+
+        private DataType getElementType() {
+            return schema.type().isArray() ? schema.type().getElementType() : schema.type();
+        }
+
+        /** Returns the value that {@code line} has, which is empty if NULL. An array is its text. */
+        String readValue(int[] line) {
+            if (elementCount == 1) {
+                return readElement(line, start, end);
+            }
+            int width = (end - start) / elementCount;
+            return ArrayCell.readElements(
+                            elementCount,
+                            index -> Strings.emptyToNull(
+                                    readElement(line, start + index * width, start + (index + 1) * width)))
+                    .toString();
+        }
+
+        private String readElement(int[] line, int from, int to) {
+            int offset = Math.min(from, line.length);
+            String text = new String(line, offset, Math.min(to, line.length) - offset).strip();
+            return isNull(text) ? "" : text;
         }
     }
 
@@ -37,9 +63,10 @@ final class MrtDescription {
             Pattern.compile(" {0,4}(-{11,}|={11,})\\s*").asMatchPredicate();
     static final Predicate<String> IS_TITLE = Pattern.compile("^" + TITLE).asPredicate();
 
-    private static final Pattern FIELD =
-            Pattern.compile("\\s*(?:(\\d{1,6}) *-)? *(\\d{1,6})\\s+(\\d*[AIFED])[\\d.]+\\s+(\\S+)\\s+(\\S+)\\s*(.*)");
-    private static final Pattern NULL_VALUE = Pattern.compile("^\\*? *(?:[\\[\\]][^?]*?[\\[\\]])? *\\*?\\?=(\\S+) *");
+    private static final Pattern FIELD = Pattern.compile(
+            "\\s*(?:(\\d{1,6}) *-)? *(\\d{1,6})\\s+(\\d{0,6}[AIFED][\\d.]+)\\s+(\\S+)\\s+(\\S+)\\s*(.*)");
+    private static final Pattern NULL_VALUE =
+            Pattern.compile("^\\*? *(?:[\\[\\]][^?]*?[\\[\\]])? *\\*?\\?=(\\S*[\\d.\"](?=[-+]=?(?:\\s|$))|\\S+)\\S* *");
 
     /** Beyond the Bytes column, so a line with this indent continues an explanation even if it resembles a field. */
     private static final String CONTINUATION_INDENT = " ".repeat(16);
@@ -92,15 +119,27 @@ final class MrtDescription {
         if (start < 0 || start >= end) {
             throw file.createError("the byte-by-byte description has the invalid line '" + description.strip() + "'");
         }
-        DataType type = switch (field.group(3)) {
-            case "I" ->
-                end - start <= MAXIMUM_SMALLINT_WIDTH
+        String format = field.group(3);
+        int typeOffset = CharMatcher.inRange('A', 'Z').indexIn(format);
+        int elementCount = typeOffset == 0 ? 1 : Integer.parseInt(format.substring(0, typeOffset));
+        // Several single characters, as in 4A1, are one string.
+        if (format.endsWith("A1")) {
+            elementCount = 1;
+        }
+        if (elementCount == 0 || (end - start) % elementCount != 0) {
+            throw file.createError("the format " + format + " of " + field.group(5) + " does not fill its "
+                    + (end - start) + " bytes");
+        }
+        int width = (end - start) / elementCount;
+        DataType elementType = switch (format.charAt(typeOffset)) {
+            case 'I' ->
+                width <= MAXIMUM_SMALLINT_WIDTH
                         ? DataType.SMALLINT
-                        : end - start <= MAXIMUM_INTEGER_WIDTH ? DataType.INTEGER : DataType.BIGINT;
-            case "F", "E", "D" -> DataType.DOUBLE;
-            // Text, or an array such as 3I2.
-            default -> DataType.VARCHAR;
+                        : width <= MAXIMUM_INTEGER_WIDTH ? DataType.INTEGER : DataType.BIGINT;
+            case 'A' -> DataType.VARCHAR;
+            default -> DataType.DOUBLE;
         };
+        DataType type = elementCount == 1 ? elementType : elementType.getArrayType();
         Matcher nullValue = NULL_VALUE.matcher(field.group(6));
         String nullText = nullValue.find() ? nullValue.group(1).replace("\"", "") : "";
         String unit = field.group(4).matches("-+") ? "" : field.group(4);
@@ -117,6 +156,7 @@ final class MrtDescription {
                         nullValue.replaceFirst("").strip()),
                 start,
                 end,
+                elementCount,
                 nullText);
     }
 

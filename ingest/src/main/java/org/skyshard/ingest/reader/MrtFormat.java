@@ -62,7 +62,7 @@ final class MrtFormat implements TableFormat {
             MrtRows rows = new MrtRows(file, text, description);
             long rowCount = 0;
             while (rows.readRow() != null) {
-                rowCount++;
+                file.limits().checkRowCount(++rowCount);
             }
             // A blank line is a record, but no row.
             if (recordCount != null && (recordCount < rowCount || recordCount > text.getLineNumber())) {

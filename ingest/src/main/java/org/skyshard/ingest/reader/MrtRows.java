@@ -1,7 +1,6 @@
 package org.skyshard.ingest.reader;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -88,12 +87,8 @@ final class MrtRows {
                         + ", which belongs to no column of the byte-by-byte description");
             }
         }
-        List<String> values = new ArrayList<>(fields.size());
-        for (Field field : fields) {
-            int start = Math.min(field.start(), characters.length);
-            String value = new String(characters, start, Math.min(field.end(), characters.length) - start).strip();
-            values.add(field.isNull(value) ? "" : value);
-        }
+        List<String> values =
+                fields.stream().map(field -> field.readValue(characters)).toList();
         line = readDataLine();
         return values;
     }

@@ -37,7 +37,7 @@ final class NestedParquetFormat implements TableFormat {
      *
      * @param leaves all leaf columns of the file
      * @param leafIndexes for each of {@code columns}, an index in {@code leaves} or {@link #RANGE_INDEX}
-     * @param countingLeaf the smallest repeated leaf, whose offsets give each parent's number of elements
+     * @param countingLeaf the smallest repeated leaf, whose offsets give each parent's number of elements, or a column of the type null
      */
     private record Fields(
             List<ParquetColumn> leaves, List<ColumnSchema> columns, List<Integer> leafIndexes, int countingLeaf) {}
@@ -55,7 +55,8 @@ final class NestedParquetFormat implements TableFormat {
         }
         List<FileSplit> splits = new ArrayList<>();
         AtomicLong endRow = new AtomicLong();
-        for (FileSplit split : parents.splits()) {
+        for (FileSplit split :
+                fields.leaves.get(fields.countingLeaf).isRepeated() ? parents.splits() : List.<FileSplit>of()) {
             long firstRow = endRow.get();
             read(file, split, List.of(), rows -> endRow.addAndGet(rows.rowCount()));
             long rowCount = endRow.get() - firstRow;
@@ -172,7 +173,8 @@ final class NestedParquetFormat implements TableFormat {
                 .boxed()
                 .toList();
         int countingLeaf = fieldIndexes.stream()
-                .filter(index -> leaves.get(index).isRepeated())
+                .filter(index -> leaves.get(index).isRepeated()
+                        || fieldIndexes.size() == 1 && leaves.get(index).isUntyped())
                 .min(Comparator.comparingLong(index -> reader.getFileMetaData().rowGroups().stream()
                         .mapToLong(rowGroup ->
                                 rowGroup.columns().get(index).metaData().totalCompressedSize())

@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader;
 
+import com.google.common.collect.Lists;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
@@ -29,18 +30,21 @@ import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.ArrayEncoder;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.ingest.reader.column.AstropyMasks;
 import org.skyshard.ingest.reader.column.ColumnNames;
+import org.skyshard.ingest.reader.input.ColumnSelection;
 import org.skyshard.ingest.reader.input.DateOrder;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.ScheduledInputFile;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.ingest.reader.page.ConcatenatedParquet;
+import org.skyshard.ingest.reader.page.DictionaryEntries;
 import org.skyshard.ingest.reader.page.HardwoodPatches;
 import org.skyshard.ingest.reader.page.RepagedInputFile;
 
@@ -54,6 +58,8 @@ public final class ParquetFormat implements TableFormat {
     static final int MAXIMUM_BATCH_ROW_COUNT = 16_384;
     private static final int MINIMUM_BATCH_ROW_COUNT = 256;
     private static final int BATCH_VALUE_COUNT = 1 << 18;
+    private static final int DECODED_ELEMENT_BYTES = 20;
+    private static final long BATCH_TEXT_BYTES = 4 << 20;
 
     /** Less than half of the smallest G1 region. */
     private static final String RANGE_BYTES = "500000";
@@ -136,14 +142,27 @@ public final class ParquetFormat implements TableFormat {
     /** Waits for the memory to decode {@code columnCount} columns, and passes the open file to {@code consumer}. */
     static void openSplit(TableFile file, FileSplit split, int columnCount, OpenFileConsumer consumer)
             throws IOException {
-        int kibibytes = Math.clamp(columnCount * split.estimateColumnMemory() >> 10, 1, 1 << 28);
-        try (var _ = decoderMemory.acquireSlotsInOrder(kibibytes);
-                InputFile input = openInput(file);
+        try (InputFile input = openInput(file);
                 ParquetFileReader reader = ParquetFileReader.open(input, DECODER_POOL)) {
-            consumer.acceptFile(input, reader);
+            long byteCount = columnCount * split.estimateColumnMemory() + estimateListPageBytes(reader, split);
+            try (var _ = decoderMemory.acquireSlotsInOrder(Math.clamp(byteCount >> 10, 1, 1 << 28))) {
+                consumer.acceptFile(input, reader);
+            }
         } catch (InterruptedException e) {
             throw Concurrency.restoreInterrupt(e);
         }
+    }
+
+    /** A page of 1 MB holds millions of repeated list elements, and each is decoded with two levels and a dictionary index. */
+    private static long estimateListPageBytes(ParquetFileReader reader, FileSplit split) {
+        return reader.getFileMetaData().rowGroups().stream()
+                        .filter(rowGroup -> rowGroup.numRows() > 0 && isInSplit(rowGroup, split))
+                        .flatMapToLong(rowGroup -> rowGroup.columns().stream()
+                                .map(ColumnChunk::metaData)
+                                .mapToLong(chunk -> (chunk.numValues() - rowGroup.numRows())
+                                        / (1 + (chunk.totalUncompressedSize() >> 20))))
+                        .reduce(0, Math::max)
+                * DECODED_ELEMENT_BYTES;
     }
 
     public static void setDecoderMemory(MemoryPool pool) {
@@ -181,8 +200,10 @@ public final class ParquetFormat implements TableFormat {
         AstropyMasks masks = findMasks(reader, fileColumns);
         List<ColumnSchema> storedColumns = masks.addMasks(columns);
         Consumer<Batch> maskingConsumer = masks.createMaskingConsumer(columns, consumer);
+        List<String> names = fileColumns.stream().map(ParquetColumn::getName).toList();
         int[] indexes = ColumnNames.findAll(
-                file, fileColumns.stream().map(ParquetColumn::getName).toList(), storedColumns);
+                file, names, Lists.transform(storedColumns, column -> findSource(fileColumns, names, column)));
+        checkArrayLengths(file, reader, fileColumns, indexes, storedColumns);
         AtomicLong nextRow = new AtomicLong(split.firstRow());
         readLeaves(input, reader, split, indexes, readers -> {
             int rowCount = readers.getFirst().getRecordCount();
@@ -195,6 +216,41 @@ public final class ParquetFormat implements TableFormat {
             }
             maskingConsumer.accept(new Batch(rowCount, vectors));
         });
+    }
+
+    /** A column of the type null stands for all fields that it has in other files. */
+    private static ColumnSchema findSource(List<ParquetColumn> fileColumns, List<String> names, ColumnSchema column) {
+        return fileColumns.stream()
+                .filter(leaf -> leaf.isUntyped()
+                        && ColumnSelection.matchesColumn(leaf.getName(), column.name())
+                        && ColumnNames.find(names, column.name()) < 0)
+                .findFirst()
+                .map(leaf -> column.withName(leaf.getName()))
+                .orElse(column);
+    }
+
+    /** Uses the footer, because the library decodes a whole row before its length is known. */
+    private static void checkArrayLengths(
+            TableFile file,
+            ParquetFileReader reader,
+            List<ParquetColumn> fileColumns,
+            int[] indexes,
+            List<ColumnSchema> columns) {
+        for (RowGroup rowGroup : reader.getFileMetaData().rowGroups()) {
+            for (int column = 0; column < indexes.length; column++) {
+                long valueCount =
+                        rowGroup.columns().get(indexes[column]).metaData().numValues();
+                if (columns.get(column).type().isArray()
+                        && Math.ceilDiv(valueCount, ArrayEncoder.MAXIMUM_ELEMENT_COUNT) > rowGroup.numRows()) {
+                    throw file.createError(
+                            "column " + fileColumns.get(indexes[column]).getName() + " has " + valueCount
+                                    + " elements in " + rowGroup.numRows() + " rows, so an array exceeds the limit of "
+                                    + ArrayEncoder.MAXIMUM_ELEMENT_COUNT + " elements");
+                }
+                // An empty or NULL list also counts as a value, and an element takes at least a byte.
+                file.limits().checkByteCount(valueCount - rowGroup.numRows());
+            }
+        }
     }
 
     /** For each batch of {@code split}, passes the readers of the leaf columns {@code indexes} to {@code consumer}. */
@@ -213,15 +269,20 @@ public final class ParquetFormat implements TableFormat {
         List<RowGroup> rowGroups = reader.getFileMetaData().rowGroups();
         removePageIndexes(rowGroups);
         int[] readIndexes = isProjected
-                ? indexes
+                ? Arrays.stream(indexes).distinct().toArray()
                 : IntStream.range(0, schema.getColumns().size()).toArray();
         int batchRowCount = computeBatchRowCount(rowGroups, readIndexes);
         rowGroups.removeIf(rowGroup -> !isInSplit(rowGroup, split));
+        long rowBytes = DictionaryEntries.estimateRowBytes(input, rowGroups, readIndexes);
+        batchRowCount = Math.clamp(BATCH_TEXT_BYTES / Math.max(1, rowBytes), 1, batchRowCount);
         if (input instanceof RepagedInputFile repaged) {
             splitLargePages(repaged, reader, readIndexes);
         }
         try (ColumnReaders readers = reader.buildColumnReaders(
-                        isProjected ? ColumnProjection.columns(paths) : ColumnProjection.all())
+                        isProjected
+                                ? ColumnProjection.columns(
+                                        Arrays.stream(paths).distinct().toArray(String[]::new))
+                                : ColumnProjection.all())
                 .batchSize(batchRowCount)
                 .build()) {
 

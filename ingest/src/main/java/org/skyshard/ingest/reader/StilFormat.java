@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,7 +56,8 @@ abstract sealed class StilFormat implements TableFormat permits FitsAsciiFormat,
 
     /** The header declares the types, so one pass suffices. */
     @Override
-    public final List<ColumnSchema> readWholeFile(TableFile file, Consumer<Batch> consumer) throws IOException {
+    public final List<ColumnSchema> readWholeFile(
+            TableFile file, Supplier<FileLayout> inspection, Consumer<Batch> consumer) throws IOException {
         List<ColumnSchema> columns = new ArrayList<>();
         readRows(
                 file,

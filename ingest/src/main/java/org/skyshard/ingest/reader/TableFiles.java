@@ -8,7 +8,6 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -21,8 +20,6 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.common.vector.Batches;
-import org.skyshard.ingest.reader.column.GeometryValues;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -47,31 +44,31 @@ public final class TableFiles {
     }
 
     public static Table readTable(TableFile file, long maximumBytes) {
-        List<Batch> batches = new ArrayList<>();
-        AtomicLong byteCount = new AtomicLong();
-        try {
-            List<ColumnSchema> columns = FormatDetector.detectFormat(file).readWholeFile(file, batch -> {
-                if (byteCount.addAndGet(Batches.getByteSize(batch)) > maximumBytes) {
-                    throw new SkyshardException(
-                            ErrorCode.LIMIT_EXCEEDED,
-                            file.name() + " exceeds the limit of " + maximumBytes + " decoded bytes");
-                }
-                batches.add(batch);
-            });
-            List<ColumnSchema> resolvedColumns = new ArrayList<>(columns);
-            GeometryValues.resolveColumns(resolvedColumns, batches, file);
-            return new Table(resolvedColumns, batches);
-        } catch (IOException | RuntimeException e) {
-            throw describeFailure(file, e);
+        TableDecoder decoder = new TableDecoder(file);
+        Table table = decoder.tryReadTable(maximumBytes);
+        if (table == null) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED, file.name() + " exceeds the limit of " + maximumBytes + " decoded bytes");
         }
+        return table;
     }
 
     /** Finds the columns and splits. This reads only the metadata of Parquet and of plain binary FITS without a checksum, and all of any other file. */
     public static FileLayout inspect(TableFile file) {
+        return inspect(file, false);
+    }
+
+    /** If {@code isAppended}, the columns of delimited text are untyped, and have the narrowest types that hold their values. */
+    public static FileLayout inspect(TableFile file, boolean isAppended) {
         FileLayout layout;
         try {
             TableFormat format = FormatDetector.detectFormat(file);
-            layout = file.selection().excludeColumns(file, format.inspect(file));
+            layout = file.selection()
+                    .excludeColumns(
+                            file,
+                            isAppended && format instanceof CsvFormat text
+                                    ? text.inspectRows(file, true)
+                                    : format.inspect(file));
             if (format.isTruncatedResult()) {
                 throw file.createError(
                         "the file has the query status OVERFLOW: a row limit truncated this result; repeat the query with a larger MAXREC, or select the rows with TOP");
@@ -81,15 +78,6 @@ public final class TableFiles {
         }
         checkColumns(file, layout.columns());
         return layout;
-    }
-
-    /** Returns true for delimited text, whose types {@link #inspect} infers from its values. */
-    public static boolean hasInferredTypes(TableFile file) {
-        try {
-            return FormatDetector.detectFormat(file) instanceof CsvFormat;
-        } catch (IOException e) {
-            throw describeFailure(file, e);
-        }
     }
 
     static void checkColumns(TableFile file, List<ColumnSchema> columns) {
@@ -132,7 +120,7 @@ public final class TableFiles {
         }
     }
 
-    private static SkyshardException describeFailure(TableFile file, Exception failure) {
+    static SkyshardException describeFailure(TableFile file, Exception failure) {
         if (Thread.currentThread().isInterrupted()) {
             return new SkyshardException(ErrorCode.CANCELLED, "interrupted while reading " + file.name(), failure);
         }

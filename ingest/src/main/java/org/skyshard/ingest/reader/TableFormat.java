@@ -3,6 +3,7 @@ package org.skyshard.ingest.reader;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
@@ -20,9 +21,13 @@ interface TableFormat {
         return false;
     }
 
-    /** Reads a whole file with its own types, and returns its columns. */
-    default List<ColumnSchema> readWholeFile(TableFile file, Consumer<Batch> consumer) throws IOException {
-        FileLayout layout = inspect(file);
+    /** Reads a whole file with its own types, and returns its columns. {@code inspection} returns the result of {@link #inspect}. */
+    default List<ColumnSchema> readWholeFile(TableFile file, Supplier<FileLayout> inspection, Consumer<Batch> consumer)
+            throws IOException {
+        FileLayout layout = inspection.get();
+        file.limits()
+                .checkRowCount(
+                        layout.splits().stream().mapToLong(FileSplit::rowCount).sum());
         TableFiles.checkColumns(file, layout.columns());
         if (!layout.typeErrors().isEmpty()) {
             throw new SkyshardException(

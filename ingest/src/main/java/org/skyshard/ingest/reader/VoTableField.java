@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.base.Utf8;
 import com.google.common.primitives.Longs;
 import java.lang.reflect.Array;
 import java.util.List;
@@ -29,6 +30,13 @@ record VoTableField(String datatype, String nullText, boolean isArray, boolean i
     /** Returns a value that {@code ValueConverter.append} accepts. {@code text} is null in a binary table. */
     @Nullable
     Object correctCell(@Nullable Object cell, @Nullable String text) {
+        // STIL replaces malformed bytes.
+        if (text == null
+                && datatype.equals("char")
+                && (cell instanceof String[] strings ? String.join("", strings) : String.valueOf(cell))
+                        .contains("\uFFFD")) {
+            throw createEncodingError();
+        }
         if (isArray && text != null && !datatype.equals("char") && !datatype.equals("unicodeChar")) {
             return parseArray(text);
         }
@@ -62,12 +70,23 @@ record VoTableField(String datatype, String nullText, boolean isArray, boolean i
         for (int index = 0; index < codeUnits.length && codeUnits[index] != 0; index++) {
             value.append((char) codeUnits[index]);
         }
-        String decoded =
-                datatype.equals("char") ? new String(value.toString().getBytes(ISO_8859_1), UTF_8) : value.toString();
+        String decoded = value.toString();
+        if (datatype.equals("char")) {
+            byte[] bytes = decoded.getBytes(ISO_8859_1);
+            if (!Utf8.isWellFormed(bytes)) {
+                throw createEncodingError();
+            }
+            decoded = new String(bytes, UTF_8);
+        }
         if (!hasNullFlags) {
             return CharMatcher.is(' ').trimTrailingFrom(decoded);
         }
         return decoded.isEmpty() ? StilFormat.EMPTY_TEXT : decoded;
+    }
+
+    private static IllegalArgumentException createEncodingError() {
+        return new IllegalArgumentException(
+                "a binary char cell is neither ASCII nor UTF-8; use TABLEDATA or unicodeChar");
     }
 
     private @Nullable ArrayCell parseArray(String text) {

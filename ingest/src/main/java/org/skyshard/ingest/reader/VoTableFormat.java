@@ -12,7 +12,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.ingest.reader.frame.VoTableFrames;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -89,7 +92,12 @@ final class VoTableFormat extends StilFormat {
                 }
             });
             filter.setParent(reader);
-            filter.parse(new InputSource(stream));
+            filter.parse(new InputSource(new ProxyInputStream(stream) {
+                @Override
+                protected void afterRead(int count) {
+                    filter.addPendingBytes(count);
+                }
+            }));
         } catch (ParserConfigurationException | SAXException e) {
             throw new IOException(e);
         } finally {
@@ -168,6 +176,9 @@ final class VoTableFormat extends StilFormat {
         private boolean hasNullFlags;
         private boolean isFromAstropy;
         private boolean hasOverflowStatus;
+        /** The bytes since the last start tag or text of a STREAM, which the parser or STIL may hold. */
+        private long pendingBytes;
+
         private int tableCount;
         private long rowCount;
 
@@ -176,6 +187,16 @@ final class VoTableFormat extends StilFormat {
             this.addsEmptyData = addsEmptyData;
             this.file = file;
             this.sink = sink;
+        }
+
+        void addPendingBytes(int count) {
+            pendingBytes += count;
+            long maximumBytes = 2L * file.limits().maximumLineLength();
+            if (pendingBytes > maximumBytes) {
+                throw new SkyshardException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        file.name() + ": an XML element exceeds the limit of " + maximumBytes + " bytes");
+            }
         }
 
         @Override
@@ -188,6 +209,7 @@ final class VoTableFormat extends StilFormat {
             if (localName.equals("STREAM") && attributes.getValue("href") != null) {
                 throw file.createError("a STREAM with an href is not read; put the data in the VOTable");
             }
+            pendingBytes = 0;
             frames.addElement(localName, attributes);
             switch (localName) {
                 case "INFO" -> checkStatus(attributes);
@@ -309,8 +331,11 @@ final class VoTableFormat extends StilFormat {
                 if (cells.size() < fields.size() && fields.get(cells.size()).isUnpaddedText()) {
                     return;
                 }
-            } else if (rowCounter != null && streamUri != null) {
-                rowCounter.addText(text, start, length);
+            } else if (streamUri != null) {
+                pendingBytes = 0;
+                if (rowCounter != null) {
+                    rowCounter.addText(text, start, length);
+                }
             }
             super.characters(text, start, length);
         }

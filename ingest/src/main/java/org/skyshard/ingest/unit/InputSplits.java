@@ -191,7 +191,9 @@ public final class InputSplits {
         FileColumns previousColumns = FileColumns.getDefaultInstance();
         for (InputSplit file : unit.getSplitsList()) {
             FileLayout layout = readUnchanged(
-                    file, () -> GeometryConverter.inspectColumns(getFile(file), TableFiles.inspect(getFile(file))));
+                    file,
+                    () -> GeometryConverter.inspectColumns(
+                            getFile(file), TableFiles.inspect(getFile(file), isAppended)));
             if (ColumnNames.find(ColumnNames.getNames(partitionColumns), layout.derivedColumn()) >= 0) {
                 layout = layout.withoutDerivedColumn();
             }
@@ -202,10 +204,7 @@ public final class InputSplits {
             FileColumns columns = FileColumns.newBuilder()
                     .setSchema(toEntry(Stream.concat(layout.columns().stream(), addedColumns.stream())
                             .toList()))
-                    .addAllUntypedColumns(
-                            isAppended && TableFiles.hasInferredTypes(getFile(file))
-                                    ? ContiguousSet.closedOpen(0, storedNames.size())
-                                    : layout.untypedColumns())
+                    .addAllUntypedColumns(layout.untypedColumns())
                     .addAllUntypedColumns(ContiguousSet.closedOpen(
                             storedNames.size(), storedNames.size() + (isAppended ? addedColumns.size() : 0)))
                     .putAllTypeErrors(layout.typeErrors())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,7 +23,9 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.ingest.reader.input.FileLayout;
+import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.storage.proto.ManifestEntry;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.TableEntries;
@@ -120,6 +123,64 @@ class DerivedSchemaTest {
     void acceptsAPositionWhoseNamesStateItsFrame(String longitude, String latitude, int sourceCount)
             throws IOException {
         assertThat(resolvePosition(longitude, latitude).findPositionSources()).hasSize(sourceCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            REAL | 60000.123456 | false
+            REAL | 16777217 | false
+            REAL | 12.345678 | true
+            REAL | 0.10000000149011612 | true
+            REAL | None | true
+            BIGINT | 007 | false
+            BIGINT | 123456789.0 | true
+            VARCHAR | 61.0 | false
+            VARCHAR | 61 | true
+            """)
+    void refusesAppendedTextThatTheBaseTypeWouldChange(DataType type, String value, boolean isAccepted)
+            throws IOException {
+        TableSchema base = new TableSchema(
+                "t", TableKind.CHILD, "", List.of(new ColumnSchema("x", type)), 0, -1, -1, "", 0, List.of());
+        TableFile file = TableFile.wrapBytes(("x\n" + value).getBytes(StandardCharsets.UTF_8), "t.csv");
+        ManifestValue name = new ManifestValue("x", "");
+        AppendedFileChecker checker = new AppendedFileChecker(
+                new LoadManifest.Table(
+                        name,
+                        TableKind.CHILD,
+                        "",
+                        List.of(file),
+                        name,
+                        null,
+                        null,
+                        null,
+                        List.of(),
+                        null,
+                        false,
+                        List.of(),
+                        List.of(),
+                        LoadManifest.Mode.APPEND,
+                        "",
+                        null),
+                base);
+        List<FileLayout> layouts = List.of(TableFiles.inspect(file, true));
+        if (isAccepted) {
+            assertThat(checker.checkFiles(layouts)).isEqualTo(base);
+        } else {
+            assertThatThrownBy(() -> checker.checkFiles(layouts)).hasMessageContaining("but " + type + " in the base");
+        }
+    }
+
+    @Test
+    void roundsAppendedValuesOnlyForATypeThatNoExportDeclared() throws IOException {
+        Version declared = resolveVersion(null, POSITION + ", columns: [{name: mjd, type: REAL}]", "ra,dec,mjd");
+        assertThat(resolveVersion(declared, "mode: append", "ra,dec,mjd")).isEqualTo(declared);
+        Version exported = resolveVersion(
+                null,
+                POSITION
+                        + ", columns: [{name: mjd, type: REAL}, {name: ra, type: DOUBLE, ucd: pos.eq.ra}, {name: dec, type: DOUBLE, ucd: pos.eq.dec}]",
+                "ra,dec,mjd");
+        assertThatThrownBy(() -> resolveVersion(exported, "mode: append", "ra,dec,mjd"))
+                .hasMessageContaining("is DOUBLE, but REAL");
     }
 
     private TableSchema resolvePosition(String longitude, String latitude) throws IOException {

@@ -85,7 +85,15 @@ class FileSelectionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"cds,t.dat", "cds/t.dat,'a.dat, t.dat'", "cds/*,'a.dat\n   t.dat'", "cds/*.dat,?.dat"})
+    @CsvSource({
+        "cds,t.dat",
+        "cds/t.dat,'a.dat, t.dat'",
+        "cds/*,'a.dat\n   t.dat'",
+        "cds/*.dat,?.dat",
+        "cds,[r-u].dat",
+        "cds,t.dat.gz",
+        "cds,t"
+    })
     void readsACdsTableWithItsReadMe(String pattern, String describedNames) throws IOException {
         writeReadMe(describedNames);
         writeFile("cds/t.dat", " 1|M 31\n 2\n");

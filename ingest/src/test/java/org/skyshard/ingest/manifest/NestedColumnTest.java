@@ -3,6 +3,7 @@ package org.skyshard.ingest.manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.ingest.reader.TableFiles;
+import org.skyshard.ingest.reader.input.ColumnSelection;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.ingest.unit.InputSplits;
@@ -125,6 +127,37 @@ class NestedColumnTest {
         assertThat(field.name() + " " + field.unit() + " "
                         + field.getCoordinate().frame())
                 .isEqualTo("lon rad FK4");
+    }
+
+    /** pyarrow wrote the files, in which {@code lc} has the types null and list&lt;null&gt;. */
+    @ParameterizedTest
+    @ValueSource(strings = {"null_column.parquet", "null_list.parquet"})
+    void readsAFileWithoutElements(String resource) throws IOException {
+        Files.write(
+                directory.resolve("t.parquet"),
+                Resources.toByteArray(Resources.getResource(NestedColumnTest.class, resource)));
+        TableFile child = parseFiles("nested_column: lc").getLast();
+        LoadManifest.Table table = ManifestParser.parseManifest(directory.resolve("release.yaml"))
+                .tables()
+                .getLast();
+        List<ColumnSchema> fields = List.of(
+                new ColumnSchema("lc.t", DataType.DOUBLE_ARRAY), new ColumnSchema("lc.band", DataType.VARCHAR_ARRAY));
+        TableFile parent = child.withSelection(ColumnSelection.ALL);
+        List<List<Object>> rows = new ArrayList<>();
+
+        FileLayout layout = UntypedStructs.expandColumns(
+                        table, List.of(TableFiles.inspect(child)), List.of(new ColumnSchema("t", DataType.DOUBLE)))
+                .getFirst();
+        TableFiles.read(
+                parent,
+                TableFiles.inspect(parent).splits().getFirst(),
+                fields,
+                batch -> rows.addAll(Batches.toRows(batch)));
+
+        assertThat(layout.columns()).map(ColumnSchema::name).containsExactly("id", "t");
+        assertThat(layout.splits()).allMatch(split -> split.rowCount() == 0);
+        assertThat(rows).hasSize(1);
+        assertThat(rows.getFirst()).hasSize(2).allMatch(value -> (value != null) == resource.contains("list"));
     }
 
     private void writeParquet(String query, String options) throws SQLException {

@@ -187,4 +187,16 @@ class VoTableFormatTest {
         List<Object> row = readRows(table).getFirst();
         assertThat(row).containsExactly(row.getFirst(), row.getFirst(), 7);
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t", "result"})
+    void refusesLatin1InABinaryCell(String tableName) {
+        String document = "<?xml version='1.0'?><VOTABLE><RESOURCE><TABLE name='" + tableName
+                + "'><FIELD name='x' datatype='char' arraysize='*'/><DATA><BINARY><STREAM encoding='base64'>"
+                + Base64.getEncoder().encodeToString(new byte[] {0, 0, 0, 3, 'o', (byte) 0xF6, 't'})
+                + "</STREAM></BINARY></DATA></TABLE></RESOURCE></VOTABLE>";
+        assertThatThrownBy(() -> TableFiles.readTable(
+                        TableFile.wrapBytes(document.getBytes(StandardCharsets.UTF_8), "t"), Long.MAX_VALUE))
+                .hasMessageContaining("neither ASCII nor UTF-8");
+    }
 }

@@ -1,5 +1,9 @@
 package org.skyshard.tap.protocol;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -9,10 +13,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import org.eclipse.jetty.http.MultiPart;
 import org.eclipse.jetty.io.Content;
 import org.skyshard.common.ErrorCode;
@@ -21,7 +28,9 @@ import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.coordinator.tapschema.AttachedTables;
+import org.skyshard.ingest.reader.TableDecoder;
 import org.skyshard.ingest.reader.TableFiles;
+import org.skyshard.ingest.reader.input.DecodingLimits;
 import org.skyshard.ingest.reader.input.ReadOptions;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.tap.http.BufferBudget;
@@ -33,6 +42,42 @@ import org.skyshard.tap.http.RequestParameters;
 public final class UploadReader implements AutoCloseable {
     private record Upload(String name, String location, ReadOptions options) {}
 
+    /** A user gets half of the threads, so that other users' uploads do not wait for theirs. */
+    private static final class DecoderPool {
+        private static final int USER_THREAD_COUNT = 2;
+
+        private final ExecutorService executor;
+        private final LoadingCache<String, Semaphore> permitsByUser = CacheBuilder.newBuilder()
+                .weakValues()
+                .build(CacheLoader.from(() -> new Semaphore(USER_THREAD_COUNT, true)));
+
+        DecoderPool(String name) {
+            executor = Executors.newFixedThreadPool(
+                    2 * USER_THREAD_COUNT,
+                    Thread.ofPlatform().name(name, 0).daemon().factory());
+        }
+
+        /** Interrupting the caller interrupts the decoder. */
+        Optional<TableFiles.Table> tryReadTable(String user, TableDecoder decoder, long availableBytes) {
+            Semaphore permits = permitsByUser.getUnchecked(user);
+            FutureTask<Optional<TableFiles.Table>> task =
+                    new FutureTask<>(() -> Optional.ofNullable(decoder.tryReadTable(availableBytes)));
+            try {
+                permits.acquire();
+                executor.execute(() -> {
+                    task.run();
+                    permits.release();
+                });
+                return task.get();
+            } catch (InterruptedException | ExecutionException e) {
+                task.cancel(true);
+                throw SkyshardException.classify(e);
+            }
+        }
+    }
+
+    private record OpenUpload(String name, TableDecoder decoder, DecoderPool pool) {}
+
     private static final String INLINE_SCHEME = "param:";
     private static final long MAX_SMALL_FILE_BYTES = 256 << 10;
 
@@ -42,9 +87,9 @@ public final class UploadReader implements AutoCloseable {
     private final long maxRows;
 
     /** Parsing would occupy a virtual thread's carrier. Two pools keep small uploads from queuing behind large ones. */
-    private final ExecutorService smallFilePool = createPool("small-upload-reader-");
+    private final DecoderPool smallFilePool = new DecoderPool("small-upload-reader-");
 
-    private final ExecutorService largeFilePool = createPool("large-upload-reader-");
+    private final DecoderPool largeFilePool = new DecoderPool("large-upload-reader-");
 
     /** The limits apply to all the tables of one request together, once decoded. */
     public UploadReader(BufferBudget memory, DisconnectMonitor disconnectMonitor, long maxBytes, long maxRows) {
@@ -54,36 +99,37 @@ public final class UploadReader implements AutoCloseable {
         this.maxRows = maxRows;
     }
 
-    private static ExecutorService createPool(String name) {
-        return Executors.newFixedThreadPool(
-                2, Thread.ofPlatform().name(name, 0).daemon().factory());
-    }
-
     List<AttachedTable> readUploads(HttpCall call) throws IOException {
-        List<Upload> uploads = parseUploads(call.getParameters());
+        List<OpenUpload> uploads = new ArrayList<>();
+        for (Upload upload : parseUploads(call.getParameters())) {
+            uploads.add(openUpload(call, upload));
+        }
         if (uploads.isEmpty()) {
             return List.of();
         }
         // The decoded size is unknown in advance. Reserving the limit for each upload would run them one at a time.
         for (long estimatedBytes = 3 * call.getParameters().getPartBytes() + (256 << 10); ; estimatedBytes *= 2) {
-            try {
-                return readTables(call, uploads, Math.min(maxBytes, estimatedBytes));
-            } catch (SkyshardException e) {
-                if (e.getCode() != ErrorCode.LIMIT_EXCEEDED || estimatedBytes >= maxBytes) {
-                    throw e;
-                }
+            List<AttachedTable> tables = readTables(call, uploads, Math.min(maxBytes, estimatedBytes));
+            if (!tables.isEmpty()) {
+                return tables;
+            }
+            if (estimatedBytes >= maxBytes) {
+                throw new SkyshardException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "upload " + String.join(", ", Lists.transform(uploads, OpenUpload::name))
+                                + " exceeds the limit of " + maxBytes + " decoded bytes (max_upload_bytes)");
             }
         }
     }
 
-    /** Reserves {@code byteLimit} while it decodes, and the decoded size until the request ends. */
-    private List<AttachedTable> readTables(HttpCall call, List<Upload> uploads, long byteLimit) throws IOException {
+    /** Reserves {@code byteLimit} while it decodes, and the decoded size until the request ends. Returns no table if they need more. */
+    private List<AttachedTable> readTables(HttpCall call, List<OpenUpload> uploads, long byteLimit) {
         BufferBudget.Reservation reservation = disconnectMonitor.runWhileConnected(
                 call, () -> memory.reserveBytes(call.getUser().name(), byteLimit));
         call.retainReservation(reservation);
         List<AttachedTable> tables = List.of();
         try {
-            tables = decodeTables(call, uploads, byteLimit);
+            tables = disconnectMonitor.runWhileConnected(call, () -> decodeTables(call, uploads, byteLimit));
             return tables;
         } finally {
             reservation.shrinkTo(tables.stream()
@@ -121,12 +167,17 @@ public final class UploadReader implements AutoCloseable {
                 .toList();
     }
 
-    private List<AttachedTable> decodeTables(HttpCall call, List<Upload> uploads, long byteLimit) throws IOException {
+    private List<AttachedTable> decodeTables(HttpCall call, List<OpenUpload> uploads, long byteLimit) {
         List<AttachedTable> tables = new ArrayList<>();
         long byteCount = 0;
         long rowCount = 0;
-        for (Upload upload : uploads) {
-            TableFiles.Table file = readTable(call, upload, byteLimit - byteCount);
+        for (OpenUpload upload : uploads) {
+            TableFiles.Table file = upload.pool()
+                    .tryReadTable(call.getUser().name(), upload.decoder(), byteLimit - byteCount)
+                    .orElse(null);
+            if (file == null) {
+                return List.of();
+            }
             byteCount += file.batches().stream().mapToLong(Batches::getByteSize).sum();
             tables.add(AttachedTables.createTable(
                     "TAP_UPLOAD." + upload.name(),
@@ -142,7 +193,7 @@ public final class UploadReader implements AutoCloseable {
         return tables;
     }
 
-    private TableFiles.Table readTable(HttpCall call, Upload upload, long remainingBytes) throws IOException {
+    private OpenUpload openUpload(HttpCall call, Upload upload) throws IOException {
         String name = upload.name();
         if (!upload.location().startsWith(INLINE_SCHEME)) {
             throw createError("upload " + name + " must be inline (param:PART): this service does not fetch URLs");
@@ -152,16 +203,17 @@ public final class UploadReader implements AutoCloseable {
         if (part == null) {
             throw createError("upload " + name + " needs a multipart/form-data part named '" + partName + "'");
         }
-        ExecutorService pool = part.getLength() <= MAX_SMALL_FILE_BYTES ? smallFilePool : largeFilePool;
+        DecoderPool pool = part.getLength() <= MAX_SMALL_FILE_BYTES ? smallFilePool : largeFilePool;
         try (InputStream content = Content.Source.asInputStream(part.createContentSource())) {
             TableFile file = part instanceof MultiPart.PathPart stored
                     ? new TableFile(stored.getPath(), "upload " + name)
                     : TableFile.wrapBytes(content.readAllBytes(), "upload " + name);
-            return pool.submit(() -> TableFiles.readTable(
-                            file.withFileName(part.getFileName()).withOptions(upload.options()), remainingBytes))
-                    .get();
-        } catch (InterruptedException | ExecutionException e) {
-            throw SkyshardException.classify(e);
+            return new OpenUpload(
+                    name,
+                    new TableDecoder(file.withFileName(part.getFileName())
+                            .withOptions(upload.options())
+                            .withLimits(DecodingLimits.createForUpload(maxBytes, maxRows))),
+                    pool);
         }
     }
 
@@ -171,7 +223,7 @@ public final class UploadReader implements AutoCloseable {
 
     @Override
     public void close() {
-        smallFilePool.shutdown();
-        largeFilePool.shutdown();
+        smallFilePool.executor.shutdown();
+        largeFilePool.executor.shutdown();
     }
 }

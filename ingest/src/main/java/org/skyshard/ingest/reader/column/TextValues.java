@@ -67,6 +67,8 @@ public final class TextValues {
     private static final Pattern TWELVE_HOUR_TIME =
             Pattern.compile("(?i) (0?[1-9]|1[0-2])(:[\\d:.]+)[ \u202f]?([AP])M$");
 
+    private static final int EXACT_REAL_DIGITS = 6;
+
     private TextValues() {}
 
     /** Removes surrounding white space, and replaces the typographic minus sign. */
@@ -240,5 +242,21 @@ public final class TextValues {
             index++;
         }
         return index;
+    }
+
+    /** Returns whether {@code text} is a number that is neither a REAL nor a REAL rounded to the digits that it has. */
+    public static boolean losesDigitsAsReal(String text) {
+        if (text.length() <= EXACT_REAL_DIGITS || !isNumber(text)) {
+            return false;
+        }
+        double value = parseNumber(text, DataType.DOUBLE);
+        if ((float) value == value || !Float.isFinite((float) value)) {
+            return (float) value != value;
+        }
+        BigDecimal exact = new BigDecimal(normalizeExponent(text)).stripTrailingZeros();
+        return new BigDecimal((float) value)
+                        .round(new MathContext(exact.precision()))
+                        .compareTo(exact)
+                != 0;
     }
 }

@@ -11,7 +11,6 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.ArrayEncoder;
-import org.skyshard.common.vector.ArrayText;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.ingest.reader.input.DateOrder;
@@ -63,7 +62,7 @@ public final class ValueConverter {
         }
         List<? extends @Nullable Object> values = value instanceof ArrayCell array
                 ? array.elements()
-                : ArrayText.parseElements(value.toString(), elementType);
+                : ListText.parseElements(value.toString(), elementType);
         if (values == null) {
             return false;
         }

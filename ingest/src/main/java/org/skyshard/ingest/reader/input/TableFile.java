@@ -40,14 +40,15 @@ public record TableFile(
         @Nullable ExecutionContext spillContext,
         ReadOptions options,
         List<DeclaredRowCount> declaredRowCounts,
-        ColumnSelection selection) {
+        ColumnSelection selection,
+        DecodingLimits limits) {
     /** A regular expression for the extension that a compressor appends. */
     public static final String COMPRESSION_SUFFIX = "(\\.gz|\\.bz2|\\.xz)";
 
     private static final int BUFFER_BYTES = 1 << 16;
 
     public TableFile(Path path, String name) {
-        this(path, name, null, name, null, ReadOptions.NONE, List.of(), ColumnSelection.ALL);
+        this(path, name, null, name, null, ReadOptions.NONE, List.of(), ColumnSelection.ALL, DecodingLimits.LOAD);
     }
 
     public static TableFile wrapBytes(byte[] contents, String name) {
@@ -59,7 +60,8 @@ public record TableFile(
                 null,
                 ReadOptions.NONE,
                 List.of(),
-                ColumnSelection.ALL);
+                ColumnSelection.ALL,
+                DecodingLimits.LOAD);
     }
 
     public TableFile withFileName(@Nullable String originalName) {
@@ -71,19 +73,26 @@ public record TableFile(
                 spillContext,
                 options,
                 declaredRowCounts,
-                selection);
+                selection,
+                limits);
     }
 
     public TableFile withSpillContext(@Nullable ExecutionContext context) {
-        return new TableFile(path, name, contents, fileName, context, options, declaredRowCounts, selection);
+        return new TableFile(path, name, contents, fileName, context, options, declaredRowCounts, selection, limits);
     }
 
     public TableFile withOptions(ReadOptions readOptions) {
-        return new TableFile(path, name, contents, fileName, spillContext, readOptions, declaredRowCounts, selection);
+        return new TableFile(
+                path, name, contents, fileName, spillContext, readOptions, declaredRowCounts, selection, limits);
     }
 
     public TableFile withDeclaredRowCounts(List<DeclaredRowCount> rowCounts) {
-        return new TableFile(path, name, contents, fileName, spillContext, options, rowCounts, selection);
+        return new TableFile(path, name, contents, fileName, spillContext, options, rowCounts, selection, limits);
+    }
+
+    public TableFile withLimits(DecodingLimits newLimits) {
+        return new TableFile(
+                path, name, contents, fileName, spillContext, options, declaredRowCounts, selection, newLimits);
     }
 
     /** Declared row counts do not apply to the elements of a nested column. */
@@ -96,7 +105,8 @@ public record TableFile(
                 spillContext,
                 options,
                 columns.nestedColumn().isEmpty() ? declaredRowCounts : List.of(),
-                columns);
+                columns,
+                limits);
     }
 
     /** {@code pattern} is a regular expression without the dot. The file may also be compressed. */
@@ -118,7 +128,8 @@ public record TableFile(
         InputStream stream = openRawStream();
         try {
             return new BufferedInputStream(
-                    compression.decompressStream(stream, this::openRawStream, BUFFER_BYTES), BUFFER_BYTES);
+                    limits.limitStream(compression.decompressStream(stream, this::openRawStream, BUFFER_BYTES)),
+                    BUFFER_BYTES);
         } catch (IOException e) {
             stream.close();
             throw e;
@@ -152,7 +163,7 @@ public record TableFile(
     }
 
     public Reader openText() throws IOException {
-        return decodeText(openStream());
+        return limits.limitLines(decodeText(openStream()), name);
     }
 
     public boolean isCompressed() throws IOException {

@@ -1,0 +1,8 @@
+# INPUT33: lists in CSV files, and arrays, flags and null values of CDS tables, had wrong values
+
+- **Found by:** an independent model-run test of the readers.
+- **Symptom:** `['g', 'r']` kept its quotes. `3I2` became one text. The flags `-` and `--` became NULL, and `?=99.99+` marked nothing. A ReadMe for `table[12].dat` was ignored.
+- **Cause:** Lists were parsed only in the product's own notation. The CDS reader had no repeat counts, order markers or character classes, and took hyphens for NULL in any type.
+- **Fix:** `ListText` parses the notations of Python, NumPy, JSON, DuckDB and PostgreSQL, and refuses the rest. A repeated CDS format is an array. Hyphens in text are NULL only if declared.
+- **Cost:** A CSV result writes the string `NULL` in an array without quotes, so loading it again gives NULL. `F6.2` without a decimal point still reads `1250` as 1250, as astropy and STILTS do.
+- **Tests:** `ListTextTest`, `MrtFormatTest`, `FileSelectionTest.readsACdsTableWithItsReadMe`.
