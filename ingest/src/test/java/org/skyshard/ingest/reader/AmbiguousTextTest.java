@@ -40,6 +40,7 @@ class AmbiguousTextTest {
             t.csv => `# Positions~10.5,20.25~11.5,20.5` => is ambiguous
             t.csv => `# ra dec name~10.5,20.25,M31` => is ambiguous
             t.txt => `     ra   dec~id           ~5   1.5  0.25~6   2.5  0.50` => is ambiguous
+            t.txt => `             err~mjd             ~244.225 -56.4375` => t.txt:
             t.txt => `       mag~band      ~g     12.5~r     11.5` => is ambiguous
             t.txt => ra\t\tdeclination\tmag~150.123456\t2.1\t\t12.1 => is ambiguous
             """)
@@ -57,6 +58,8 @@ class AmbiguousTextTest {
             t.txt => `# ra dec~# deg deg~1.5 2.5~# second night~# ra dec~# deg deg~3.5 4.5` => [ra, dec] [[1.5, 2.5], [3.5, 4.5]]
             t.cat => `# 1 X~# 2 Y~1.5 2.5~# 1 X~# 2 Y~3.5 4.5` => [X, Y] [[1.5, 2.5], [3.5, 4.5]]
             t.txt => `# ra dec~1.5 2.5~# dec ra` => [ra, dec] [[1.5, 2.5]]
+            t.txt => `# Created by my script~# mjd err~    -47.1375     202.9250~    219.0625      39.7625` => [mjd, err] [[-47.1375, 202.925], [219.0625, 39.7625]]
+            t.csv => g mag~12,5~13,25 => [g mag] [[12.5], [13.25]]
             t.csv => mag~12,5~13,25 => [mag] [[12.5], [13.25]]
             t.csv => ra,dec,3.6,4.5~1.5,2.5,3.5,4.25 => [ra, dec, 3.6, 4.5] [[1.5, 2.5, 3.5, 4.25]]
             """)

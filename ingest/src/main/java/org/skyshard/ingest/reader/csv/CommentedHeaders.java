@@ -40,6 +40,8 @@ final class CommentedHeaders {
                 // SDSS's SkyServer writes this comment above the header.
                 .filter(comment -> !comment.text().equals("Table1")
                         && !NUMBERED_COLUMN.matcher(comment.text()).matches())
+                .filter(comment ->
+                        sample.delimiter.kind() != Delimiter.Kind.FIXED_WIDTH || !HeaderRows.isProse(comment.text()))
                 .filter(comment -> !spacesMarkProse || !comment.text().contains(", "))
                 .map(comment -> CsvRow.parseLine(
                         comment.number(),

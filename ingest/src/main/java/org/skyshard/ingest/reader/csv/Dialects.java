@@ -180,7 +180,10 @@ final class Dialects {
         boolean hasSeveralNames = names.hasUnquotedField("(?i).*  .*|(id|name) .*")
                 || names.hasUnquotedField(".* .*")
                         && reading.getRows().stream().anyMatch(row -> row.hasUnquotedField(".*  .*"))
-                || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField("[-\\d.]+  .*"));
+                || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField("[-\\d.]+  .*"))
+                // In pandas' aligned text, a minus sign takes the second space.
+                || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField("\\S+ -\\d+\\.\\d+"))
+                        && text.lines().getFirst().text().startsWith("  ");
         return reading.getDelimiter().character() == expected.character()
                 && !sharesDelimiter
                 && !text.getLine(names.lineNumber()).contains("\t")

@@ -48,7 +48,8 @@ record SingleColumnRules(TextSample text, boolean isDeclared, Reading single, Re
                 && table.isRectangular()
                 && !table.sample().typedColumns.isEmpty()
                 && (single.form() == Form.COMMENT
-                        || name.matches("\\w+( \\w+){" + (table.names().fields().size() - 1) + "}"));
+                        || name.matches("(?!\\w mag$)\\w+( \\w+){"
+                                + (table.names().fields().size() - 1) + "}"));
         return mayBeNames || mayBeTable && !hasSingleValues() ? Result.BOTH : Result.SINGLE_COLUMN;
     }
 
