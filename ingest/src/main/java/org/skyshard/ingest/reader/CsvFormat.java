@@ -104,7 +104,10 @@ final class CsvFormat implements TableFormat {
                 if (type == null || isAppended) {
                     untypedColumns.add(column);
                 }
-                if (isAppended && !roundedColumns.get(column)) {
+                if (isAppended && inference.hasText()) {
+                    // Any type but text fails for that value, with its row, so no conversion can change it silently.
+                    type = DataType.SMALLINT;
+                } else if (isAppended && !roundedColumns.get(column)) {
                     type = type == null || type == DataType.BIGINT
                             ? DataType.SMALLINT
                             : type == DataType.DOUBLE ? DataType.REAL : type;

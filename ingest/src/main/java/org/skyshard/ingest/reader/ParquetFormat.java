@@ -229,7 +229,7 @@ public final class ParquetFormat implements TableFormat {
                 .orElse(column);
     }
 
-    /** Uses the footer, because the library decodes a whole row before its length is known. */
+    /** Uses the footer, because the library decodes a whole row before its length is known. A smaller excess is reported later, with its row. */
     private static void checkArrayLengths(
             TableFile file,
             ParquetFileReader reader,
@@ -241,7 +241,7 @@ public final class ParquetFormat implements TableFormat {
                 long valueCount =
                         rowGroup.columns().get(indexes[column]).metaData().numValues();
                 if (columns.get(column).type().isArray()
-                        && Math.ceilDiv(valueCount, ArrayEncoder.MAXIMUM_ELEMENT_COUNT) > rowGroup.numRows()) {
+                        && Math.ceilDiv(valueCount, 2L * ArrayEncoder.MAXIMUM_ELEMENT_COUNT) > rowGroup.numRows()) {
                     throw file.createError(
                             "column " + fileColumns.get(indexes[column]).getName() + " has " + valueCount
                                     + " elements in " + rowGroup.numRows() + " rows, so an array exceeds the limit of "

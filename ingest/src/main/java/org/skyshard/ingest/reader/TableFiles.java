@@ -58,7 +58,7 @@ public final class TableFiles {
         return inspect(file, false);
     }
 
-    /** If {@code isAppended}, the columns of delimited text are untyped, and have the narrowest types that hold their values. */
+    /** If {@code isAppended}, the columns of delimited text are untyped, and those with only numbers have the narrowest types that hold them. */
     public static FileLayout inspect(TableFile file, boolean isAppended) {
         FileLayout layout;
         try {

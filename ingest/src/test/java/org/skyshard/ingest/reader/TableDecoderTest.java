@@ -58,9 +58,9 @@ class TableDecoderTest {
 
     @Test
     void refusesALongArrayByTheFooter() throws SQLException {
-        TableFile file = writeParquet("SELECT range(1000001) a");
+        TableFile file = writeParquet("SELECT range(2000001) a");
         assertThatThrownBy(() -> TableFiles.readTable(file, Long.MAX_VALUE))
-                .hasMessageContaining("has 1000001 elements in 1 rows");
+                .hasMessageContaining("has 2000001 elements in 1 rows");
     }
 
     @Test

@@ -1,8 +1,7 @@
 package org.skyshard.tap.protocol;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,9 +46,8 @@ public final class UploadReader implements AutoCloseable {
         private static final int USER_THREAD_COUNT = 2;
 
         private final ExecutorService executor;
-        private final LoadingCache<String, Semaphore> permitsByUser = CacheBuilder.newBuilder()
-                .weakValues()
-                .build(CacheLoader.from(() -> new Semaphore(USER_THREAD_COUNT, true)));
+        private final LoadingCache<String, Semaphore> permitsByUser =
+                Caffeine.newBuilder().weakValues().build(_ -> new Semaphore(USER_THREAD_COUNT, true));
 
         DecoderPool(String name) {
             executor = Executors.newFixedThreadPool(
@@ -59,7 +57,7 @@ public final class UploadReader implements AutoCloseable {
 
         /** Interrupting the caller interrupts the decoder. */
         Optional<TableFiles.Table> tryReadTable(String user, TableDecoder decoder, long availableBytes) {
-            Semaphore permits = permitsByUser.getUnchecked(user);
+            Semaphore permits = permitsByUser.get(user);
             FutureTask<Optional<TableFiles.Table>> task =
                     new FutureTask<>(() -> Optional.ofNullable(decoder.tryReadTable(availableBytes)));
             try {

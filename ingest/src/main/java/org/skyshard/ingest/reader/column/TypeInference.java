@@ -139,6 +139,11 @@ public final class TypeInference {
                 .toList());
     }
 
+    /** Returns whether a value is no number, date or Boolean. */
+    public boolean hasText() {
+        return hasText;
+    }
+
     /** Returns the type of a column without values: a word such as None stays text unless it is among other values. */
     public DataType getFallbackType() {
         return hasNullWord ? DataType.VARCHAR : DataType.DOUBLE;
