@@ -25,7 +25,7 @@ from launcher import run_command
 from numpy.typing import NDArray
 
 FEATURES = {
-    "mean": "WEIGHTED_AVG(psf_flux, psf_flux_err)",
+    "mean": "INVERSE_VARIANCE_AVG(psf_flux, psf_flux_err)",
     "chi2": "REDUCED_CHI2(psf_flux, psf_flux_err)",
     "stetson": "STETSON_K(psf_flux, psf_flux_err)",
     "eta": "VON_NEUMANN_ETA(mjd, psf_flux)",

@@ -14,7 +14,7 @@ MINIMUM_PERIOD, MAXIMUM_PERIOD = 0.7, 100
 PEAK = ", ".join(
     f"LOMB_SCARGLE_{name}(t, y, e, {MINIMUM_PERIOD}, {MAXIMUM_PERIOD}) AS peak_{name}" for name in ("period", "power")
 )
-FEATURES = """WEIGHTED_AVG(y, e), REDUCED_CHI2(y, e), STETSON_K(y, e), VON_NEUMANN_ETA(t, y),
+FEATURES = """INVERSE_VARIANCE_AVG(y, e), REDUCED_CHI2(y, e), STETSON_K(y, e), VON_NEUMANN_ETA(t, y),
     SKEWNESS(y), KURTOSIS(y), MAD(y)"""
 
 

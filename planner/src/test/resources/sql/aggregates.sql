@@ -146,9 +146,9 @@ SELECT object_id, MAD(mjd), ANY_VALUE(band), MODE(DISTINCT visit_id), MODE(band)
 = SELECT object_id, MAD(mjd), MIN(band), MIN(visit_id), MODE(band ORDER BY band), MODE(visit_id % 3 ORDER BY visit_id % 3) FROM detection GROUP BY object_id
 SELECT class, MODE(tract), MODE(tract) FILTER (WHERE flux > 150), MODE(is_primary), MODE(flags) FILTER (WHERE flux > 1e9), COUNT(DISTINCT tract) FROM object GROUP BY class
 = SELECT class, MODE(tract ORDER BY tract), MODE(tract ORDER BY tract) FILTER (WHERE flux > 150), MODE(is_primary ORDER BY is_primary), NULL, COUNT(DISTINCT tract) FROM object GROUP BY class
-SELECT MODE(class), MAD(ra), SKEWNESS(ra), WEIGHTED_AVG(ra, 1), STETSON_K(ra, 1), VON_NEUMANN_ETA(ra, dec), LOMB_SCARGLE_POWER(ra, dec, 1, 1, 2), MAD(NULL) FROM object WHERE ra > 400
+SELECT MODE(class), MAD(ra), SKEWNESS(ra), INVERSE_VARIANCE_AVG(ra, 1), STETSON_K(ra, 1), VON_NEUMANN_ETA(ra, dec), LOMB_SCARGLE_POWER(ra, dec, 1, 1, 2), MAD(NULL) FROM object WHERE ra > 400
 = SELECT NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL
-SELECT band, WEIGHTED_AVG(flux, visit_id % 5 - 1), REDUCED_CHI2(flux, visit_id % 5 - 1), STETSON_K(flux, visit_id % 5 - 1) FROM detection GROUP BY band
+SELECT band, INVERSE_VARIANCE_AVG(flux, visit_id % 5 - 1), REDUCED_CHI2(flux, visit_id % 5 - 1), STETSON_K(flux, visit_id % 5 - 1) FROM detection GROUP BY band
 = SELECT band, MIN(m), SUM(POWER((flux - m) / e, 2)) / (COUNT(*) - 1), SUM(ABS(flux - m) / e) / SQRT(COUNT(*) * SUM(POWER((flux - m) / e, 2))) FROM (SELECT band, flux, visit_id % 5 - 1e0 AS e, SUM(flux / (e * e)) OVER (PARTITION BY band) / SUM(1 / (e * e)) OVER (PARTITION BY band) AS m FROM detection WHERE e > 0 AND flux IS NOT NULL) GROUP BY band
 SELECT band, VON_NEUMANN_ETA(FLOOR(mjd), flux) FROM detection GROUP BY band
 = SELECT band, SUM(d * d) / (COUNT(*) * VAR_POP(flux)) FROM (SELECT band, flux, flux - LAG(flux::DOUBLE) OVER (PARTITION BY band ORDER BY FLOOR(mjd), flux) AS d FROM detection WHERE flux IS NOT NULL) GROUP BY band

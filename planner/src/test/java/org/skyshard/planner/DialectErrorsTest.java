@@ -31,6 +31,9 @@ class DialectErrorsTest {
             SELECT * FROM generate_series('a', 'b') | needs a number
             SELECT * FROM series(1, 2) | unknown table function SERIES
             SELECT generate_series(1, 2) | only as a table in FROM
+            SELECT WEIGHTED_AVG(flux, radius) FROM object | SUM(value * weight) / SUM(weight)
+            SELECT WEIGHTED_AVG(flux, radius) OVER () FROM object | INVERSE_VARIANCE_AVG(value, error)
+            SELECT INVERSE_VARIANCE_AVG(flux) FROM object | expected INVERSE_VARIANCE_AVG(value, error)
             SELECT IF(flags, 1, 2) FROM object | IF needs a BOOLEAN
             SELECT REGEXP_LIKE(class, '(a') FROM object | missing closing )
             SELECT REGEXP_LIKE(class, class) FROM object | must be a constant string

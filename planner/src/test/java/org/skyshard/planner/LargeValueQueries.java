@@ -90,7 +90,7 @@ final class LargeValueQueries {
                                     "REGR_SXX",
                                     "REGR_SYY",
                                     "REGR_SXY",
-                                    "WEIGHTED_AVG",
+                                    "INVERSE_VARIANCE_AVG",
                                     "REDUCED_CHI2",
                                     "ARG_MIN",
                                     "ARG_MAX")

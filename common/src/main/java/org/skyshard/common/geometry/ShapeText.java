@@ -3,6 +3,7 @@ package org.skyshard.common.geometry;
 import com.google.common.base.Ascii;
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.Doubles;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -119,6 +120,8 @@ public final class ShapeText {
         for (int index = 0; index + 1 < numbers.length; index += 2) {
             numbers[index] = DegreeMath.normalizeLongitude(numbers[index]);
         }
+        // Geometries are compared by their text. Adding zero turns -0.0 into 0.0.
+        Arrays.setAll(numbers, index -> numbers[index] + 0.0);
         return Doubles.join(" ", numbers);
     }
 

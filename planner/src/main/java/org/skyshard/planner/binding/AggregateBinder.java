@@ -97,6 +97,11 @@ final class AggregateBinder {
         if (kind == null) {
             throw new InvalidCallException(function.getOperator().getName() + " is not an aggregate function");
         }
+        if (name.equals("WEIGHTED_AVG")) {
+            throw new InvalidCallException(
+                    "WEIGHTED_AVG is ambiguous: write SUM(value * weight) / SUM(weight) for a weight,"
+                            + " or INVERSE_VARIANCE_AVG(value, error) for the weight 1 / error^2");
+        }
         SqlLiteral quantifier = function.getFunctionQuantifier();
         boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
         if (kind == AggregateFunction.MODE && distinct) {
@@ -115,7 +120,7 @@ final class AggregateBinder {
             throw new InvalidCallException(name + " does not take WITHIN GROUP");
         }
         if (StatisticBinder.PARAMETERS.containsKey(kind)) {
-            return StatisticBinder.bindCall(kind, expressions.bindAll(operands), distinct, filter);
+            return StatisticBinder.bindCall(name, kind, expressions.bindAll(operands), distinct, filter);
         }
         if (kind == AggregateFunction.COUNT && operands.size() == 1 && isBareStar(operands.getFirst())) {
             return Aggregation.COUNT_ROWS.withFilter(filter);
@@ -229,6 +234,7 @@ final class AggregateBinder {
             functions.put(function.name(), function);
         }
         StatisticBinder.PARAMETERS.keySet().forEach(function -> functions.put(function.name(), function));
+        functions.put("INVERSE_VARIANCE_AVG", AggregateFunction.WEIGHTED_AVG);
         functions.put("MODE", AggregateFunction.MODE);
         functions.put("ANY_VALUE", AggregateFunction.MIN);
         functions.put(ArrayAggregates.NAME, AggregateFunction.ARRAY_AGG);

@@ -20,6 +20,7 @@ import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.typing.Intervals;
 
 /**
  * Resolves the aliases, positions and expressions of a GROUP BY to keys. An alias or position denotes its select list item. An
@@ -212,6 +213,7 @@ final class GroupingKeys {
         keys.add(key);
         addEntry(keysByValue, value, key);
         Scalars.collectColumns(value, scope.groupedColumns);
+        scope.groupsByDuration |= Intervals.isDuration(value);
         return key;
     }
 

@@ -61,6 +61,8 @@ final class Scope {
 
     /** The columns that GROUP BY references. */
     final Set<Column> groupedColumns = new HashSet<>();
+    /** Whether GROUP BY has a duration, of which later clauses can read only the DOUBLE number of days. */
+    boolean groupsByDuration;
     /** A reference to each column outside aggregates, for the error about an ungrouped column. */
     final Map<Column, SqlIdentifier> references = new HashMap<>();
 

@@ -44,7 +44,7 @@ final class ValueOperands {
                             "MEDIAN",
                             "MODE",
                             "ANY_VALUE",
-                            "WEIGHTED_AVG",
+                            "INVERSE_VARIANCE_AVG",
                             "PERCENTILE_CONT",
                             "PERCENTILE_DISC",
                             "REGR_AVGY",

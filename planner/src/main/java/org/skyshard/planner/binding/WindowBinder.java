@@ -121,10 +121,12 @@ final class WindowBinder {
             WindowCall.Builder call = FrameBinder.bindFrame(expressions, frame, specification.order());
             if (FrameBinder.usesMicros(frame, specification.order())) {
                 SortExpression key = specification.order().getFirst();
+                Scalar micros = scope.groupsByDuration
+                        ? Intervals.roundToMicros(key.value())
+                        : Intervals.fromDays(key.value()).micros();
                 specification = new Specification(
                         specification.partition(),
-                        List.of(new SortExpression(
-                                Intervals.roundToMicros(key.value()), key.descending(), key.nullsFirst())));
+                        List.of(new SortExpression(micros, key.descending(), key.nullsFirst())));
             }
             return bindFunction(over.operand(0), specification, call);
         });

@@ -34,8 +34,7 @@ public final class StatisticBinder {
     private StatisticBinder() {}
 
     public static Aggregation bindCall(
-            AggregateFunction function, List<Scalar> operands, boolean distinct, Scalar filter) {
-        String name = function.name();
+            String name, AggregateFunction function, List<Scalar> operands, boolean distinct, Scalar filter) {
         List<String> parameters = Objects.requireNonNull(PARAMETERS.get(function));
         if (operands.size() != parameters.size()) {
             throw new InvalidCallException("expected " + name + "(" + String.join(", ", parameters) + ")");

@@ -213,7 +213,8 @@ public record Geometry(
     /** Concatenates as a balanced tree, so that a polygon's text stays within the expression depth limit. */
     private static Scalar formatText(List<Scalar> numbers) {
         if (numbers.size() == 1) {
-            return Scalars.cast(numbers.getFirst(), ValueType.VARCHAR);
+            // Geometries are compared by their text. Adding zero turns -0.0 into 0.0.
+            return Scalars.cast(apply(Function.ADD, numbers.getFirst(), ZERO), ValueType.VARCHAR);
         }
         int middle = numbers.size() / 2;
         Scalar prefix = apply(Function.CONCAT, formatText(numbers.subList(0, middle)), Constant.of(" "));

@@ -107,12 +107,16 @@ public final class GeometryPredicates {
         }
         if (inner.shape() == GeometryType.CIRCLE && outer.shape() == GeometryType.POLYGON) {
             return Scalars.conjoin(
-                    testContainsPosition(outer, inner.getCenter()),
+                    Scalars.disjoin(
+                            testContainsPosition(outer, inner.getCenter()),
+                            Scalars.negate(testKnown(inner.getRadius()))),
                     isAtMost(inner.getRadius(), computeEdgeDistance(outer, inner.getCenter())));
         }
         if (inner.shape() == GeometryType.CIRCLE) {
             Scalar reach = apply(Function.ADD, inner.computeDistance(outer), inner.getRadius());
-            return Scalars.disjoin(isAtMost(reach, outer.getRadius()), isAtMost(HALF_TURN, outer.getRadius()));
+            return Scalars.disjoin(
+                    isAtMost(reach, outer.getRadius()),
+                    Scalars.conjoin(isAtMost(HALF_TURN, outer.getRadius()), testKnown(reach)));
         }
         if (outer.shape() == GeometryType.POLYGON) {
             return comparePolygons(Function.POLYGON_WITHIN_POLYGON, inner, outer);
@@ -144,9 +148,14 @@ public final class GeometryPredicates {
         }
         return first.shape() == GeometryType.CIRCLE
                 ? Scalars.disjoin(
-                        testContainsPosition(second, first.getCenter()),
+                        Scalars.conjoin(testContainsPosition(second, first.getCenter()), testKnown(first.getRadius())),
                         isAtMost(computeEdgeDistance(second, first.getCenter()), first.getRadius()))
                 : comparePolygons(Function.POLYGONS_INTERSECT, first, second);
+    }
+
+    /** Returns a condition that is NULL if {@code number} is, and otherwise TRUE. */
+    private static Scalar testKnown(Scalar number) {
+        return isAtMost(Constant.of(0.0), apply(Function.ABS, number));
     }
 
     private static Scalar testContainsPosition(Geometry region, List<Scalar> position) {

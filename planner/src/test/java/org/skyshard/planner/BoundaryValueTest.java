@@ -1,0 +1,68 @@
+package org.skyshard.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.skyshard.planner.FunctionDomainTest.executeQuery;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests -0.0 and NULL in geometries, and times at the bound of a RANGE frame. */
+class BoundaryValueTest {
+    private static final String FRAME_COUNT =
+            "COUNT(*) OVER (ORDER BY TIMESTAMP_TO_MJD(t) RANGE BETWEEN INTERVAL '1' MINUTE PRECEDING AND CURRENT ROW)";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "POINT(10, zero)",
+                "CIRCLE(10, 20, zero)",
+                "POLYGON(10, zero, 11, 1, 10, 1)",
+                "CAST('10 ' || zero AS POINT)",
+                "CAST('10 20 ' || zero AS CIRCLE)"
+            })
+    void givesBothZerosOneKey(String geometry) {
+        String table = " FROM (SELECT (flags - 3.5e0) * 0 AS zero FROM object) t";
+        assertThat(executeQuery("SELECT DISTINCT " + geometry + table)).hasSize(1);
+        assertThat(executeQuery("SELECT " + geometry + " AS g" + table + " GROUP BY g"))
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CONTAINS(CIRCLE(n, 0, 1), CIRCLE(0, 0, 180))",
+                "CONTAINS(CIRCLE(0, 0, n), CIRCLE(0, 0, 180))",
+                "CONTAINS(CIRCLE(0, 0, 1), CIRCLE(n, 0, 180))",
+                "CONTAINS(POLYGON(n, 0, 2, 2, 0, 2), CIRCLE(0, 0, 180))",
+                "CONTAINS(CIRCLE(50, 0, n), BOX(0, 0, 2, 2))",
+                "INTERSECTS(CIRCLE(0, 0, n), BOX(0, 0, 2, 2))"
+            })
+    void givesNullExactlyForANullGeometry(String test) {
+        assertThat(executeQuery("SELECT DISTINCT (" + test + " IS NULL) = (n IS NULL)"
+                        + " FROM (SELECT CASE WHEN flags > 3 THEN 1e0 END AS n FROM object) t"))
+                .containsExactly(List.of(true));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1600, 2030, 2040, 2250, 9000})
+    void includesTheRowAtTheBoundOfAFrame(int year) {
+        assertThat(countCompleteFrames(year, "")).isEqualTo(199L);
+        assertThat(countCompleteFrames(year, "GROUP BY t")).isEqualTo(199L);
+    }
+
+    @Test
+    void ordersAFrameByAGroupedDuration() {
+        assertThat(countCompleteFrames(2030, "GROUP BY TIMESTAMP_TO_MJD(t)")).isEqualTo(199L);
+    }
+
+    private static Object countCompleteFrames(int year, String grouping) {
+        return executeQuery(
+                        "SELECT COUNT(*) FROM (SELECT " + FRAME_COUNT + " AS row_count FROM (SELECT TIMESTAMP '" + year
+                                + "-01-01 00:00:00' + n * INTERVAL '1' MINUTE AS t FROM generate_series(0, 199) n) e "
+                                + grouping + ") s WHERE row_count = 2")
+                .getFirst()
+                .getFirst();
+    }
+}
