@@ -9,6 +9,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.Socket;
+import java.net.SocketException;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -260,6 +262,23 @@ class ResultDownloadTest extends ServerFixture {
         Collections.swap(batches, batches.size() - 1, batches.size() - 2);
         storedRows = new FakeResult(ROWS.columns(), batches);
         assertThatThrownBy(() -> fetchBytes(path, "Range", "bytes=1000-")).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void resetsTheConnectionOnlyIfABodyOfKnownLengthIsIncomplete() throws Exception {
+        String request = "GET " + RESULTS + "/result HTTP/1.0\r\n\r\n";
+        byte[] expected = fetchBytes(RESULTS + "/result").body();
+        try (Socket socket = openSocket(request)) {
+            byte[] response = socket.getInputStream().readAllBytes();
+            assertThat(Arrays.mismatch(
+                            Arrays.copyOfRange(response, response.length - expected.length, response.length), expected))
+                    .isEqualTo(-1);
+        }
+        storedRows = new FakeResult(ROWS.columns(), ROWS.batches().subList(0, 100), false, true);
+        try (Socket socket = openSocket(request)) {
+            assertThatThrownBy(() -> socket.getInputStream().transferTo(OutputStream.nullOutputStream()))
+                    .isInstanceOf(SocketException.class);
+        }
     }
 
     @Test

@@ -8,8 +8,10 @@ import com.google.common.io.ByteStreams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.StandardSocketOptions;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +24,12 @@ import org.eclipse.jetty.http.HttpHeaderValue;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.BufferUtil;
+import org.eclipse.jetty.util.IO;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -59,6 +64,7 @@ public final class HttpCall {
     private @Nullable User user;
     private volatile boolean bodyStarted;
     private volatile boolean hasDiscardedInput;
+    private volatile boolean resetsOnClose;
     private volatile Runnable lastWriteListener = () -> {};
 
     HttpCall(Request request, Response response, RequestSettings settings) {
@@ -256,10 +262,39 @@ public final class HttpCall {
             response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
         }
         long contentLength = response.getHeaders().getLongField(HttpHeader.CONTENT_LENGTH);
-        if (last || Response.getContentBytesWritten(response) + bytes.remaining() == contentLength) {
+        boolean completesBody = last || Response.getContentBytesWritten(response) + bytes.remaining() == contentLength;
+        if (completesBody) {
             lastWriteListener.run();
         }
+        if (!completesBody && contentLength >= 0 && !resetsOnClose) {
+            setResetOnClose(true);
+        } else if (completesBody && resetsOnClose) {
+            // A reset would discard the bytes that the kernel has not sent, so it ends just before the last one.
+            int headLength = Math.max(0, bytes.remaining() - 1);
+            Content.Sink.write(response, false, bytes.slice(bytes.position(), headLength));
+            bytes.position(bytes.position() + headLength);
+            setResetOnClose(false);
+        }
         Content.Sink.write(response, last, bytes);
+    }
+
+    /** Python's {@code http.client} accepts an orderly close before the end of a Content-Length. The option outlasts a crash. */
+    private void setResetOnClose(boolean resets) throws IOException {
+        resetsOnClose = resets;
+        getSocket().setOption(StandardSocketOptions.SO_LINGER, resets ? 0 : -1);
+    }
+
+    /** Resets the connection if the body lacks bytes of its Content-Length. Jetty would end TLS in an orderly way. */
+    void resetIncompleteBody() {
+        if (resetsOnClose) {
+            IO.close(getSocket());
+        }
+    }
+
+    private SocketChannel getSocket() {
+        EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
+        return ((SocketChannelEndPoint) (endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint))
+                .getChannel();
     }
 
     /** The listener runs, on any thread and possibly twice, before the write after which the client has the whole response. */

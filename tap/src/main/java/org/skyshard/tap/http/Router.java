@@ -84,6 +84,7 @@ public final class Router extends Handler.Abstract {
         if (abortCause == null) {
             callback.succeeded();
         } else {
+            call.resetIncompleteBody();
             callback.failed(abortCause);
         }
         return true;
