@@ -27,6 +27,7 @@ import org.skyshard.ingest.manifest.LoadManifest;
 /** Downloads a release as Parquet files and a manifest that loads them again. Intact files are not downloaded twice. */
 public final class ReleaseExporter {
     private static final int DOWNLOAD_COUNT = 4;
+    private static final String PARTIAL_MANIFEST_NAME = ".release.yaml.partial";
 
     private final ReleaseClient client;
     private final String release;
@@ -69,7 +70,9 @@ public final class ReleaseExporter {
             LocalFileStore.syncPath(tableDirectory);
         }
         LocalFileStore.syncPath(directory);
-        Path manifest = Files.writeString(directory.resolve("release.yaml"), export.manifest());
+        Path partialPath = Files.writeString(directory.resolve(PARTIAL_MANIFEST_NAME), export.manifest());
+        LocalFileStore.syncPath(partialPath);
+        Path manifest = Files.move(partialPath, directory.resolve("release.yaml"), StandardCopyOption.ATOMIC_MOVE);
         for (Path path = manifest; path != null && !path.equals(existingAncestor); path = path.getParent()) {
             LocalFileStore.syncPath(path);
         }
@@ -84,7 +87,9 @@ public final class ReleaseExporter {
         try (Stream<Path> paths = Files.walk(Files.createDirectories(directory), FileVisitOption.FOLLOW_LINKS)) {
             for (Path path : paths.filter(Files::isRegularFile).toList()) {
                 ReleaseContents.ExportFile file = expectedFiles.get(path);
-                if (!path.toString().endsWith(".parquet.partial") && (file == null || !isIntact(path, file))) {
+                if (!path.toString().endsWith(".parquet.partial")
+                        && !path.equals(directory.resolve(PARTIAL_MANIFEST_NAME))
+                        && (file == null || !isIntact(path, file))) {
                     throw new SkyshardException(
                             ErrorCode.CONFLICT,
                             "the output directory must be empty or hold an interrupted export of " + release

@@ -51,7 +51,10 @@ class ReleaseCommandTest {
                     .allSatisfy(total -> assertThat(second.fetchRows(total[0])).containsExactly(List.of(total[1])));
 
             Path manifest = directory.resolve("export/release.yaml");
+            Path truncatedManifest = Files.writeString(
+                    Files.createDirectories(manifest.getParent()).resolve(".release.yaml.partial"), "rele");
             runRelease(second, "export", "source", manifest.getParent().toString());
+            assertThat(truncatedManifest).doesNotExist();
             assertThatThrownBy(() -> runRelease(
                             second, "export", "source", manifest.getParent().toString()))
                     .hasMessageContaining("must be empty");
