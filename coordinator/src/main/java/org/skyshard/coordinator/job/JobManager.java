@@ -162,7 +162,10 @@ record JobManager(
     @Override
     public boolean mayHaveEarlierResult(String jobId) {
         // The recent token can predate a forced start, which then shows in the record of a job that ran again.
-        return !JobIds.hasGeneration(jobId, store.getGeneration().getRecentToken()) || store.spansRecovery(jobId);
+        return store.spansRecovery(jobId)
+                || (!JobIds.hasGeneration(jobId, store.getGeneration().getRecentToken())
+                        && store.getGeneration()
+                                .hasRecoveredSince(store.getRecentRecord(jobId).getCreationTime()));
     }
 
     @Override

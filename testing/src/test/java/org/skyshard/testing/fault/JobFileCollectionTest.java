@@ -1,6 +1,7 @@
 package org.skyshard.testing.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -120,6 +121,7 @@ class JobFileCollectionTest {
         cluster.killAllNodes();
         NodeDisks.replaceContents(memberDirectory, oldCopy);
         runCommand("cluster", "start");
+        checkUnidentifiedPart(earlierId, true);
         String laterId = completeJob();
         cluster.killAllNodes();
 
@@ -146,11 +148,26 @@ class JobFileCollectionTest {
         }
         awaitCollectionOfDeletedJob();
         assertThat(unlistedPart).exists();
+        checkUnidentifiedPart(earlierId, false);
         try (TapClient client = new TapClient(cluster.getUrl(0))) {
             client.waitForJob(earlierId).checkCompleted();
             client.deleteJob(earlierId);
         }
         await().atMost(TIMEOUT).until(() -> Files.notExists(getJobDirectory(earlierId)));
+    }
+
+    /** A part without RESULT_ID is served after a restart, but not after a recovery. */
+    private void checkUnidentifiedPart(String jobId, boolean isServed) {
+        try (TapClient client = new TapClient(cluster.getUrl(0))) {
+            Throwable failure =
+                    catchThrowable(() -> client.openResultPart(jobId, "part-00001-of-00002.csv", "csv", Duration.ZERO)
+                            .close());
+            if (isServed) {
+                assertThat(failure).isNull();
+            } else {
+                assertThat(failure).hasMessageContaining("may have run again");
+            }
+        }
     }
 
     @Test

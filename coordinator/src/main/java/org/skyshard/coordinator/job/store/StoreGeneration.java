@@ -143,6 +143,14 @@ public final class StoreGeneration {
         throw createUpdateFailure(STATE_PATH);
     }
 
+    /** Returns whether the store is known to have lost writes since {@code millis}. A restart of all members alone does not count. */
+    public boolean hasRecoveredSince(long millis) {
+        GenerationState state = readState().state();
+        return state.getStartsUndoPeriod()
+                || state.getUndoEndTimesList().stream()
+                        .anyMatch(endMillis -> millis <= endMillis - UNDO_PERIOD.toMillis());
+    }
+
     /** Returns whether {@link #fetchUndoEndTime} has returned {@code millis}. */
     public boolean isUndoEndTime(long millis) {
         return readState().state().getUndoEndTimesList().contains(millis);
