@@ -7,7 +7,7 @@
 
 | bytes | the checksum is now |
 | --- | --- |
-| a record of the row copy | in the row index, which the directory's root covers (page directory 5) |
+| a record of the row copy | masked by the row number and a digest of 64 records in the row index, which the directory's root covers (page directory 5) |
 | a partial result | also in its index, for each extent; the index must have the file's name (index version 2) |
 | a spill file | masked by a random identity and the frame's offset |
 | a spilled array, a spilled row group | in memory, since those files are rewritten in place |
@@ -15,7 +15,8 @@
 
 - **Options for stored files:** A row copy of an earlier version cannot be verified without reading the whole file, and a later overwrite would go unnoticed. Comparing the ID with
   its page would miss stale values of the same object. So such files are read by their pages.
-- **Cost:** Lookups of many columns in releases that an earlier version loaded read one page for each column, until the release is loaded again. The row index doubles, and the files keep their size.
+- **Tried:** A checksum for each record in the row index doubled that index, and a cold lookup read 17.8 kB where `WideLookupTest` allows 13. Digests add 1.6% to it.
+- **Cost:** Lookups of many columns in releases that an earlier version loaded read one page for each column, until the release is loaded again.
   A partial result is checksummed once more on each write and read. Those that an earlier version wrote count as lost, so their units run again after a worker's upgrade.
 - **Not covered:** The temporary copy that a load makes of a Parquet input with oversized pages has no checksum.
-- **Tests:** `ParquetRoundTripTest.detectsAnIntactRecordOfAnotherRow`, `ResidentPartialTest.detectsAnIntactFileOrIndexOfAnotherPartial`, two cases of `SpillFileTest`, and the wide table of `UpgradeTest`.
+- **Tests:** `ParquetRoundTripTest.detectsAnIntactRecordOfAnotherFileOrRow`, `ResidentPartialTest.detectsAnIntactFileOrIndexOfAnotherPartial`, two cases of `SpillFileTest`, and the wide table of `UpgradeTest`.

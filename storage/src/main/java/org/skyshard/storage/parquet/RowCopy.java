@@ -14,6 +14,7 @@ import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.storage.parquet.directory.PageDirectory;
 import org.skyshard.storage.parquet.directory.PageDirectory.Extent;
 import org.skyshard.storage.parquet.encoding.Checksums;
+import org.skyshard.storage.parquet.encoding.LittleEndian;
 
 /**
  * The rows of a file, read from its row-major copy. The readers share the records of the range that was last requested,
@@ -109,8 +110,9 @@ final class RowCopy implements TableData {
                 Checksums.verifyChecksum(
                         "row",
                         extent.offset() + start,
-                        directory.getRecordChecksum(fileRows == null ? row : fileRows[row]),
-                        Checksums.computeCrc32c(bytes, start, length));
+                        LittleEndian.getInt(bytes, start)
+                                ^ directory.getChecksumMask(fileRows == null ? row : fileRows[row]),
+                        Checksums.computeCrc32c(bytes, start + Integer.BYTES, length - Integer.BYTES));
                 if (rangeRecords[row - rangeFirstRow] == null) {
                     rangeRecords[row - rangeFirstRow] = RowRecord.parse(bytes, start, widths);
                     loadedCount++;

@@ -17,23 +17,25 @@ import org.skyshard.common.vector.FloatColumn;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.storage.parquet.directory.DirectoryBlock;
+import org.skyshard.storage.parquet.directory.PageDirectory;
 import org.skyshard.storage.parquet.encoding.ByteSink;
 import org.skyshard.storage.parquet.encoding.Checksums;
 import org.skyshard.storage.parquet.encoding.LittleEndian;
 
 /**
- * Writes the row-major copy of a table, which {@link RowCopy} reads. A <em>record</em> is a bitmap of a row's NULL columns,
- * and its other values. Each page's records are followed by a block of the page directory with their offsets and checksums. For one thread.
+ * Writes the row-major copy of a table, which {@link RowCopy} reads. A <em>record</em> is a row's masked CRC-32C, a bitmap of its
+ * NULL columns, and its other values. Each page's records are followed by their offsets and the digests of their groups. For one thread.
  */
 final class RowCopyWriter {
     /** The records that are transposed together, and stay in the processor's cache. */
-    private static final int GROUP_ROW_COUNT = 64;
+    private static final int GROUP_ROW_COUNT = PageDirectory.DIGEST_ROW_COUNT;
 
     private final CountingOutputStream output;
     private final int[] widths;
     private final List<DirectoryBlock> indexBlocks = new ArrayList<>();
     private final ByteSink records = new ByteSink();
-    private final ByteSink rowIndex = new ByteSink();
+    private final ByteSink offsets = new ByteSink();
+    private final ByteSink digests = new ByteSink();
     private final int[] starts = new int[GROUP_ROW_COUNT + 1];
     private final int[] positions = new int[GROUP_ROW_COUNT];
 
@@ -48,7 +50,7 @@ final class RowCopyWriter {
     }
 
     static int getHeaderBytes(int columnCount) {
-        return Math.ceilDiv(columnCount, Byte.SIZE);
+        return Integer.BYTES + Math.ceilDiv(columnCount, Byte.SIZE);
     }
 
     List<DirectoryBlock> getIndexBlocks() {
@@ -60,24 +62,40 @@ final class RowCopyWriter {
         for (int pageRow = 0; pageRow < rows.rowCount(); pageRow += pageRowCount) {
             int endRow = Math.min(rows.rowCount(), pageRow + pageRowCount);
             long pageOffset = output.getCount();
-            rowIndex.reset();
-            rowIndex.writeInt(0);
+            offsets.reset();
+            digests.reset();
+            offsets.writeInt(0);
             for (int firstRow = pageRow; firstRow < endRow; firstRow += GROUP_ROW_COUNT) {
                 int count = Math.min(GROUP_ROW_COUNT, endRow - firstRow);
                 encodeRecords(rows, firstRow, count);
+                digests.writeInt(addChecksums(firstRow - pageRow, count));
                 for (int index = 0; index < count; index++) {
-                    writeRecord(starts[index], positions[index] - starts[index]);
-                    rowIndex.writeInt(Math.toIntExact(output.getCount() - pageOffset));
+                    output.write(records.getArray(), starts[index], positions[index] - starts[index]);
+                    offsets.writeInt(Math.toIntExact(output.getCount() - pageOffset));
                 }
             }
-            indexBlocks.add(DirectoryBlock.writeBlock(rowIndex, output));
+            digests.writeTo(offsets);
+            indexBlocks.add(DirectoryBlock.writeBlock(offsets, output));
         }
     }
 
-    private void writeRecord(int start, int length) throws IOException {
+    /** Completes the encoded records, which start at {@code firstRow} of their page, and returns their digest. */
+    private int addChecksums(int firstRow, int count) {
         byte[] bytes = records.getArray();
-        rowIndex.writeInt(Checksums.computeCrc32c(bytes, start, length));
-        output.write(bytes, start, length);
+        int[] checksums = new int[count];
+        int digest = 0;
+        for (int index = 0; index < count; index++) {
+            int start = starts[index] + Integer.BYTES;
+            checksums[index] = Checksums.computeCrc32c(bytes, start, positions[index] - start);
+            digest = PageDirectory.computeChecksumMask(digest, checksums[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            LittleEndian.putInt(
+                    bytes,
+                    starts[index],
+                    checksums[index] ^ PageDirectory.computeChecksumMask(digest, firstRow + index));
+        }
+        return digest;
     }
 
     /** Gives each record the space that it would need without NULLs, and a word of padding. */
@@ -116,7 +134,7 @@ final class RowCopyWriter {
                 LittleEndian.putInt(bytes, positions[index], Float.floatToRawIntBits(floats[row]));
                 positions[index] += Float.BYTES;
             } else if (vector.isNull(row)) {
-                bytes[starts[index] + column / Byte.SIZE] |= (byte) (1 << column % Byte.SIZE);
+                bytes[starts[index] + Integer.BYTES + column / Byte.SIZE] |= (byte) (1 << column % Byte.SIZE);
             } else {
                 positions[index] += widths[column] + encodeValue(vector, row, bytes, positions[index]);
             }

@@ -15,7 +15,7 @@ record RowRecord(byte[] bytes, int[] positions) {
         int[] positions = new int[widths.length];
         int position = start + RowCopyWriter.getHeaderBytes(widths.length);
         for (int column = 0; column < widths.length; column++) {
-            if ((bytes[start + (column >>> 3)] >>> (column & 7) & 1) != 0) {
+            if ((bytes[start + Integer.BYTES + (column >>> 3)] >>> (column & 7) & 1) != 0) {
                 positions[column] = -1;
             } else {
                 positions[column] = position;

@@ -13,6 +13,7 @@ import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.storage.parquet.encoding.Checksums;
 
 /**
  * Maps IDs to the uniformly distributed 64-bit keys of an index, so that equal key ranges are equal shards whatever
@@ -27,9 +28,7 @@ public final class IdKeys {
 
     /** For SMALLINT, INTEGER and BIGINT IDs. This is the SplitMix64 finalizer. */
     public static long getKey(long id) {
-        long key = (id ^ id >>> 30) * 0xBF58476D1CE4E5B9L;
-        key = (key ^ key >>> 27) * 0x94D049BB133111EBL;
-        return key ^ key >>> 31;
+        return Checksums.mixBits(id);
     }
 
     public static long getKey(String id) {

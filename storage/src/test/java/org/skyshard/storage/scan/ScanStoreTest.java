@@ -248,8 +248,7 @@ public class ScanStoreTest {
                     .isEqualTo(Arrays.stream(rows)
                             .mapToObj(row -> computeValue("parent", 39, row))
                             .toList());
-            // An offset and a checksum for each row of the 29 pages that have a requested row.
-            long rowIndexBytes = 29L * 1024 * 2 * Integer.BYTES;
+            long rowIndexBytes = (long) PARENT_COUNT * Integer.BYTES;
             assertThat(store.getScanStore().getBytesRead() - rowIndexBytes)
                     .isBetween(rows.length * 300L, rows.length * 350L);
         }

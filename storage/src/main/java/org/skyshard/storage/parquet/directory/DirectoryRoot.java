@@ -17,7 +17,7 @@ import org.skyshard.storage.proto.FileEntryOrBuilder;
  * in docs/storage.md. Immutable.
  */
 public final class DirectoryRoot {
-    /** Moves the checksums of the row copy's records into the row index. */
+    /** Masks the checksums of the row copy's records by digests in the row index. */
     private static final int FORMAT_VERSION = 5;
 
     /** Adds the encodings of child tables: blocks for each parent, unary codes, code bitmaps and shared pages. */

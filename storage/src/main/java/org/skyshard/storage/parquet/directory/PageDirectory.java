@@ -18,10 +18,10 @@ import org.skyshard.storage.parquet.encoding.PageEntry;
  * that take a column, and those for child offsets, may read the file and throw its corruption. Thread-safe.
  */
 public final class PageDirectory {
-    private static final DataType[] TYPES = DataType.values();
+    /** The records of the row copy that share a digest. Part of the stored format. */
+    public static final int DIGEST_ROW_COUNT = 64;
 
-    /** A record's offset and checksum. */
-    private static final int ROW_INDEX_ENTRY_BYTES = 2 * Integer.BYTES;
+    private static final DataType[] TYPES = DataType.values();
 
     /** Bytes {@code [offset, offset + length)} of a file. */
     public record Extent(long offset, long length) {
@@ -160,20 +160,32 @@ public final class PageDirectory {
         int page = findPage(firstRow);
         int block = shape.getRowIndexBlock(page);
         byte[] offsets = blocks.getBlock(block);
-        int start = LittleEndian.getInt(offsets, (firstRow - getFirstRow(page)) * ROW_INDEX_ENTRY_BYTES);
-        int end = LittleEndian.getInt(offsets, (endRow - getFirstRow(page)) * ROW_INDEX_ENTRY_BYTES);
+        int start = LittleEndian.getInt(offsets, (firstRow - getFirstRow(page)) * Integer.BYTES);
+        int end = LittleEndian.getInt(offsets, (endRow - getFirstRow(page)) * Integer.BYTES);
         // A page's records end where its row index starts.
         long pageOffset =
-                root.locateBlock(block).offset() - LittleEndian.getInt(offsets, offsets.length - Integer.BYTES);
+                root.locateBlock(block).offset() - LittleEndian.getInt(offsets, getPageRowCount(page) * Integer.BYTES);
         return new Extent(pageOffset + start, (long) end - start);
     }
 
-    /** Returns the CRC-32C of a row's record in the row copy. */
-    public int getRecordChecksum(int row) {
+    /** Returns the mask of a record's checksum. It binds the record to its row and, through the row index, to this file's contents. */
+    public int getChecksumMask(int row) {
         int page = findPage(row);
-        return LittleEndian.getInt(
+        int pageRow = row - getFirstRow(page);
+        int digest = LittleEndian.getInt(
                 blocks.getBlock(shape.getRowIndexBlock(page)),
-                (row - getFirstRow(page)) * ROW_INDEX_ENTRY_BYTES + Integer.BYTES);
+                (getPageRowCount(page) + 1 + pageRow / DIGEST_ROW_COUNT) * Integer.BYTES);
+        return computeChecksumMask(digest, pageRow);
+    }
+
+    /** Hashes both numbers. Part of the stored format. */
+    public static int computeChecksumMask(int digest, int value) {
+        return (int)
+                (Checksums.mixBits((long) digest << Integer.SIZE | Integer.toUnsignedLong(value)) >>> Integer.SIZE);
+    }
+
+    private int getPageRowCount(int page) {
+        return getFirstRow(page + 1) - getFirstRow(page);
     }
 
     /** Returns the mean size of the row copy's records in the first page, which starts the file. It reads nothing. */

@@ -27,4 +27,11 @@ public final class Checksums {
                     .formatted(part, fileOffset, expected, actual));
         }
     }
+
+    /** Returns the SplitMix64 finalizer, a bijection. Part of the stored formats. */
+    public static long mixBits(long value) {
+        long mixed = (value ^ value >>> 30) * 0xBF58476D1CE4E5B9L;
+        mixed = (mixed ^ mixed >>> 27) * 0x94D049BB133111EBL;
+        return mixed ^ mixed >>> 31;
+    }
 }

@@ -299,7 +299,7 @@ class ParquetRoundTripTest {
         FileEntry.Builder entry = writeIndexed(generateTable(new Random(3), 2), output, new Random(3));
         byte[] file = output.toByteArray();
         PageDirectory.Extent records = openTable(file, entry).getDirectory().findRowExtent(0, 2);
-        int indexBytes = 5 * Integer.BYTES;
+        int indexBytes = 4 * Integer.BYTES;
         for (int offset = (int) records.offset(); offset < records.getEnd() + indexBytes; offset++) {
             file[offset] ^= 1;
             assertThatThrownBy(() ->
@@ -310,13 +310,25 @@ class ParquetRoundTripTest {
     }
 
     @Test
-    void detectsAnIntactRecordOfAnotherRow() throws IOException {
+    void detectsAnIntactRecordOfAnotherFileOrRow() throws IOException {
         Table table = new Table(
                 List.of(new ColumnSchema("id", DataType.BIGINT)),
                 new Batch(2, List.of(new LongColumn(new long[] {7, 8}, null))));
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         FileEntry.Builder entry = writeIndexed(table, output, new Random(3));
         byte[] file = output.toByteArray();
+        ByteArrayOutputStream staleOutput = new ByteArrayOutputStream();
+        var _ = writeIndexed(
+                new Table(table.columns, new Batch(2, List.of(new LongColumn(new long[] {6, 8}, null)))),
+                staleOutput,
+                new Random(3));
+        byte[] staleFile = file.clone();
+        System.arraycopy(staleOutput.toByteArray(), 0, staleFile, 0, (int)
+                openTable(file, entry).getDirectory().findRowExtent(0, 2).getEnd());
+        assertThatThrownBy(() ->
+                        openTable(staleFile, entry).openRowCopy().openColumn(0).read(0, 1))
+                .hasMessageContaining("checksum mismatch");
+
         PageDirectory.Extent second = openTable(file, entry).getDirectory().findRowExtent(1, 2);
         System.arraycopy(
                 file, (int) second.offset(), file, (int) (second.offset() - second.length()), (int) second.length());
