@@ -6,5 +6,7 @@
 - **Fix:** `DimensionCache` reserves a column or index before it is built, once for all queries that use it, and keeps unused ones in an evictable
   cache. A join whose columns are refused builds a hash table, which spills. The planner gathers a few keys and reads only their rows if the
   scanned columns exceed about 32 MiB; such a scan never enters the cache.
+- **Follow-up:** A second model-run test exhausted the heap with sixteen such hash joins. `JoinBuild` released its reservation before it had spilled its rows,
+  and did not reserve their growth; `RowCollector` reserved nothing. `JoinBuildTest` covers the first.
 - **Cost:** A light curve that joins more than that has one more stage. A scan whose columns exceed a fifth of the heap uses the slower hash join. Not measured.
 - **Tests:** `DimensionCacheTest`, `SharedScanTest.joinsAReplicatedTableWithinTheLimitOfTheDimensionCache`, `PlanShapeTest.readsOnlyTheJoinedRowsOfColumnsThatExceedTheWorkersCache`.

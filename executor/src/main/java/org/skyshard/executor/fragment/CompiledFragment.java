@@ -19,6 +19,7 @@ import org.skyshard.executor.output.OutputPartitioner;
 import org.skyshard.executor.output.RangeBoundaries;
 import org.skyshard.executor.output.RoutingOperator;
 import org.skyshard.executor.sort.SharedTopNBound;
+import org.skyshard.executor.spill.MemoryReservation;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Scan;
@@ -136,9 +137,12 @@ public final class CompiledFragment implements Fragment {
                 || subtree.getOutputTypesList().contains(ValueType.BINARY)) {
             return null;
         }
-        RowCollector collector = new RowCollector(PlanTypes.getOutputTypes(subtree), maximumRowCount, maximumBytes);
-        executeSubtree(subtree, collector);
-        return collector.getRows();
+        try (MemoryReservation memory = new MemoryReservation(context.getMemory())) {
+            RowCollector collector =
+                    new RowCollector(PlanTypes.getOutputTypes(subtree), maximumRowCount, maximumBytes, memory);
+            executeSubtree(subtree, collector);
+            return collector.getRows();
+        }
     }
 
     private void executeSubtree(PlanNode subtree, Operator output) {

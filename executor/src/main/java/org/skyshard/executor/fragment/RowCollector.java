@@ -7,15 +7,19 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.spill.MemoryReservation;
 import org.skyshard.executor.spill.RowCopier;
 
-/** Copies its input's rows, and stops the input once they exceed a limit. */
+/** Copies its input's rows, and stops the input once they exceed a limit or are refused memory. */
 final class RowCollector implements Operator {
     private final BatchBuilder rows;
     private final int maximumRowCount;
     private final long maximumBytes;
+    private final MemoryReservation memory;
+    private boolean refused;
 
-    RowCollector(List<DataType> types, int maximumRowCount, long maximumBytes) {
+    RowCollector(List<DataType> types, int maximumRowCount, long maximumBytes, MemoryReservation memory) {
+        this.memory = memory;
         rows = new BatchBuilder(types);
         this.maximumRowCount = maximumRowCount;
         this.maximumBytes = maximumBytes;
@@ -31,6 +35,8 @@ final class RowCollector implements Operator {
     public void consume(RowBatch batch) {
         if (!isSatisfied()) {
             RowCopier.appendSelected(batch, rows);
+            // The next batch may make all columns grow by half.
+            refused = !memory.tryResize(rows.getRetainedBytes() * 3 / 2);
         }
     }
 
@@ -42,6 +48,6 @@ final class RowCollector implements Operator {
 
     @Override
     public boolean isSatisfied() {
-        return rows.getRowCount() > maximumRowCount || rows.getRetainedBytes() > maximumBytes;
+        return refused || rows.getRowCount() > maximumRowCount || rows.getRetainedBytes() > maximumBytes;
     }
 }

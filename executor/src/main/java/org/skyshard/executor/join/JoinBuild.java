@@ -94,7 +94,9 @@ public final class JoinBuild implements Operator {
             return;
         }
         RowCopier.appendSubset(batch, selectNeededRows(batch), rows);
-        if (!memory.tryResize(definition.estimateTableBytes(rows))) {
+        long bytes = definition.estimateTableBytes(rows);
+        // All columns grow by half at once, before the reservation is checked.
+        if (!memory.tryResize(bytes > GUARANTEED_BYTES ? bytes + rows.getRetainedBytes() / 2 : bytes)) {
             spillRows();
         }
     }
@@ -104,6 +106,7 @@ public final class JoinBuild implements Operator {
         if (spill != null) {
             spill.getFiles().finishWriting();
         } else {
+            memory.forceResize(definition.estimateTableBytes(rows));
             tableRowCount = rows.getRowCount();
             table = definition.createTable(rows.getBatch());
         }
@@ -170,13 +173,14 @@ public final class JoinBuild implements Operator {
         }
         JoinSpill files = new JoinSpill(definition.rightTypes(), definition.getRightKeys(), context);
         spill = files;
+        memory.forceResize(rows.getRetainedBytes());
         Batch batch = rows.build();
-        memory.close();
         for (int start = 0; start < batch.rowCount(); start += Batch.TARGET_ROW_COUNT) {
             int[] indexes = IntStream.range(start, Math.min(batch.rowCount(), start + Batch.TARGET_ROW_COUNT))
                     .toArray();
             files.append(batch, indexes, indexes.length);
         }
+        memory.close();
     }
 
     private final class Probe extends ForwardingOperator {
