@@ -122,6 +122,25 @@ class FrameTest(unittest.TestCase):
                 with self.subTest(file=name, result_format=result_format):
                     self.check_positions("TAP_UPLOAD.t", "pq", send_query(sql, upload, result_format).content)
 
+    def test_geometry_results_keep_their_frame(self):
+        upload = Path("coosys_galactic").read_bytes()
+        sql = "SELECT x0, y0, POINT(l, b) AS point_value, COALESCE(POINT(l, b), NULL) AS text_value FROM TAP_UPLOAD.t"
+        for result_format in ("votable", "fits", "parquet"):
+            result = send_query(sql, upload, result_format).content
+            for column in ("point_value", "text_value"):
+                with self.subTest(result_format=result_format, column=column):
+                    point = f"CAST({column} AS POINT)"
+                    table = f"(SELECT x0, y0, COORD1({point}) AS p, COORD2({point}) AS q FROM TAP_UPLOAD.t) AS s"
+                    self.check_positions(table, "pq", result)
+
+    def test_result_without_coosys_is_not_read_as_icrs(self):
+        upload = Path("coosys_galactic").read_bytes()
+        result = send_query("SELECT x0, y0, POINT(l, b) AS g FROM TAP_UPLOAD.t", upload, "votable").content
+        output = io.BytesIO()
+        Table.read(io.BytesIO(result), format="votable").write(output, format="votable")
+        response = send_query("SELECT DISTANCE(g, POINT('ICRS', x0, y0)) FROM TAP_UPLOAD.t", output.getvalue())
+        self.assertIn("its columns suggest GALACTIC", response.text)
+
     def test_table_frame_does_not_apply_to_a_j2000_position(self):
         name, columns = write_fits("j2000", create_plain_table("icrs", ("RAJ2000", "DEJ2000")), {"EQUINOX": 1950.0})
         self.check_positions("TAP_UPLOAD.t", columns, Path(name).read_bytes())

@@ -35,7 +35,9 @@ public record FunctionDefinition(
         /** The result can be non-NULL although an argument is NULL. */
         ACCEPTS_NULL,
         /** A call with an integer result fails for some arguments. */
-        OVERFLOWS
+        OVERFLOWS,
+        /** A call of any type fails for some arguments, also if its geometry text has been validated. */
+        FAILS
     }
 
     /** The planner binds a call of any of the {@code sqlNames} by converting its arguments to the {@code parameterTypes}. */

@@ -113,7 +113,7 @@ public final class FunctionRegistry {
 
         registerAll(
                 Family.GEOMETRY,
-                Set.of(),
+                Set.of(Trait.FAILS),
                 Function.POLYGON_CONTAINS,
                 Function.POLYGON_AREA,
                 Function.POLYGON_EDGE_DISTANCE,
@@ -129,18 +129,22 @@ public final class FunctionRegistry {
         registerAll(
                 Family.REGION,
                 Set.of(),
-                Function.NORMALIZE_GEOMETRY,
                 Function.REGION_CONTAINS,
                 Function.REGIONS_INTERSECT,
                 Function.REGION_WITHIN_REGION,
                 Function.BOUNDING_RA,
                 Function.BOUNDING_DEC,
-                Function.BOUNDING_RADIUS,
+                Function.BOUNDING_RADIUS);
+        registerAll(
+                Family.REGION,
+                Set.of(Trait.FAILS),
+                Function.NORMALIZE_GEOMETRY,
                 Function.REGION_AREA,
                 Function.CENTROID_RA,
                 Function.CENTROID_DEC);
 
         registerAll(Family.ARRAY, Set.of(Trait.ACCEPTS_NULL), Function.ARRAY_CONSTRUCT);
+        registerAll(Family.ARRAY, Set.of(Trait.FAILS), Function.ARRAY_CONCAT);
         registerAll(
                 Family.ARRAY,
                 Set.of(),
@@ -152,7 +156,6 @@ public final class FunctionRegistry {
                 Function.ARRAY_SUM,
                 Function.ARRAY_AVG,
                 Function.ARRAY_CONTAINS,
-                Function.ARRAY_CONCAT,
                 Function.ARRAY_NORMALIZE);
         registerEntries(
                 Family.TIMESTAMP,
@@ -200,6 +203,13 @@ public final class FunctionRegistry {
 
     public static boolean hasTrait(Function function, Trait trait) {
         return getDefinition(function).traits().contains(trait);
+    }
+
+    /** Returns true if a call fails for some arguments, of which the first has {@code argumentType}. Excludes CAST and integer overflow. */
+    public static boolean canFail(Function function, ValueType argumentType) {
+        return hasTrait(function, Trait.FAILS)
+                || (argumentType == ValueType.DECIMAL_ARRAY
+                        && (function == Function.ARRAY_SUM || function == Function.ARRAY_AVG));
     }
 
     private static void registerAll(Family family, Set<Trait> traits, Function... functions) {

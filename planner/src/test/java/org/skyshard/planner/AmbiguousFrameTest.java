@@ -100,10 +100,35 @@ class AmbiguousFrameTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"coord_ra, coord_dec", "fieldRA, fieldDec", "\"c.ra\", \"c.dec\"", "host_elon, host_elat"})
+    @ValueSource(
+            strings = {
+                "coord_ra, coord_dec",
+                "fieldRA, fieldDec",
+                "\"c.ra\", \"c.dec\"",
+                "host_elon, host_elat",
+                "alpha, delta"
+            })
     void rejectsPrefixedNamesBesideAnotherSystem(String names) {
         assertThatThrownBy(() -> computeDistanceToGalacticPosition(names))
                 .hasMessageContaining("the coordinate system of a position is ambiguous");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "coord_ra + 10 * pm / 3.6e6, coord_dec + 10 * pm / 3.6e6",
+                "CAST(coord_ra AS DOUBLE), CAST(coord_dec AS DOUBLE)",
+                "COALESCE(coord_ra, 0), COALESCE(coord_dec, 0)",
+                "x, y",
+                "u, v"
+            })
+    void rejectsValuesComputedFromPrefixedNames(String coordinates) {
+        String sql =
+                "SELECT DISTANCE(POINT(glon, glat), POINT(%s)) FROM (SELECT *, coord_ra AS x, coord_dec AS y, coord_ra + pm AS u,"
+                        + " coord_dec + pm AS v FROM (VALUES (176.961291255641, -48.902644338462, 45, 0, 0)) t (glon, glat, coord_ra, coord_dec, pm)) s";
+        assertThatThrownBy(() -> computeNumber(sql.formatted(coordinates)))
+                .hasMessageContaining("the coordinate system of a position is ambiguous");
+        assertThat(computeNumber(sql.formatted("'ICRS', " + coordinates))).isCloseTo(0, within(1e-6));
     }
 
     @ParameterizedTest

@@ -367,6 +367,17 @@ class PlanShapeTest implements PlanningContext {
                 .isEqualTo(expectedRouting);
     }
 
+    /** Each copy of a sentinel ID would be routed to every chunk. */
+    @Test
+    void removesDuplicatesBeforeRoutingTheKeysOfASemiJoin() {
+        String sql =
+                "SELECT COUNT(*) FROM detection WHERE object_id IN (SELECT flags FROM object WHERE DISTANCE(ra, dec, 10, 20) < 0.01)";
+        assertThat(new Planner().plan(sql, this).plan().getStagesList())
+                .filteredOn(Stages::hasChunkOutput)
+                .singleElement()
+                .matches(stage -> Stages.streamNodes(stage.getRoot()).anyMatch(node -> node.hasAggregate()));
+    }
+
     @Override
     public double estimateDisplacedCopies(String table) {
         return displacedCopyCount;

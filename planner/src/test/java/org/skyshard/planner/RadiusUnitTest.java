@@ -28,11 +28,28 @@ class RadiusUnitTest {
                 "SELECT COUNT(*) FROM (SELECT DISTANCE(ra, dec, 10, 20) AS d, r, n FROM $t) s WHERE d < $r"
             })
     void rejectsOnlyAnUnconvertedRadius(String template) {
-        for (String radius : List.of("r", "3 * r", "GREATEST(r, 1)", "CAST(r AS REAL)", "IN_UNIT(r, 'rad')")) {
+        for (String radius : List.of(
+                "r",
+                "3 * r",
+                "GREATEST(r, 1)",
+                "CAST(r AS REAL)",
+                "IN_UNIT(r, 'rad')",
+                "r / 2",
+                "0.5 * r",
+                "r / 60",
+                "COS(n) * r",
+                "(r + r) / 2",
+                "ROUND(r)",
+                "SQRT(r * r + 1)",
+                "3 * SQRT(POWER(r, 2) + POWER(r / 2, 2))",
+                "r / 3600 + r",
+                "2 * IN_UNIT(r, 'rad')",
+                "(SELECT 3 * r FROM $t)",
+                "SQRT(IN_UNIT(AREA(CIRCLE(0, 0, 0.01)), 'arcsec**2'))")) {
             assertThatThrownBy(() -> executeQuery(template.replace("$r", radius)), "%s", radius)
                     .hasMessageContaining("must be in degrees; convert it with IN_UNIT");
         }
-        for (String radius : List.of("n / 3600", "3 * n / (60 * 60)")) {
+        for (String radius : List.of("n / 3600", "3 * n / (60 * 60)", "n / 7200", "n / (2 * 3600)")) {
             assertThatThrownBy(() -> executeQuery(template.replace("$r", radius)), "%s", radius)
                     .hasMessageContaining("radius / 3600.0");
         }
@@ -40,6 +57,14 @@ class RadiusUnitTest {
                 "r / 3600",
                 "3 * r / 3600",
                 "r * 0.000278",
+                "100 * r / 3600",
+                "r / 60 / 60",
+                "r * (n / 36 / 3600.0)",
+                "r / (SELECT 3600.0)",
+                "SQRT(r * r + 1) / 3600",
+                "0.01 * r / r",
+                "DEGREES(r / 206265)",
+                "IN_UNIT(r, 'rad') * 0.9 * 180 / PI()",
                 "IN_UNIT(r, 'deg')",
                 "57.3 * IN_UNIT(r, 'rad')",
                 "n / 3600.0")) {
@@ -52,6 +77,10 @@ class RadiusUnitTest {
             strings = {
                 "SELECT DISTANCE(ra, dec, 10, 20) * 3600 < r FROM $t",
                 "SELECT IN_UNIT(DISTANCE(ra, dec, 10, 20), 'arcsec') < r FROM $t",
+                "SELECT IN_UNIT(DISTANCE(ra, dec, 10, 20), 'arcsec') < 20 FROM $t",
+                "SELECT DISTANCE(ra, dec, 10, 20) * 3600 / r < 100 FROM $t",
+                "SELECT DISTANCE(ra, dec, 10, 20) / r < 3.0 / 3600 FROM $t",
+                "SELECT DISTANCE(ra, dec, 10, 20) < 1.4e-2 * parallax FROM (SELECT *, IN_UNIT(r, 'mas') AS parallax FROM $t) s",
                 "SELECT d < r FROM (SELECT DISTANCE(ra, dec, 10, 20) * 3600 AS d, r FROM $t) s",
                 "SELECT d < r FROM (SELECT DISTANCE(ra, dec, 10, 20) AS d, r / 3600 AS r FROM $t) s",
                 "SELECT DISTANCE(ra, dec, 10, 20) < 1 AND ra < r AND ra > n / 60 FROM $t",
@@ -59,6 +88,23 @@ class RadiusUnitTest {
             })
     void acceptsOtherComparisons(String template) {
         assertThat(executeQuery(template)).containsExactly(List.of(true));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT DISTANCE(ra, dec, 10, 20) / ($r) < 3 FROM $t",
+                "SELECT 2 * DISTANCE(ra, dec, 10, 20) < 3 * $r FROM $t",
+                "SELECT DISTANCE(ra, dec, 10, 20) - $r < 0 FROM $t",
+                "SELECT POWER(DISTANCE(ra, dec, 10, 20), 2) < POWER($r, 2) FROM $t",
+                "SELECT DISTANCE(ra, dec, 10, 20) < ANY (SELECT $r FROM $t) FROM $t",
+                "SELECT DISTANCE(ra, dec, 10, 20) < ALL (SELECT $r FROM $t UNION SELECT 1) FROM $t",
+                "SELECT DISTANCE(ra, dec, 10, 20) < u.x FROM $t, UNNEST(ARRAY[2 * $r]) u (x)",
+                "SELECT q < 3 FROM (SELECT DISTANCE(ra, dec, 10, 20) / ($r) AS q FROM $t) s"
+            })
+    void rejectsOnlyAnUnconvertedBoundOfAScaledDistance(String template) {
+        assertThatThrownBy(() -> executeQuery(template.replace("$r", "r"))).hasMessageContaining("must be in degrees");
+        assertThat(executeQuery(template.replace("$r", "r / 3600"))).containsExactly(List.of(true));
     }
 
     private static List<List<Object>> executeQuery(String template) {

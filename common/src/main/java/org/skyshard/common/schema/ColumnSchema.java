@@ -47,6 +47,20 @@ public record ColumnSchema(
         return new ColumnSchema(name, type, unit, ucd, description, uploaded, geometryType, newCoordinate);
     }
 
+    /** Returns this column with a UCD that names its frame, unless that is equatorial. Some clients keep no other metadata. */
+    public ColumnSchema withFrameInUcd() {
+        Coordinate implied = Coordinate.fromAnnotations(ucd, unit);
+        if (coordinate == null
+                || !coordinate.hasFrame()
+                || coordinate.frame().isEquatorial()
+                || coordinate.formatUcd().equals("pos")
+                || Coordinate.getFrameUcd(coordinate.frame()).equals(Coordinate.getFrameUcd(implied.frame()))) {
+            return this;
+        }
+        boolean keepsUcd = !ucd.isEmpty() && !implied.hasFrame() && !coordinate.isMixed();
+        return withAnnotations(unit, coordinate.formatUcd() + (keepsUcd ? ";" + ucd : ""), description);
+    }
+
     public ColumnSchema withName(String newName) {
         return new ColumnSchema(newName, type, unit, ucd, description, uploaded, geometryType, coordinate);
     }

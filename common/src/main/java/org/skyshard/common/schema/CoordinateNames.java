@@ -35,6 +35,9 @@ public final class CoordinateNames {
             new Convention("(_?e|ecl_?|ecliptic_)lon\\w* \\1lat\\w*", FrameName.ECLIPTIC, Evidence.INFERRED),
             new Convention("(sg|supergalactic_)l\\w* \\1(b|lat)\\w*", FrameName.SUPERGALACTIC, Evidence.INFERRED));
 
+    /** Outside a position, these names more often denote other quantities. */
+    private static final Pattern GREEK_NAMES = Pattern.compile("(?i)(\\w*)alpha(\\w*) \\1delta\\2");
+
     private static final CharMatcher PUNCTUATION = CharMatcher.anyOf(" .,/()[]");
 
     /** Finds an equinox before 1984. A later year is more often the epoch of an ICRS position. */
@@ -86,6 +89,16 @@ public final class CoordinateNames {
             coordinate = matchNames(name.substring(start), otherName.substring(start))
                     .limitEvidence(Evidence.INFERRED)
                     .withUnit(coordinate.unit());
+        }
+        if (!coordinate.hasFrame()) {
+            boolean isLongitude = GREEK_NAMES.matcher(name + " " + otherName).matches();
+            if (isLongitude || GREEK_NAMES.matcher(otherName + " " + name).matches()) {
+                coordinate = new Coordinate(
+                        FrameName.ICRS,
+                        isLongitude ? Axis.LONGITUDE : Axis.LATITUDE,
+                        coordinate.unit(),
+                        Evidence.INFERRED);
+            }
         }
         return applyNamedEquinox(coordinate, column);
     }

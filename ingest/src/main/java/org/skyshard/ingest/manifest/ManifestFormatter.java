@@ -13,7 +13,6 @@ import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
-import org.skyshard.common.sky.SkyFrame;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.Yaml;
 
@@ -106,8 +105,10 @@ public final class ManifestFormatter {
         entry.put("unit", column.unit());
         entry.put("ucd", column.ucd());
         Coordinate coordinate = column.coordinate();
-        if (coordinate != null && coordinate.isDeclared() && SkyFrame.findFrame(coordinate.frame()) != null) {
-            entry.put("frame", coordinate.frame().toString());
+        if (coordinate != null && coordinate.isDeclared() && !coordinate.isMixed()) {
+            entry.put("frame", PositionColumns.formatFrame(coordinate.frame()));
+        } else {
+            entry.put("ucd", column.withFrameInUcd().ucd());
         }
         entry.put("description", column.description());
         entry.values().removeIf(""::equals);

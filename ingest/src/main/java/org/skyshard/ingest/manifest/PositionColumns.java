@@ -17,6 +17,9 @@ import org.skyshard.ingest.reader.input.TableFile;
 
 /** The indexes of the columns, in ICRS degrees, by which a table's rows are placed. */
 record PositionColumns(int raColumn, int decColumn) {
+    /** Distinguishes a frame that cannot be converted from a misspelled one. */
+    private static final String UNCONVERTIBLE_PREFIX = "UNCONVERTIBLE ";
+
     /**
      * Returns the given indexes if those columns are in ICRS degrees. Otherwise marks them as the sources of two columns that it appends to
      * {@code columns}.
@@ -75,7 +78,15 @@ record PositionColumns(int raColumn, int decColumn) {
         return column.withCoordinate(fromFile == null || isContradicted ? null : fromFile.withUnit(annotated.unit()));
     }
 
+    /** Returns the text that {@link #parseFrame} reads. */
+    static String formatFrame(FrameName frame) {
+        return (SkyFrame.findFrame(frame) == null ? UNCONVERTIBLE_PREFIX : "") + frame;
+    }
+
     static FrameName parseFrame(ManifestValue value) {
+        if (value.text().startsWith(UNCONVERTIBLE_PREFIX)) {
+            return FrameName.parse(value.text().substring(UNCONVERTIBLE_PREFIX.length()));
+        }
         FrameName frame = FrameName.parse(value.text());
         if (SkyFrame.findFrame(frame) == null) {
             throw value.createError("unknown frame '" + value.text() + "'; expected " + SkyFrame.SYSTEM_NAMES

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.reader.TableFiles;
@@ -47,6 +48,18 @@ class DerivedSchemaTest {
         assertThat(resolveVersion(
                         base, "mode: append, skip_lines: 1, columns: [{name: flux, type: DOUBLE}]", "ra,dec,flux"))
                 .isEqualTo(base);
+    }
+
+    @Test
+    void exportsAFrameThatCannotBeConverted() throws IOException {
+        TableSchema table = resolveVersion(
+                        null, "kind: replicated, columns: [{name: x, frame: UNCONVERTIBLE TETE}]", "x")
+                .schema();
+        assertThat(table.columns().getFirst().getCoordinate().frame()).hasToString("TETE");
+        assertThat(ManifestFormatter.formatManifest(new ReleaseSchema("dr1", "", 0, 1, List.of(table))))
+                .contains("frame: UNCONVERTIBLE TETE");
+        assertThatThrownBy(() -> resolveVersion(null, "kind: replicated, columns: [{name: x, frame: GALATIC}]", "x"))
+                .hasMessageContaining("unknown frame");
     }
 
     @Test

@@ -12,6 +12,7 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AngleUnit;
+import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
@@ -20,6 +21,8 @@ import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.AngleFacts;
+import org.skyshard.planner.typing.AngleScale;
+import org.skyshard.planner.typing.ValueOrigin;
 
 /**
  * Rejects an angle with an integer division that discards a remainder, such as the radius {@code 1/3600}, and a radius that is not in
@@ -36,8 +39,6 @@ final class AngleChecker {
             SqlKind.GREATER_THAN_OR_EQUAL,
             SqlKind.BETWEEN);
 
-    private static final Set<Double> UNITS_PER_DEGREE = Set.of(60.0, 3600.0, 3_600_000.0);
-
     private final ExpressionBinder expressions;
 
     AngleChecker(ExpressionBinder expressions) {
@@ -53,43 +54,74 @@ final class AngleChecker {
 
     /** Checks the unit of a radius, a side, or a value that is compared with a distance. */
     void checkDegrees(SqlNode node) {
-        String unit = findScaledUnit(node);
+        String unit = new UnitBinder(expressions).deriveUnit(node);
         if (!Set.of(AngleUnit.DEGREE, AngleUnit.HOUR, AngleUnit.UNKNOWN).contains(AngleUnit.parse(unit))) {
-            throw SqlErrors.create(
-                    node,
-                    "this angle has the unit " + unit
-                            + ", but must be in degrees; convert it with IN_UNIT(column, 'deg')");
+            throw createUnitError(node, unit);
+        }
+        AngleScale scale = deriveScale(node);
+        if (scale.isUnconvertedAngle()) {
+            throw createUnitError(node, scale);
         }
     }
 
-    /** Also gives a cast its operand's unit, and so a multiple such as {@code 3 * error}, which cannot convert a smaller unit to degrees. */
-    private String findScaledUnit(SqlNode node) {
-        if (node instanceof SqlCall call && call.getKind() == SqlKind.CAST) {
-            return findScaledUnit(call.operand(0));
-        }
-        if (node instanceof SqlCall call && call.getKind() == SqlKind.TIMES) {
-            for (int index = 0; index < 2; index++) {
-                if (call.operand(index) instanceof SqlNumericLiteral factor
-                        && Constant.getNumber(expressions.bind(factor)) >= 1) {
-                    String unit = findScaledUnit(call.operand(1 - index));
-                    return AngleUnit.parse(unit).getDegrees() < 1 ? unit : "";
-                }
+    /** Checks an inequality with ANY or ALL, whose subquery has the column {@code field}. */
+    void checkQuantifiedComparison(SqlCall call, Field field) {
+        if (expressions.getQueries().hasDistance() || expressions.getQueries().hasIntegerDivision()) {
+            AngleFacts left = deriveFieldFacts(call.operand(0));
+            AngleFacts right = getFieldFacts(field).withOrigin(field.getOrigin());
+            checkScales(call, left, right);
+            AngleFacts facts = left.mergeWith(right);
+            checkFacts(call, facts);
+            if (left.isDistance() && left.origin().scale().equals(AngleScale.fromUnit("deg"))) {
+                checkDivisions(call, facts);
             }
         }
-        return new UnitBinder(expressions).deriveUnit(node);
     }
 
-    /** A distance that the query has scaled, as in {@code DISTANCE(...) * 3600}, has no unit, and may be compared with any. */
+    /** Checks a comparison or a sum of the first of {@code operands} with each other. */
+    private void checkScales(SqlCall call, List<SqlNode> operands) {
+        AngleFacts first = deriveFieldFacts(operands.getFirst());
+        operands.stream().skip(1).forEach(operand -> checkScales(call, first, deriveFieldFacts(operand)));
+    }
+
+    /** A distance that the query has scaled, as in {@code DISTANCE(...) * 3600}, converts the other operand. */
+    private static void checkScales(SqlCall call, AngleFacts left, AngleFacts right) {
+        AngleScale ratio = right.origin().scale().divide(left.origin().scale());
+        if ((left.isDistance() || right.isDistance()) && ratio.isUnconvertedRatio()) {
+            throw createUnitError(call, ratio);
+        }
+    }
+
     private void checkDistanceComparison(SqlCall call) {
         List<SqlNode> operands = call.getOperandList();
-        if (operands.stream()
-                .anyMatch(operand -> deriveFacts(operand).isDistance()
-                        && new UnitBinder(expressions).deriveUnit(operand).equals("deg"))) {
+        List<SqlNode> distances = operands.stream()
+                .filter(operand -> deriveFacts(operand).isDistance())
+                .toList();
+        if (distances.stream()
+                .anyMatch(operand ->
+                        new UnitBinder(expressions).deriveUnit(operand).equals("deg"))) {
             for (SqlNode operand : operands) {
                 checkDegrees(operand);
                 checkAngle(operand);
             }
         }
+        if (!distances.isEmpty()) {
+            checkScales(call, operands);
+        }
+    }
+
+    private static RuntimeException createUnitError(SqlNode node, AngleScale scale) {
+        return createUnitError(node, scale.unit().name().toLowerCase(Locale.ROOT));
+    }
+
+    private static RuntimeException createUnitError(SqlNode node, String unit) {
+        return SqlErrors.create(
+                node,
+                "this angle has the unit " + unit + ", but must be in degrees; convert it with IN_UNIT(column, 'deg')");
+    }
+
+    private AngleScale deriveScale(SqlNode node) {
+        return new OriginBinder(expressions).deriveOrigin(node).scale();
     }
 
     /** Checks {@code call}, whose bound form is {@code value}, if it compares or converts an angle. */
@@ -97,8 +129,15 @@ final class AngleChecker {
         if (call.getKind() == SqlKind.DIVIDE && Types.isInteger(value.type())) {
             expressions.getQueries().recordIntegerDivision();
         }
-        if (INEQUALITIES.contains(call.getKind()) && expressions.getQueries().hasDistance()) {
-            checkDistanceComparison(call);
+        if (expressions.getQueries().hasDistance()) {
+            if (INEQUALITIES.contains(call.getKind())) {
+                checkDistanceComparison(call);
+            } else if (call.getKind() == SqlKind.MINUS && deriveFacts(call).isDistance()) {
+                checkScales(call, call.getOperandList());
+            } else if ((call.getKind() == SqlKind.SOME || call.getKind() == SqlKind.ALL)
+                    && call.operand(1) instanceof SqlNodeList list) {
+                checkScales(call, Relations.concatenate(List.<SqlNode>of(call.operand(0)), list));
+            }
         }
         if (!expressions.getQueries().hasIntegerDivision()) {
             return;
@@ -110,7 +149,12 @@ final class AngleChecker {
         }
     }
 
-    AngleFacts deriveFacts(SqlNode node) {
+    /** Returns the facts of a field whose value is {@code node}, which include its origin. */
+    AngleFacts deriveFieldFacts(SqlNode node) {
+        return deriveFacts(node).withOrigin(new OriginBinder(expressions).deriveOrigin(node));
+    }
+
+    private AngleFacts deriveFacts(SqlNode node) {
         if (node.isA(SqlKind.QUERY)) {
             return getFieldFacts(expressions.getScope().scalarSubqueries.get(node));
         }
@@ -128,7 +172,7 @@ final class AngleChecker {
 
     private AngleFacts deriveCallFacts(SqlCall call) {
         String name = ExpressionBinder.getFunctionName(call);
-        List<SqlNode> alternatives = ValueOperands.findOperands(call);
+        List<SqlNode> alternatives = ValueOperands.findOperands(expressions.getScope(), call);
         if (!alternatives.isEmpty()) {
             return mergeFacts(deriveAllFacts(alternatives));
         }
@@ -163,7 +207,7 @@ final class AngleChecker {
         };
     }
 
-    private static AngleFacts divideIntegers(SqlCall call, double dividend, double divisor) {
+    private AngleFacts divideIntegers(SqlCall call, double dividend, double divisor) {
         double remainder = dividend % divisor;
         double quotient = (dividend - remainder) / divisor;
         String message = String.format(
@@ -174,9 +218,12 @@ final class AngleChecker {
                 (long) quotient);
         // A cast to an integer shows that the truncation is intended.
         boolean isConversion = Double.isNaN(dividend)
-                && UNITS_PER_DEGREE.contains(divisor)
+                && (divisor == 60
+                        || divisor % 3600 == 0
+                        || deriveScale(call.operand(0)).hasOtherUnit())
                 && call.operand(0).getKind() != SqlKind.CAST;
-        return new AngleFacts(false, Math.abs(remainder) > 0 ? message : "", quotient, false, isConversion);
+        return new AngleFacts(
+                false, Math.abs(remainder) > 0 ? message : "", quotient, false, isConversion, ValueOrigin.NONE);
     }
 
     private static double evaluateInteger(Scalar value) {

@@ -2,24 +2,25 @@ package org.skyshard.planner.binding;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNumericLiteral;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AngleUnit;
 import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.Coordinate.Axis;
 import org.skyshard.common.schema.Coordinate.Evidence;
 import org.skyshard.common.sky.FrameName;
+import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
-import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.typing.CoordinateSystem;
 import org.skyshard.planner.typing.Coordinates;
 
 /** Derives the coordinate attribute of a bound expression from those of the columns that it reads. */
@@ -36,10 +37,48 @@ final class CoordinateBinder {
     /** Returns a field with the attribute of {@code value}, which is the bound {@code node}; null if it is no coordinate. */
     @Nullable
     Field deriveField(SqlNode node, Scalar value) {
-        Coordinate coordinate = Types.isNumeric(value.type()) ? deriveCoordinate(node) : Coordinate.NONE;
+        ValueType type = Types.isArray(value.type()) ? Types.getElementType(value.type()) : value.type();
+        if (type == ValueType.VARCHAR) {
+            Coordinate text = deriveTextCoordinate(node);
+            return text.hasFrame() ? Field.create("", new Column(value.type())).withCoordinate(text) : null;
+        }
+        Coordinate coordinate = Types.isNumeric(type) ? deriveCoordinate(node) : Coordinate.NONE;
         return coordinate.equals(Coordinate.NONE)
                 ? null
                 : Field.create("", new Column(value.type())).withComputedCoordinate(coordinate);
+    }
+
+    /** Returns the frame of the geometries whose text the bound {@code node} is computed from. */
+    Coordinate deriveTextCoordinate(SqlNode node) {
+        Scope scope = expressions.getScope();
+        if (node instanceof SqlIdentifier identifier) {
+            Coordinate aliased = expressions.mapAlias(identifier, this::deriveTextCoordinate);
+            Field field = expressions.findField(identifier);
+            return aliased != null ? aliased : field == null ? Coordinate.NONE : field.getTextCoordinate();
+        }
+        if (node.isA(SqlKind.QUERY)) {
+            Field field = scope.scalarSubqueries.get(node);
+            return field == null ? Coordinate.NONE : field.getTextCoordinate();
+        }
+        CoordinateSystem system = scope.geometrySystems.get(node);
+        if (system != null) {
+            return system.toTextCoordinate();
+        }
+        // The function of a window or a FILTER has no value of its own.
+        Scalar value = scope.boundCalls.get(node);
+        if (!(node instanceof SqlCall call)
+                || (value != null && value.type() != ValueType.VARCHAR && value.type() != ValueType.VARCHAR_ARRAY)
+                || ExpressionBinder.getFunctionName(call).equals("COORDSYS")) {
+            return Coordinate.NONE;
+        }
+        List<SqlNode> alternatives = ValueOperands.findOperands(scope, call);
+        return scope.bindInOperands(
+                call,
+                () -> Coordinates.mergeAlternatives((alternatives.isEmpty() ? call.getOperandList() : alternatives)
+                        .stream()
+                                .filter(Objects::nonNull)
+                                .map(this::deriveTextCoordinate)
+                                .toList()));
     }
 
     private Coordinate deriveCoordinate(SqlNode node) {
@@ -64,7 +103,7 @@ final class CoordinateBinder {
                     AngleUnit.DEGREE,
                     Evidence.DECLARED);
         }
-        List<SqlNode> alternatives = ValueOperands.findOperands(call);
+        List<SqlNode> alternatives = ValueOperands.findOperands(expressions.getScope(), call);
         if (!alternatives.isEmpty()) {
             return Coordinates.mergeAlternatives(deriveCoordinates(alternatives));
         }
@@ -133,14 +172,14 @@ final class CoordinateBinder {
         if (node instanceof SqlCall call && call.getKind() == SqlKind.DIVIDE) {
             return collectFactors(call.operand(0), factors) / computeMagnitude(call.operand(1));
         }
-        boolean isFirstVariable =
-                findConstant(node) == null && factors.stream().allMatch(factor -> findConstant(factor) != null);
+        boolean isFirstVariable = expressions.findConstant(node) == null
+                && factors.stream().allMatch(factor -> expressions.findConstant(factor) != null);
         factors.add(node);
         return isFirstVariable ? 1 : computeMagnitude(node);
     }
 
     private double computeMagnitude(SqlNode node) {
-        Scalar constant = findConstant(node);
+        Scalar constant = expressions.findConstant(node);
         return constant == null ? Double.NaN : Math.abs(Constant.getNumber(Simplifier.simplify(constant)));
     }
 
@@ -149,7 +188,8 @@ final class CoordinateBinder {
         List<Coordinate> coordinates = new ArrayList<>();
         for (SqlNode node : nodes) {
             Coordinate coordinate = deriveCoordinate(node);
-            if (!coordinate.equals(Coordinate.NONE) || !(node instanceof SqlLiteral || findConstant(node) != null)) {
+            if (!coordinate.equals(Coordinate.NONE)
+                    || !(node instanceof SqlLiteral || expressions.findConstant(node) != null)) {
                 coordinates.add(coordinate);
             }
         }
@@ -160,13 +200,5 @@ final class CoordinateBinder {
         return field == null
                 ? Coordinate.NONE
                 : FieldAnnotations.findCoordinate(field, expressions.getScope().getVisibleFields());
-    }
-
-    /** Returns the value of {@code node} if it reads no column, and otherwise null. */
-    private @Nullable Scalar findConstant(SqlNode node) {
-        Scalar value = node instanceof SqlNumericLiteral
-                ? expressions.bind(node)
-                : expressions.getScope().boundCalls.get(node);
-        return value != null && !Scalars.contains(value, Column.class::isInstance) ? value : null;
     }
 }

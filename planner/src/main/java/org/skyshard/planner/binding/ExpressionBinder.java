@@ -13,6 +13,7 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.Coordinate;
@@ -24,7 +25,9 @@ import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.syntax.NameSuggestions;
 import org.skyshard.planner.syntax.QueryLimits;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.Coercions;
@@ -156,6 +159,19 @@ final class ExpressionBinder {
             }
         }
         return new CoordinateBinder(this).deriveField(call, value);
+    }
+
+    /** Returns the value of the bound {@code node} if it is a number or a call that reads no column, and otherwise null. */
+    @Nullable
+    Scalar findConstant(SqlNode node) {
+        Scalar value = node instanceof SqlNumericLiteral ? bind(node) : scope.boundCalls.get(node);
+        return value != null && !Scalars.contains(value, Column.class::isInstance) ? value : null;
+    }
+
+    /** Returns the text of {@code geometry}, which {@code node} denotes. */
+    Scalar formatGeometry(SqlNode node, Geometry geometry) {
+        scope.geometrySystems.put(node, geometry.system());
+        return geometry.formatText();
     }
 
     private boolean isComputedText(SqlNode node) {

@@ -1,16 +1,21 @@
 package org.skyshard.planner.binding;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.Coordinate;
 import org.skyshard.plan.PlanTypes;
+import org.skyshard.plan.ValueType;
 import org.skyshard.planner.geometry.Geometry;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.typing.AngleFacts;
+import org.skyshard.planner.typing.AngleScale;
+import org.skyshard.planner.typing.CoordinateSystem;
+import org.skyshard.planner.typing.ValueOrigin;
 
 /**
  * A column as a query's text sees it.
@@ -27,6 +32,8 @@ public record Field(
         @Nullable Geometry geometry,
         boolean qualifiedOnly,
         AngleFacts angleFacts) {
+    private static final Pattern PARALLAX = Pattern.compile("(?i)parallax|plx");
+
     static Field create(String name, Column column) {
         return new Field(List.of(), new ColumnSchema(name, getDataType(column)), column, null, false, AngleFacts.NONE);
     }
@@ -52,6 +59,33 @@ public record Field(
         return new Field(qualifier, schema, column, geometry, qualifiedOnly, newFacts);
     }
 
+    /** Returns the origin of a reference to this field. A multiple of a parallax is the angle of a length, so its factor is arbitrary. */
+    ValueOrigin getOrigin() {
+        ValueOrigin origin = angleFacts.origin();
+        boolean usesUnit = origin.columns().isEmpty() && origin.scale().equals(AngleScale.NONE);
+        AngleScale scale = usesUnit ? AngleScale.fromUnit(schema.unit()) : AngleScale.NONE;
+        ValueOrigin merged = origin.mergeWith(new ValueOrigin(scale, List.of(schema)));
+        boolean isParallax = merged.scale().hasOtherUnit()
+                && PARALLAX.matcher(schema.name() + " " + schema.ucd()).find();
+        return isParallax ? merged.withScale(AngleScale.NONE) : merged;
+    }
+
+    Field withOrigin(ValueOrigin origin) {
+        return withAngleFacts(angleFacts.withOrigin(origin));
+    }
+
+    /** Returns the attribute of this field as the text of a geometry. */
+    Coordinate getTextCoordinate() {
+        if (geometry != null) {
+            return geometry.system().toTextCoordinate();
+        }
+        Coordinate coordinate = schema.getCoordinate();
+        boolean isText = column.type() == ValueType.VARCHAR || column.type() == ValueType.VARCHAR_ARRAY;
+        return isText && coordinate.hasFrame() && coordinate.axis() == Coordinate.Axis.UNKNOWN
+                ? coordinate
+                : Coordinate.NONE;
+    }
+
     private Field withSchema(ColumnSchema newSchema) {
         return new Field(qualifier, newSchema, column, geometry, qualifiedOnly, angleFacts);
     }
@@ -62,12 +96,19 @@ public record Field(
 
     public ColumnSchema toResultColumn() {
         if (geometry != null) {
+            CoordinateSystem system = geometry.system();
+            // A CASE of several systems converts its components, but not its text.
             return schema.withGeometryType(geometry.shape())
-                    .withCoordinate(geometry.system().toCoordinate(Coordinate.Axis.UNKNOWN));
+                    .withCoordinate(
+                            system.origin() == CoordinateSystem.Origin.MIXED
+                                    ? system.toTextCoordinate()
+                                    : system.toCoordinate(Coordinate.Axis.UNKNOWN))
+                    .withFrameInUcd();
         }
         Coordinate coordinate = schema.coordinate();
         return schema.withGeometryType(null)
-                .withCoordinate(coordinate == null ? null : coordinate.limitEvidence(Coordinate.Evidence.DECLARED));
+                .withCoordinate(coordinate == null ? null : coordinate.limitEvidence(Coordinate.Evidence.DECLARED))
+                .withFrameInUcd();
     }
 
     public Field withName(String name) {

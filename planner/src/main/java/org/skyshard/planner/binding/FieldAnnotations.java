@@ -18,7 +18,9 @@ public final class FieldAnnotations {
     /** Returns {@code field} with {@code name}, and with the attribute that its old name implied among {@code tableFields}. */
     public static Field renameField(Field field, String name, List<Field> tableFields) {
         Coordinate coordinate = resolveCoordinate(field, tableFields);
-        Field renamed = field.withName(name);
+        Field renamed = name.equals(field.getName())
+                ? field
+                : field.withOrigin(field.getOrigin()).withName(name);
         if (!coordinate.hasFrame()) {
             return renamed;
         }
@@ -38,7 +40,10 @@ public final class FieldAnnotations {
         for (int index = 0; index < sources.size(); index++) {
             if (sources.get(index).column().type() != Types.NULL) {
                 typed.add(sources.get(index));
-                coordinates.add(findCoordinate(sources.get(index), tables.get(index)));
+                coordinates.add(
+                        sources.get(index).geometry() != null
+                                ? sources.get(index).getTextCoordinate()
+                                : findCoordinate(sources.get(index), tables.get(index)));
             }
         }
         Coordinate coordinate = Coordinates.mergeAlternatives(coordinates);
@@ -46,7 +51,8 @@ public final class FieldAnnotations {
         boolean keepsName = typed.stream()
                 .allMatch(source -> source.getName().equalsIgnoreCase(result.getName())
                         && source.schema().ucd().isEmpty());
-        if ((ucd.isEmpty() && !keepsName) || coordinate.isMixed()) {
+        boolean hasGeometry = typed.stream().anyMatch(source -> source.geometry() != null);
+        if ((ucd.isEmpty() && !keepsName && !hasGeometry) || coordinate.isMixed()) {
             // Coordinates without a system adopt the implied one, as the arguments of a function do.
             ucd = coordinate.formatUcd();
         }
@@ -55,7 +61,9 @@ public final class FieldAnnotations {
                         ucd,
                         findCommonText(typed, ColumnSchema::description))
                 .withCoordinate(coordinate)
-                .withAngleFacts(typed.stream().map(Field::angleFacts).reduce(AngleFacts.NONE, AngleFacts::mergeWith));
+                .withAngleFacts(typed.stream()
+                        .map(source -> source.angleFacts().withOrigin(source.getOrigin()))
+                        .reduce(AngleFacts.NONE, AngleFacts::mergeWith));
     }
 
     private static String findCommonText(List<Field> fields, Function<ColumnSchema, String> annotation) {

@@ -63,7 +63,7 @@ final class GeometryBinder {
     /** Binds a call as a scalar, which for a constructor is the geometry's text. */
     Scalar bindCall(String name, SqlCall call) {
         if (CONSTRUCTORS.contains(name)) {
-            return construct(name, call.getOperandList()).formatText();
+            return expressions.formatGeometry(call, construct(name, call.getOperandList()));
         }
         boolean takesCoordinates = name.equals("DISTANCE") && call.operandCount() == 4;
         boolean binary = name.equals("CONTAINS") || name.equals("INTERSECTS") || name.equals("DISTANCE");
@@ -161,7 +161,10 @@ final class GeometryBinder {
             Scalar text = Coercions.requireType(
                     "CAST to a geometry", expressions.bind(((SqlCall) node).operand(0)), ValueType.VARCHAR);
             return parseText(
-                    GeometryType.valueOf(type.getTypeName().toString().toUpperCase(Locale.ROOT)), text, operand);
+                    GeometryType.valueOf(type.getTypeName().toString().toUpperCase(Locale.ROOT)),
+                    text,
+                    ((SqlCall) node).operand(0),
+                    operand);
         }
         if (node instanceof SqlCase conditional) {
             return findConditionalGeometry(conditional);
@@ -291,6 +294,7 @@ final class GeometryBinder {
                     : parseText(
                             GeometryType.valueOf(name),
                             Coercions.requireType(name, expressions.bind(operands.getFirst()), ValueType.VARCHAR),
+                            operands.getFirst(),
                             source);
         }
         CoordinateSystem declared = CoordinateSystem.DEFAULT;
@@ -405,11 +409,14 @@ final class GeometryBinder {
         return new Geometry(GeometryType.valueOf(name), system, numbers);
     }
 
-    /** {@code source} is the geometry whose value {@code text} is, if any. A constant with one shape is bound as its constructor. */
-    private static Geometry parseText(GeometryType type, Scalar text, @Nullable Geometry source) {
-        CoordinateSystem unnamed = source == null ? CoordinateSystem.DEFAULT : source.system();
+    /** {@code text} is the bound {@code node}, and the value of {@code source}, if any. A constant with one shape is bound as its constructor. */
+    private Geometry parseText(GeometryType type, Scalar text, SqlNode node, @Nullable Geometry source) {
+        CoordinateSystem unnamed = source == null
+                ? CoordinateSystem.fromTextCoordinate(new CoordinateBinder(expressions).deriveTextCoordinate(node))
+                : source.system();
         checkSingleFrame(type.name(), unnamed);
-        CoordinateSystem system = source == null ? GeometryColumns.ICRS : unnamed;
+        CoordinateSystem system =
+                source == null && unnamed.frame().equals(SkyFrame.ICRS) ? GeometryColumns.ICRS : unnamed;
         if (!(Simplifier.simplify(text) instanceof Constant(var _, String value))) {
             return Geometry.fromText(
                     type,

@@ -97,7 +97,7 @@ final class OperatorBinder {
                 Coercions.checkArgumentCount("CAST", call.operandCount() - 1, 1, 1);
                 Geometry geometry = expressions.findGeometry(call);
                 yield geometry != null
-                        ? geometry.formatText()
+                        ? expressions.formatGeometry(call, geometry)
                         : Literals.bindCast(
                                 expressions.getQueries().getText(),
                                 expressions.getQueries().getNumericCasts(),
@@ -287,6 +287,10 @@ final class OperatorBinder {
                     "a comparison",
                     List.of(row.get(index), query.fields().get(index).column()));
             Coercions.checkComparable(comparison, pair.get(0));
+            if (row.size() == 1 && comparison != Function.EQUAL && comparison != Function.NOT_EQUAL) {
+                new AngleChecker(expressions)
+                        .checkQuantifiedComparison(call, query.fields().getFirst());
+            }
             operands.add(pair.get(0));
             outputs.add(pair.get(1));
         }

@@ -2,9 +2,11 @@ package org.skyshard.planner.binding;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AngleUnit;
+import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.CoordinateNames;
 import org.skyshard.common.schema.GeometryType;
@@ -13,12 +15,15 @@ import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.Function;
 import org.skyshard.planner.geometry.Geometry;
 import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.CoordinateSystem;
+import org.skyshard.planner.typing.Coordinates;
 import org.skyshard.planner.typing.InvalidCallException;
+import org.skyshard.planner.typing.ValueOrigin;
 
 /** Binds a longitude and a latitude as a point in degrees, in the system that their attributes give. */
 final class PositionBinder {
@@ -81,7 +86,14 @@ final class PositionBinder {
     Operand bindOperand(SqlNode node) {
         Scalar value = expressions.bind(node);
         new AngleChecker(expressions).checkAngle(node);
-        return new Operand(value, expressions.findSource(node, value));
+        Field source = expressions.findSource(node, value);
+        ValueOrigin origin = new OriginBinder(expressions).deriveOrigin(node);
+        return new Operand(
+                value,
+                origin.columns().isEmpty()
+                        ? source
+                        : Objects.requireNonNullElseGet(source, () -> Field.create("", new Column(value.type())))
+                                .withOrigin(origin));
     }
 
     /** {@code declared} is the system that the call of {@code name} gives. */
@@ -91,6 +103,10 @@ final class PositionBinder {
                 : "the columns " + longitude.getName() + " and " + latitude.getName();
         Coordinate first = findCoordinate(longitude.source(), latitude.source());
         Coordinate second = findCoordinate(latitude.source(), longitude.source());
+        if (!first.hasFrame() && !second.hasFrame()) {
+            first = inferCoordinate(longitude.source(), latitude.source()).withUnit(first.unit());
+            second = inferCoordinate(latitude.source(), longitude.source()).withUnit(second.unit());
+        }
         List<Scalar> position = List.of(
                 convertToDegrees(name, longitude, first.unit()), convertToDegrees(name, latitude, second.unit()));
         if (!declared.isExplicit()) {
@@ -158,6 +174,24 @@ final class PositionBinder {
             case RADIAN -> Scalars.apply(Function.DEGREES, value);
             default -> Scalars.apply(Function.MULTIPLY, value, Constant.of(unit.getDegrees()));
         };
+    }
+
+    /** Returns what names such as {@code coord_ra, coord_dec} suggest among the columns that two coordinates are computed from. */
+    private static Coordinate inferCoordinate(@Nullable Field field, @Nullable Field other) {
+        if (field == null || other == null) {
+            return Coordinate.NONE;
+        }
+        List<Coordinate> candidates = new ArrayList<>();
+        for (ColumnSchema column : field.getOrigin().columns()) {
+            for (ColumnSchema otherColumn : other.getOrigin().columns()) {
+                // The attributes of the fields already have what the names mean outside a position.
+                if (!CoordinateNames.resolveCoordinate(column, List.of(otherColumn))
+                        .hasFrame()) {
+                    candidates.add(CoordinateNames.resolvePairedCoordinate(column, otherColumn));
+                }
+            }
+        }
+        return Coordinates.combineOperands(candidates);
     }
 
     /** The two coordinates of a position form a pair of names even if they are from different tables. */

@@ -217,7 +217,7 @@ public final class QueryBinder {
             for (SqlNode row : values.getOperandList()) {
                 SqlNode node = ((SqlCall) row).operand(index);
                 column.add(expressions.bind(Clause.VALUES, node));
-                angleFacts = angleFacts.mergeWith(new AngleChecker(expressions).deriveFacts(node));
+                angleFacts = angleFacts.mergeWith(new AngleChecker(expressions).deriveFieldFacts(node));
                 Field coordinate = new CoordinateBinder(expressions).deriveField(node, column.getLast());
                 if (coordinate != null) {
                     coordinates.add(coordinate.schema().getCoordinate());

@@ -55,6 +55,8 @@ final class Scope {
     final IdentityHashMap<SqlNode, Scalar> boundCalls = new IdentityHashMap<>();
     /** Likewise, the latest system of the point in each call of COORD1 or COORD2. */
     final IdentityHashMap<SqlNode, CoordinateSystem> pointSystems = new IdentityHashMap<>();
+    /** Likewise, the latest system of each geometry constructor or cast that was bound as text. */
+    final IdentityHashMap<SqlNode, CoordinateSystem> geometrySystems = new IdentityHashMap<>(2);
 
     /** For each placeholder of a deferred value, an expression that is equal for values that are written alike. */
     final Map<Column, Supplier<Scalar>> signatures = new HashMap<>();

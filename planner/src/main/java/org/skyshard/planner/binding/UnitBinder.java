@@ -105,20 +105,10 @@ final class UnitBinder {
         return deriveCommonUnit(
                 switch (call.getKind()) {
                     case PLUS, MINUS, MINUS_PREFIX, PLUS_PREFIX -> call.getOperandList();
-                    case ITEM -> call.getOperandList().subList(0, 1);
                     default ->
                         switch (ExpressionBinder.getFunctionName(call)) {
-                            case "ARRAY_SLICE" -> call.getOperandList().subList(0, 1);
-                            case "ABS",
-                                    "SUM",
-                                    "ARRAY_AGG",
-                                    "ARRAY_MIN",
-                                    "ARRAY_MAX",
-                                    "ARRAY_SUM",
-                                    "ARRAY_AVG",
-                                    "STDDEV_POP",
-                                    "STDDEV_SAMP" -> call.getOperandList();
-                            default -> ValueOperands.findOperands(call);
+                            case "ABS", "SUM", "ARRAY_SUM", "STDDEV_POP", "STDDEV_SAMP" -> call.getOperandList();
+                            default -> ValueOperands.findOperands(expressions.getScope(), call);
                         };
                 });
     }

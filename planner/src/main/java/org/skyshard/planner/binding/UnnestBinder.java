@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlUnnestOperator;
@@ -30,8 +31,15 @@ final class UnnestBinder {
                     operand, () -> ArrayFunctions.requireArray("UNNEST", expressions.bind(Clause.VALUES, operand)));
             Column element = new Column(Types.getElementType(array.type()));
             arrays.put(element, input.resolve(array));
-            fields.add(Field.create(NAME, element)
-                    .withAnnotations(new UnitBinder(expressions).deriveUnit(operand), "", ""));
+            Field source = Objects.requireNonNullElseGet(
+                    new CoordinateBinder(expressions).deriveField(operand, element), () -> Field.create("", element));
+            fields.add(source.withName(NAME)
+                    .withColumn(element, null)
+                    .withAnnotations(
+                            new UnitBinder(expressions).deriveUnit(operand),
+                            source.schema().ucd(),
+                            "")
+                    .withAngleFacts(new AngleChecker(expressions).deriveFieldFacts(operand)));
         }
         Column position = new Column(ValueType.BIGINT);
         if (((SqlUnnestOperator) call.getOperator()).withOrdinality) {

@@ -8,20 +8,29 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.syntax.ArraySyntax;
 
 /** Finds the operands whose values a call selects or averages, and whose unit and coordinate system it therefore has. */
 final class ValueOperands {
     private ValueOperands() {}
 
     /** Returns an empty list for any other call. The operands of {@code call} must be valid. */
-    static List<SqlNode> findOperands(SqlCall call) {
+    static List<SqlNode> findOperands(Scope scope, SqlCall call) {
         if (call instanceof SqlCase conditional) {
             return Relations.concatenate(
                     conditional.getThenOperands(), List.of(Objects.requireNonNull(conditional.getElseOperand())));
         }
         List<SqlNode> operands = call.getOperandList();
+        Scalar value = scope.boundCalls.get(call);
+        if (value != null
+                && Types.isArray(value.type())
+                && call.getOperator().getName().equals("||")) {
+            return operands;
+        }
         return switch (call.getKind()) {
-            case OVER, FILTER, IGNORE_NULLS, RESPECT_NULLS -> operands.subList(0, 1);
+            case ITEM, OVER, FILTER, IGNORE_NULLS, RESPECT_NULLS -> operands.subList(0, 1);
             case WITHIN_GROUP ->
                 ExpressionBinder.getFunctionName(call.operand(0)).equals(ArrayAggregates.NAME)
                         ? operands.subList(0, 1)
@@ -29,7 +38,7 @@ final class ValueOperands {
                                 .expression());
             default ->
                 switch (ExpressionBinder.getFunctionName(call)) {
-                    case "COALESCE", "IFNULL", "GREATEST", "LEAST" -> operands;
+                    case "COALESCE", "IFNULL", "GREATEST", "LEAST", ArraySyntax.CONSTRUCTOR_NAME -> operands;
                     case "IF" -> operands.subList(1, 3);
                     case "REGR_AVGX" -> operands.subList(1, 2);
                     case "LAG", "LEAD" ->
@@ -38,6 +47,11 @@ final class ValueOperands {
                                         operands.stream().skip(2))
                                 .toList();
                     case "NULLIF",
+                            ArrayAggregates.NAME,
+                            "ARRAY_SLICE",
+                            "ARRAY_MIN",
+                            "ARRAY_MAX",
+                            "ARRAY_AVG",
                             "MIN",
                             "MAX",
                             "AVG",
@@ -85,6 +99,7 @@ final class ValueOperands {
                             "CEILING",
                             "DEGREES",
                             "RADIANS",
+                            "ARRAY_SUM",
                             "SUM" -> operands.subList(0, 1);
                     default -> List.of();
                 };

@@ -1,6 +1,7 @@
 package org.skyshard.planner.logical;
 
 import org.skyshard.plan.Function;
+import org.skyshard.plan.FunctionRegistry;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Scalar;
@@ -29,6 +30,9 @@ public final class Failures {
     }
 
     private static boolean isSafe(Relation relation, Call call) {
+        if (FunctionRegistry.canFail(call.function(), call.getArgument(0).type())) {
+            return false;
+        }
         boolean isCast = call.function() == Function.CAST;
         if (isCast && (call.type() == ValueType.VARCHAR || call.getArgument(0).type() == ValueType.BOOLEAN)) {
             return true;

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.skyshard.plan.Aggregate;
 import org.skyshard.plan.Expand;
 import org.skyshard.plan.Filter;
 import org.skyshard.plan.Join;
@@ -139,6 +140,12 @@ record Fragment(PlanNode node, List<Column> columns, Distribution distribution) 
                 Relations.concatenate(input.columns, unnest.arrays().keySet());
         outputs.add(unnest.position());
         return create(input.createParent().setUnnest(message), outputs, input.distribution);
+    }
+
+    /** Removes the duplicates among the rows of a single unit. */
+    Fragment removeDuplicates() {
+        Aggregate.Builder message = Aggregate.newBuilder().addAllKeyColumns(getIndexes(columns));
+        return create(createParent().setAggregate(message), columns, distribution);
     }
 
     Fragment select(List<Column> selected) {

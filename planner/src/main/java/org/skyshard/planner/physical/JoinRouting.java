@@ -99,7 +99,13 @@ final class JoinRouting {
             return null;
         }
         Map<Scalar, Column> computed = new HashMap<>();
-        Fragment rows = moveToCoordinator(build).compute(target.values(), computed);
+        Fragment input = moveToCoordinator(build);
+        // A row is copied for each chunk of its key, and a frequent key or a sentinel ID is in most chunks.
+        boolean routesByKey = target.values().size() == 1 || target.index() != null;
+        if (routesByKey && ignoresDuplicates() && !build.columns().isEmpty()) {
+            input = input.removeDuplicates();
+        }
+        Fragment rows = input.compute(target.values(), computed);
         ChunkRouting routing = target.createRouting(rows, computed);
         return createResult(stages.partitionByChunk(rows, routing), build.columns(), routing, target);
     }
@@ -218,6 +224,10 @@ final class JoinRouting {
                 .setEstimatedRowCount(Math.round(
                         rowCount * (target.index() == null ? 1 : target.index().estimateRowsPerKey())));
         return new Result(routed.select(columns), dropsUnmatchedRows() ? List.of(constraint.build()) : List.of());
+    }
+
+    private boolean ignoresDuplicates() {
+        return inputs.join().type() == JoinType.SEMI || inputs.join().type() == JoinType.ANTI;
     }
 
     private boolean dropsUnmatchedRows() {

@@ -154,16 +154,31 @@ public final class Scalars {
         return !contains(scalar, term -> term instanceof Column column && !columns.contains(column));
     }
 
-    /** Returns true if the expression has integer arithmetic or a narrowing cast, which fail for some values. */
+    /** Returns true if the expression has a call that fails for some values, such as integer arithmetic or a narrowing cast. */
     public static boolean canOverflow(Scalar scalar) {
         return contains(scalar, term -> term instanceof Call call && isFallible(call));
     }
 
     /** Returns true if the call itself fails for some values of its arguments. */
     public static boolean isFallible(Call call) {
+        if (!call.arguments().isEmpty()
+                && FunctionRegistry.canFail(call.function(), call.getArgument(0).type())) {
+            return getValidatedArguments(call).stream()
+                    .anyMatch(argument -> contains(argument, Column.class::isInstance));
+        }
         return call.function() == Function.CAST
                 ? !Types.isWidening(call.getArgument(0).type(), call.type())
                 : Types.isInteger(call.type()) && FunctionRegistry.hasTrait(call.function(), Trait.OVERFLOWS);
+    }
+
+    /** Returns the arguments whose values decide whether the call fails. If they are constant, it fails for all rows or none. */
+    private static List<Scalar> getValidatedArguments(Call call) {
+        List<Scalar> arguments = call.arguments();
+        return switch (call.function()) {
+            case HEALPIX_INDEX -> arguments.subList(0, 1);
+            case POLYGON_CONTAINS, POLYGON_EDGE_DISTANCE -> arguments.subList(2, arguments.size());
+            default -> arguments;
+        };
     }
 
     /** Returns true if the function's result is NULL whenever one of its arguments is. */

@@ -108,6 +108,32 @@ public record CoordinateSystem(SkyFrame frame, Origin origin) {
         };
     }
 
+    /** Returns the attribute of the text of a geometry in this system. Unlike a geometry, text adopts no other system. */
+    public Coordinate toTextCoordinate() {
+        return switch (origin) {
+            case DEFAULT -> Coordinate.NONE.withFrame(FrameName.ICRS, Evidence.NAMED);
+            case MIXED -> Coordinate.NONE.withFrame(Coordinate.MIXED_FRAME, Evidence.DECLARED);
+            default -> toCoordinate(Axis.UNKNOWN);
+        };
+    }
+
+    /** Returns the system of geometry text that has the attribute {@code coordinate}. */
+    public static CoordinateSystem fromTextCoordinate(Coordinate coordinate) {
+        if (!coordinate.hasFrame()) {
+            return DEFAULT;
+        }
+        if (coordinate.isMixed()) {
+            throw new InvalidCallException("the text combines geometries of different coordinate systems;"
+                    + " apply the geometry function to each before they are combined");
+        }
+        SkyFrame frame = SkyFrame.findFrame(coordinate.getEffectiveFrame());
+        if (frame == null) {
+            throw new InvalidCallException("the geometry is in the frame " + coordinate.frame()
+                    + ", which cannot be converted; use " + SkyFrame.SYSTEM_NAMES);
+        }
+        return new CoordinateSystem(frame, coordinate.isCertain() ? Origin.IMPLIED : Origin.INFERRED);
+    }
+
     /** Returns true if the query's text names the frame. */
     public boolean isExplicit() {
         return origin == Origin.DECLARED || origin == Origin.MIXED;

@@ -13,10 +13,7 @@ final class ResultFrames {
     ResultFrames(List<ColumnSchema> columns) {
         List<ColumnSchema> coordinates =
                 columns.stream().filter(ResultFrames::hasFrame).toList();
-        boolean isImplied = coordinates.stream()
-                .allMatch(column -> column.getCoordinate()
-                        .frame()
-                        .equals(Coordinate.fromAnnotations(column.ucd(), "").frame()));
+        boolean isImplied = coordinates.stream().allMatch(ResultFrames::isImpliedByUcd);
         frames = isImplied
                 ? List.of()
                 : coordinates.stream()
@@ -79,6 +76,13 @@ final class ResultFrames {
 
     private String getId(FrameName frame) {
         return "coordinate_system_" + (frames.indexOf(frame) + 1);
+    }
+
+    /** A UCD without an axis only suggests its frame. */
+    private static boolean isImpliedByUcd(ColumnSchema column) {
+        Coordinate implied = Coordinate.fromAnnotations(column.ucd(), "");
+        return column.getCoordinate().frame().equals(implied.frame())
+                && (implied.isCertain() || implied.frame().equals(FrameName.ICRS));
     }
 
     private static boolean hasFrame(ColumnSchema column) {

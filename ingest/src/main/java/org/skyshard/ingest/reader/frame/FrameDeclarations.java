@@ -53,6 +53,7 @@ public record FrameDeclarations(
         columnFrames.keySet().stream()
                 .collect(Collectors.groupingBy(columnFrames::get))
                 .forEach((frame, indexes) -> declareFrame(columns, indexes, frame));
+        columnFrames.forEach((index, frame) -> columns.set(index, declareTextFrame(columns.get(index), frame)));
         if (tableFrame != null && !tableFrame.isAlignedWithIcrs()) {
             List<Integer> indexes = IntStream.range(0, columns.size())
                     .filter(index -> !columnFrames.containsKey(index)
@@ -63,6 +64,17 @@ public record FrameDeclarations(
             declareFrame(columns, indexes, tableFrame);
         }
         return columns;
+    }
+
+    /** Text with a frame of its own may be a geometry, for which FITS has no type. */
+    private static ColumnSchema declareTextFrame(ColumnSchema column, FrameName frame) {
+        boolean canBeGeometry = column.type() == DataType.VARCHAR
+                && column.coordinate() == null
+                && column.getCoordinate().axis() == Axis.UNKNOWN
+                && (column.ucd().isEmpty() || column.ucd().startsWith("pos"));
+        return canBeGeometry && column.geometryType() == null && !frame.isAlignedWithIcrs()
+                ? column.withCoordinate(column.getCoordinate().withFrame(frame, Evidence.DECLARED))
+                : column;
     }
 
     /** Gives {@code frame} to those columns at {@code indexes} whose UCDs or names are those of its coordinates. */

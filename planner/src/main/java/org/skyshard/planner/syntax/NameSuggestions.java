@@ -1,28 +1,29 @@
-package org.skyshard.planner.binding;
+package org.skyshard.planner.syntax;
 
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /** Suggests corrections for a misspelled name. */
-final class NameSuggestions {
+public final class NameSuggestions {
     private static final int MAXIMUM_EDIT_COUNT = 3;
     private static final int MAXIMUM_SUGGESTION_COUNT = 6;
 
     private NameSuggestions() {}
 
     /** Returns a suffix for an error message with the candidates nearest to {@code name}; empty if none is near. */
-    static String formatSuggestion(String name, List<String> candidates) {
+    public static String formatSuggestion(String name, List<String> candidates) {
         LevenshteinDistance metric =
                 new LevenshteinDistance(Math.clamp((name.length() + 1) / 3, 1, MAXIMUM_EDIT_COUNT));
         TreeMap<Integer, Set<String>> namesByDistance = new TreeMap<>();
-        String normalized = Scope.normalizeName(name);
+        String normalized = name.toLowerCase(Locale.ROOT);
         for (String candidate : candidates) {
-            String other = Scope.normalizeName(candidate);
+            String other = candidate.toLowerCase(Locale.ROOT);
             int distance = isPermutation(normalized, other) ? 1 : metric.apply(normalized, other);
             if (distance >= 0) {
                 namesByDistance

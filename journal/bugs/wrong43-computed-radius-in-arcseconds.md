@@ -1,0 +1,11 @@
+# WRONG43: a radius such as `size / 2` in arcseconds was read as degrees
+
+- **Found by:** an independent model-run test of the known issues.
+- **Symptom:** A cross-match returned every pair, or none for `diameter / 7200` of an integer column.
+- **Cause:** The unit check followed only casts and literal factors of at least 1, within one expression. The division check knew three divisors.
+- **Fix:** `OriginBinder` derives an `AngleScale`, the unit, exponent and constant factors of a value, which fields carry through subqueries. A radius or a comparison
+  with a distance is an error unless the factors convert the unit. Any integer division of such an angle is an error in a geometry.
+- **Not covered:** A parallax may have any factor, because published searches for binaries use `1.4e-2 * parallax`. A factor nearer to the conversion than to 1, such as
+  `size / 100`, counts as a conversion. A personal table does not store the scale of a computed column.
+- **Cost:** A query whose conversion factor is in a table's column must use `IN_UNIT`. Planning time was not measured.
+- **Tests:** `RadiusUnitTest`.

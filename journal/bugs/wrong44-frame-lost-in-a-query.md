@@ -1,0 +1,9 @@
+# WRONG44: a frame or unit was lost inside a query
+
+- **Found by:** independent model-run tests of frames and arrays.
+- **Symptom:** Array elements in radians or galactic coordinates, and the text of a galactic geometry, were read as ICRS degrees. `coord_ra + offset` adopted another system.
+- **Cause:** Units and frames had separate lists of the functions that keep them. Text had no frame. Prefixed names were paired only as the arguments themselves.
+- **Fix:** `ValueOperands` lists the array functions for both. Geometry text carries its frame, which `REGION` and `CAST` use, or refuse if it is mixed.
+  A position pairs the names of the columns that its coordinates are computed from.
+- **Not covered:** Text that a query concatenates from numbers has no frame.
+- **Tests:** `FramePropagationTest`, `AmbiguousFrameTest`.
