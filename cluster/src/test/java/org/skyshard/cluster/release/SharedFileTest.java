@@ -287,7 +287,10 @@ class SharedFileTest {
         await().atMost(TIMEOUT).until(() -> store.computeFileInfo(file.name()).equals(file));
 
         await().atMost(TIMEOUT)
-                .until(() -> catalog.getReplicationReport().getReleases(1).getDegradedUnitsCount() == 0);
+                .until(
+                        catalog::getReplicationReport,
+                        report -> report.getReleasesCount() == 2
+                                && report.getReleases(1).getDegradedUnitsCount() == 0);
         store.writeFile(file.name(), new byte[FILE_BYTES]);
         await().atMost(TIMEOUT).until(() -> store.computeFileInfo(file.name()).equals(file));
     }
