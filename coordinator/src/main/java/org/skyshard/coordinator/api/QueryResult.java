@@ -14,6 +14,11 @@ public interface QueryResult extends AutoCloseable {
 
     long getRowCount();
 
+    /** Returns the approximate size of the rows without compression, or 0 if it is unknown. */
+    default long getByteCount() {
+        return 0;
+    }
+
     /** Returns true if the request's row limit removed rows. */
     boolean isOverflow();
 

@@ -95,14 +95,17 @@ final class PeerClient {
                         ErrorCode.UNAVAILABLE, peer.id() + " ended a forwarded request without a result");
             }
             return new StreamedResult(
-                    header.getRelease(),
-                    StoredTables.decodeColumns(header.getColumnsList()),
-                    header.getRowCount(),
-                    header.getOverflow(),
-                    (firstRow, rowCount) -> new RowRangeSource(
-                            openRows(peer, header, firstRow, rowCount), header.hasHandle() ? 0 : firstRow, rowCount),
-                    header.getHasRowGroups() ? createRowGroupSource(peer, header.getHandle()) : null,
-                    cancellation);
+                            header.getRelease(),
+                            StoredTables.decodeColumns(header.getColumnsList()),
+                            header.getRowCount(),
+                            header.getOverflow(),
+                            (firstRow, rowCount) -> new RowRangeSource(
+                                    openRows(peer, header, firstRow, rowCount),
+                                    header.hasHandle() ? 0 : firstRow,
+                                    rowCount),
+                            header.getHasRowGroups() ? createRowGroupSource(peer, header.getHandle()) : null,
+                            cancellation)
+                    .setByteCount(header.getByteCount());
         } catch (RuntimeException failure) {
             cancellation.run();
             throw failure;

@@ -139,6 +139,7 @@ public final class PeerService extends ForwardingServiceGrpc.ForwardingServiceIm
                         .setRelease(result.getRelease())
                         .addAllColumns(StoredTables.encodeColumns(result.getColumns()))
                         .setRowCount(result.getRowCount())
+                        .setByteCount(result.getByteCount())
                         .setOverflow(result.isOverflow());
                 if (result.getRowCount() <= MAXIMUM_INLINE_ROW_COUNT
                         && !header.getHasRowGroups()

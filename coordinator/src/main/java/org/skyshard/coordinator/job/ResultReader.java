@@ -32,13 +32,14 @@ record ResultReader(JobStore store, JobFiles files, Membership membership, RpcCh
         JobResult result = files.readResult(record);
         ResultLocations locations = new ResultLocations(store, files, jobId);
         return new StreamedResult(
-                record.getRelease(),
-                StoredTables.decodeColumns(result.getColumnsList()),
-                record.getRowCount(),
-                result.getOverflow(),
-                (firstRow, rowCount) -> ResultBlocks.openRows(locations, result, firstRow, rowCount),
-                ResultRowGroups.findRowGroups(result, locations),
-                () -> {});
+                        record.getRelease(),
+                        StoredTables.decodeColumns(result.getColumnsList()),
+                        record.getRowCount(),
+                        result.getOverflow(),
+                        (firstRow, rowCount) -> ResultBlocks.openRows(locations, result, firstRow, rowCount),
+                        ResultRowGroups.findRowGroups(result, locations),
+                        () -> {})
+                .setByteCount(record.getByteCount());
     }
 
     boolean mayHaveEarlierEncoding(String jobId) {

@@ -22,6 +22,7 @@ public final class StreamedResult implements QueryResult {
     private final RowReader reader;
     private final @Nullable RowGroupSource rowGroups;
     private final Runnable closeAction;
+    private volatile long byteCount;
 
     public StreamedResult(
             String release,
@@ -63,6 +64,17 @@ public final class StreamedResult implements QueryResult {
     @Override
     public long getRowCount() {
         return rowCount;
+    }
+
+    /** Returns this result. */
+    public StreamedResult setByteCount(long byteCount) {
+        this.byteCount = byteCount;
+        return this;
+    }
+
+    @Override
+    public long getByteCount() {
+        return byteCount;
     }
 
     @Override

@@ -168,13 +168,14 @@ public final class SynchronousQueries implements QueryService {
 
     private QueryResult createResult(QueryKey key, String releaseName, QueryOutput output) {
         return new StreamedResult(
-                releaseName,
-                output.columns(),
-                output.rowCount(),
-                output.overflow(),
-                (firstRow, rowCount) -> new RowRangeSource(
-                        new PartialReader(fetcher, key.getId(), output.partials(), 0), firstRow, rowCount),
-                () -> leases.release(key));
+                        releaseName,
+                        output.columns(),
+                        output.rowCount(),
+                        output.overflow(),
+                        (firstRow, rowCount) -> new RowRangeSource(
+                                new PartialReader(fetcher, key.getId(), output.partials(), 0), firstRow, rowCount),
+                        () -> leases.release(key))
+                .setByteCount(output.estimateByteCount());
     }
 
     private QueryOutput runQuery(

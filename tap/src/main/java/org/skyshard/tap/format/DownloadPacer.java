@@ -35,9 +35,7 @@ public final class DownloadPacer {
      * enough not to queue behind downloads.
      */
     public ResultStreamer.Output paceOutput(QueryResult result, ResultStreamer.Output output) {
-        boolean isSmall = EncodingPlan.isInteractive(
-                result.getRowCount(), result.getColumns().size());
-        return new PacedOutput(output, isSmall ? _ -> {} : waitForBytes);
+        return new PacedOutput(output, EncodingPlan.isInteractive(result) ? _ -> {} : waitForBytes);
     }
 
     private static final class PacedOutput implements ResultStreamer.Output {

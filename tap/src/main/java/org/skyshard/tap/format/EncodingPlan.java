@@ -1,5 +1,7 @@
 package org.skyshard.tap.format;
 
+import org.skyshard.coordinator.api.QueryResult;
+
 /**
  * How a result is divided for encoding. It depends on no setting, so all coordinators produce the same bytes.
  *
@@ -22,6 +24,9 @@ record EncodingPlan(
 
     private static final long MAX_INTERACTIVE_VALUE_COUNT = 512 << 10;
 
+    /** An array or a string is one value, however long it is. */
+    private static final long MAX_INTERACTIVE_BYTES = 16 << 20;
+
     private static final int ROW_SEGMENT_BYTES = 512 << 10;
 
     /** A segment's rows and their text. */
@@ -42,7 +47,24 @@ record EncodingPlan(
     /** Columns exist as vectors and as pages, and the last batch exceeds the nominal size. */
     private static final int COLUMN_TASK_BUFFER_RATIO = 3;
 
-    static boolean isInteractive(long rowCount, int columnCount) {
+    static boolean isInteractive(QueryResult result) {
+        return isInteractive(result.getRowCount(), result.getColumns().size())
+                && result.getByteCount() <= MAX_INTERACTIVE_BYTES;
+    }
+
+    /** The size in bytes selects only the memory pool, so it cannot change the file. */
+    static EncodingPlan createPlan(QueryResult result, ResultFormat format) {
+        EncodingPlan plan = createPlan(result.getRowCount(), result.getColumns().size(), format);
+        return new EncodingPlan(
+                plan.segmentBytes,
+                plan.sectionRowCount,
+                plan.tasksPerSegment,
+                plan.taskBytes,
+                plan.sharedBytes,
+                isInteractive(result));
+    }
+
+    private static boolean isInteractive(long rowCount, int columnCount) {
         return rowCount * columnCount <= MAX_INTERACTIVE_VALUE_COUNT;
     }
 

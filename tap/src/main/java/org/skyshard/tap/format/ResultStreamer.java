@@ -68,12 +68,12 @@ public final class ResultStreamer implements AutoCloseable {
 
     /** Returns true if encoding the result now would make no download queue. */
     public boolean hasMemoryFor(QueryResult result, ResultFormat format) {
-        return memory.hasFreeBytes(createPlan(result, format).getRequiredBytes());
+        return memory.hasFreeBytes(EncodingPlan.createPlan(result, format).getRequiredBytes());
     }
 
     /** Blocks until the memory for encoding the result is reserved. */
     public Closeable reserveMemory(String user, QueryResult result, ResultFormat format) {
-        return pipeline.reserveRun(user, createPlan(result, format))::close;
+        return pipeline.reserveRun(user, EncodingPlan.createPlan(result, format))::close;
     }
 
     /** Writes the whole result, and returns its layout. */
@@ -83,7 +83,7 @@ public final class ResultStreamer implements AutoCloseable {
         if (layout != null) {
             return layout;
         }
-        try (SegmentPipeline.Run run = pipeline.reserveRun(user, createPlan(result, format))) {
+        try (SegmentPipeline.Run run = pipeline.reserveRun(user, EncodingPlan.createPlan(result, format))) {
             if (RowGroupRelay.isApplicable(result, format)) {
                 RowGroupRelay relay = new RowGroupRelay(result, 0, result.getRowCount(), run, output);
                 if (relay.hasRowGroups()) {
@@ -101,7 +101,7 @@ public final class ResultStreamer implements AutoCloseable {
         if (!RowGroupRelay.isApplicable(result, format)) {
             return Optional.empty();
         }
-        try (SegmentPipeline.Run run = pipeline.reserveRun(user, createPlan(result, format))) {
+        try (SegmentPipeline.Run run = pipeline.reserveRun(user, EncodingPlan.createPlan(result, format))) {
             RowGroupRelay relay = new RowGroupRelay(result, 0, result.getRowCount(), run, (_, _) -> {});
             return relay.hasRowGroups() ? Optional.of(relay.measureFile()) : Optional.empty();
         }
@@ -123,12 +123,12 @@ public final class ResultStreamer implements AutoCloseable {
             throws IOException {
         RangeWriter range = createRangeWriter(layout, firstOffset, endOffset, output);
         if (range.getRowCount() > 0 && layout.getHasStoredRowGroups()) {
-            try (SegmentPipeline.Run run = pipeline.reserveRun(user, createPlan(result, format))) {
+            try (SegmentPipeline.Run run = pipeline.reserveRun(user, EncodingPlan.createPlan(result, format))) {
                 new RowGroupRelay(result, range.getFirstSeekPoint().getRowIndex(), range.getRowCount(), run, output)
                         .writeRows(range);
             }
         } else if (range.getRowCount() > 0) {
-            try (SegmentPipeline.Run run = pipeline.reserveRun(user, createPlan(result, format))) {
+            try (SegmentPipeline.Run run = pipeline.reserveRun(user, EncodingPlan.createPlan(result, format))) {
                 OutputBuffer buffer = new OutputBuffer();
                 ResultEncoder encoder = format.createEncoder(result, layout.getColumnsList(), buffer);
                 buffer.clear();
@@ -263,10 +263,6 @@ public final class ResultStreamer implements AutoCloseable {
             writeSlices(bytes, output, false);
         }
         output.writeBytes(ByteBuffer.allocate(0), true);
-    }
-
-    private static EncodingPlan createPlan(QueryResult result, ResultFormat format) {
-        return EncodingPlan.createPlan(result.getRowCount(), result.getColumns().size(), format);
     }
 
     /** Leaves the position of {@code bytes} unchanged. */

@@ -64,12 +64,13 @@ record ResultPart(int number, int count) {
         long partFirstRow = getFirstRow(source.getRowCount());
         RowGroupSource rowGroups = source.getRowGroups();
         return new StreamedResult(
-                source.getRelease(),
-                source.getColumns(),
-                getRowCount(source.getRowCount()),
-                source.isOverflow(),
-                (firstRow, rowCount) -> source.openRows(partFirstRow + firstRow, rowCount),
-                rowGroups == null ? null : rowGroups.skipRows(partFirstRow),
-                source::close);
+                        source.getRelease(),
+                        source.getColumns(),
+                        getRowCount(source.getRowCount()),
+                        source.isOverflow(),
+                        (firstRow, rowCount) -> source.openRows(partFirstRow + firstRow, rowCount),
+                        rowGroups == null ? null : rowGroups.skipRows(partFirstRow),
+                        source::close)
+                .setByteCount(source.getByteCount() / count);
     }
 }

@@ -31,6 +31,8 @@ public final class SyncRoutes implements Routes {
     /** About half a millisecond of encoding in the slowest format. */
     private static final long MAXIMUM_LOOKUP_VALUE_COUNT = 8 << 10;
 
+    private static final long MAXIMUM_LOOKUP_BYTES = 256 << 10;
+
     private final RefusalSender refusalSender =
             new RefusalSender(Runtime.getRuntime().availableProcessors());
     private final QueryTextBudget textBudget;
@@ -138,7 +140,8 @@ public final class SyncRoutes implements Routes {
                             : queryService.executeQuery(request));
             request.trace().endPhase(QueryTrace.Phase.EXECUTION);
             try (QueryResult result = ZeroLimitResult.applyLimit(source, query.rowLimit())) {
-                if (result.getRowCount() * result.getColumns().size() > MAXIMUM_LOOKUP_VALUE_COUNT) {
+                if (result.getRowCount() * result.getColumns().size() > MAXIMUM_LOOKUP_VALUE_COUNT
+                        || result.getByteCount() > MAXIMUM_LOOKUP_BYTES) {
                     PollingScheduler.moveToDefaultScheduler();
                 }
                 event.setResult(result, context.resultSender().sendResult(call, result, query.format()));

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.BatchSource;
+import org.skyshard.coordinator.query.StreamedResult;
 import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.tap.http.BufferBudget;
 
@@ -16,6 +21,25 @@ class EncodingPlanTest {
     void fitsATerabyteOfParquetInTheBudgetOfAFourGigabyteHeap(int columnCount) {
         EncodingPlan plan = EncodingPlan.createPlan((1L << 40) / 4 / columnCount, columnCount, ResultFormat.PARQUET);
         assertThat(plan.getRequiredBytes()).isLessThan(1 << 30);
+    }
+
+    @Test
+    void treatsFewLongValuesAsADownload() {
+        StreamedResult result = new StreamedResult(
+                "dr1",
+                List.of(new ColumnSchema("flux", DataType.REAL_ARRAY)),
+                3000,
+                false,
+                (_, _) -> BatchSource.of(List.of()),
+                () -> {});
+        EncodingPlan smallPlan = EncodingPlan.createPlan(result.setByteCount(16 << 20), ResultFormat.PARQUET);
+        EncodingPlan largePlan = EncodingPlan.createPlan(result.setByteCount(46 << 20), ResultFormat.PARQUET);
+        assertThat(smallPlan.interactive()).isTrue();
+        assertThat(largePlan.interactive()).isFalse();
+        assertThat(largePlan)
+                .usingRecursiveComparison()
+                .ignoringFields("interactive")
+                .isEqualTo(smallPlan);
     }
 
     @Test
