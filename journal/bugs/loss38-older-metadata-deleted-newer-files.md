@@ -12,5 +12,7 @@
 - **Cost:** Jobs that a restart of all members interrupts keep their partial output until they are deleted. After such a restart, unlisted files of jobs that were
   deleted before it stay. Each sweep asks the members for their incarnations. In a store that was once started by force, each election counts as a recovery,
   and postpones a job's expiry at most once.
-- **Not covered:** Expiry after that day, and after a start from old directories until a worker has reported. A user's own deletion is final.
-- **Test:** `JobFileCollectionTest.keepsWhatOnlyNewerMetadataLists`.
+- **Follow-up:** A second model-run test showed that the first sweep after a start from old directories precedes the workers' proof, and expired an extended job. So a job that is overdue
+  at any restart of all members is postponed too. Jobs that expire during such an outage therefore stay a day longer.
+- **Not covered:** Expiry after that day, and of a job that becomes due between a start from old directories and a worker's proof of it. A user's own deletion is final.
+- **Tests:** `JobFileCollectionTest.keepsWhatOnlyNewerMetadataLists` and `postponesAJobThatIsOverdueAtARestartOfAllMembers`.

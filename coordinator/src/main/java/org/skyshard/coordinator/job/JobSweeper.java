@@ -336,7 +336,9 @@ final class JobSweeper {
                                 record.getId(), storage.store().getGeneration().getRecentToken())
                         || isExpiryPostponed(record)
                 ? 0
-                : fetchUndoEndTime();
+                : storage.store()
+                        .getGeneration()
+                        .fetchExpiryEndTime(storage.clock().getMillis(), record.getDestructionTime());
         return storage.store().updateRecord(record.getId(), current -> {
             if (!storage.clock().hasPassed(current.getDestructionTime())) {
                 return;

@@ -156,6 +156,30 @@ class JobFileCollectionTest {
         await().atMost(TIMEOUT).until(() -> Files.notExists(getJobDirectory(earlierId)));
     }
 
+    @Test
+    void postponesAJobThatIsOverdueAtARestartOfAllMembers() throws IOException {
+        cluster = ProcessCluster.startCluster(directory, 1, 1, 1, Map.of("job.sweep_interval", "200ms"));
+        String jobId = completeJob();
+        cluster.killNodes("coordinator-0");
+        try (ZooKeeperStore metadata =
+                new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null)) {
+            var _ = new JobStore(metadata, null, null).updateRecord(jobId, record -> record.setDestructionTime(1));
+        }
+        cluster.killAllNodes();
+        runCommand("cluster", "start");
+        try (ZooKeeperStore metadata =
+                new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null)) {
+            JobStore store = new JobStore(metadata, null, null);
+            await().atMost(TIMEOUT)
+                    .until(() -> store.findRecord(jobId)
+                            .filter(record -> record.getDestructionTime() == 1)
+                            .isEmpty());
+            assertThat(store.findRecord(jobId))
+                    .hasValueSatisfying(
+                            record -> assertThat(record.getDeleted()).isFalse());
+        }
+    }
+
     /** A part without RESULT_ID is served after a restart, but not after a recovery. */
     private void checkUnidentifiedPart(String jobId, boolean isServed) {
         try (TapClient client = new TapClient(cluster.getUrl(0))) {

@@ -99,6 +99,7 @@ public final class StoreGeneration {
                         stored.createWrite(stored.state().toBuilder()
                                 .clearMemberIncarnations()
                                 .addAllMemberIncarnations(incarnations)
+                                .setStartsRestartPeriod(true)
                                 .setStartsUndoPeriod(
                                         spansRecovery || stored.state().getStartsUndoPeriod())));
             } catch (UnknownCommitOutcomeException | CommitConflictException _) {
@@ -125,22 +126,51 @@ public final class StoreGeneration {
      * delete. The first call after a recovery starts that period at {@code nowMillis}.
      */
     public long fetchUndoEndTime(long nowMillis) {
+        return findLatest(startPeriods(nowMillis).getUndoEndTimesList());
+    }
+
+    /**
+     * As {@link #fetchUndoEndTime}, for a job that expires at {@code destructionMillis}. If it was overdue at a restart of all members,
+     * that restart counts too: it may have been from old directories, which no worker has had the time to prove.
+     */
+    public long fetchExpiryEndTime(long nowMillis, long destructionMillis) {
+        GenerationState state = startPeriods(nowMillis);
+        long restartEndMillis = findLatest(state.getRestartEndTimesList());
+        return Math.max(
+                findLatest(state.getUndoEndTimesList()),
+                destructionMillis <= restartEndMillis - UNDO_PERIOD.toMillis() ? restartEndMillis : 0);
+    }
+
+    private GenerationState startPeriods(long nowMillis) {
         for (int attempt = 0; attempt < MAXIMUM_ATTEMPT_COUNT; attempt++) {
             VersionedState stored = readState();
-            if (!stored.state().getStartsUndoPeriod()) {
-                return stored.state().getUndoEndTimesList().stream().reduce(0L, Math::max);
+            GenerationState state = stored.state();
+            if (!state.getStartsUndoPeriod() && !state.getStartsRestartPeriod()) {
+                return state;
+            }
+            GenerationState.Builder updated =
+                    state.toBuilder().clearStartsUndoPeriod().clearStartsRestartPeriod();
+            long endMillis = nowMillis + UNDO_PERIOD.toMillis();
+            if (state.getStartsUndoPeriod()) {
+                updated.clearUndoEndTimes()
+                        .addAllUndoEndTimes(keepNewest(state.getUndoEndTimesList()))
+                        .addUndoEndTimes(endMillis);
+            } else {
+                updated.clearRestartEndTimes()
+                        .addAllRestartEndTimes(keepNewest(state.getRestartEndTimesList()))
+                        .addRestartEndTimes(endMillis);
             }
             try {
-                metadata.commit(stored.createWrite(stored.state().toBuilder()
-                        .setStartsUndoPeriod(false)
-                        .clearUndoEndTimes()
-                        .addAllUndoEndTimes(keepNewest(stored.state().getUndoEndTimesList()))
-                        .addUndoEndTimes(nowMillis + UNDO_PERIOD.toMillis())));
+                metadata.commit(stored.createWrite(updated));
             } catch (UnknownCommitOutcomeException | CommitConflictException _) {
                 metadata.awaitWriteBarrier();
             }
         }
         throw createUpdateFailure(STATE_PATH);
+    }
+
+    private static long findLatest(List<Long> times) {
+        return times.stream().reduce(0L, Math::max);
     }
 
     /** Returns whether the store is known to have lost writes since {@code millis}. A restart of all members alone does not count. */
@@ -151,9 +181,11 @@ public final class StoreGeneration {
                         .anyMatch(endMillis -> millis <= endMillis - UNDO_PERIOD.toMillis());
     }
 
-    /** Returns whether {@link #fetchUndoEndTime} has returned {@code millis}. */
+    /** Returns whether {@link #fetchExpiryEndTime} has returned {@code millis}. */
     public boolean isUndoEndTime(long millis) {
-        return readState().state().getUndoEndTimesList().contains(millis);
+        GenerationState state = readState().state();
+        return state.getUndoEndTimesList().contains(millis)
+                || state.getRestartEndTimesList().contains(millis);
     }
 
     private static List<Long> keepNewest(List<Long> values) {
