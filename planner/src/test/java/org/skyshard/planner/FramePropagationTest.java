@@ -66,6 +66,17 @@ class FramePropagationTest {
                 .hasMessageContaining("different coordinate systems");
     }
 
+    @Test
+    void marksAResultWhoseGeometriesHaveSeveralSystems() {
+        String sql = "SELECT CASE WHEN id > 3 THEN x ELSE equatorial END FROM " + GEOMETRIES;
+        assertThat(new Planner()
+                        .plan(sql, TestCatalog.WITH_ORPHANS.createPlanningContext(2))
+                        .columns())
+                .singleElement()
+                .matches(column ->
+                        column.getCoordinate().isMixed() && column.ucd().equals("pos;pos.frame"));
+    }
+
     private static void checkRandomQueries(String source, String point) {
         Random random = new Random(1);
         for (int queryIndex = 0; queryIndex < 20; queryIndex++) {
