@@ -159,8 +159,12 @@ public final class CatalogFiles {
                 current, release.hasTargetPlacement() ? loadPlacement(release.getTargetPlacement()) : current);
     }
 
+    public static String getManifestDirectory(String releaseDirectory) {
+        return releaseDirectory + "/.manifests";
+    }
+
     FileReferenceMessage writeManifest(ReleaseManifest manifest) {
-        return writeFile(manifest.getDirectory() + "/.manifests/" + manifest.getHash(), manifest.toBytes());
+        return writeFile(getManifestDirectory(manifest.getDirectory()) + "/" + manifest.getHash(), manifest.toBytes());
     }
 
     FileReferenceMessage writePlacement(String releaseDirectory, Placement placement) {

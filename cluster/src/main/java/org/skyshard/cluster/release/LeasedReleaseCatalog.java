@@ -237,6 +237,12 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     }
 
     @Override
+    public void relocateLoad(String name, String directory, LoadRecord relocated) {
+        stager.relocateLoad(name, directory, relocated);
+        lease.awaitRenewal();
+    }
+
+    @Override
     public void stageRelease(ReleaseManifest manifest, Placement placement, Supplier<List<NodeInfo>> usableWorkers) {
         stager.stageRelease(manifest, placement, usableWorkers);
         lease.awaitRenewal();

@@ -1,5 +1,7 @@
 package org.skyshard.cluster.release;
 
+import java.util.UUID;
+
 /**
  * An unfinished load.
  *
@@ -10,5 +12,20 @@ public record LoadRecord(String directory, byte[] data, String baseHash) {
     /** Creates the record of a load without a base, whose {@code baseHash} is empty. */
     public LoadRecord(String directory, byte[] data) {
         this(directory, data, "");
+    }
+
+    /** Returns the first directory of the load that wrote {@code directory}, which identifies that load. */
+    public static String getLoadId(String directory) {
+        int separatorIndex = directory.indexOf('.');
+        return separatorIndex < 0 ? directory : directory.substring(0, separatorIndex);
+    }
+
+    public String getLoadId() {
+        return getLoadId(directory);
+    }
+
+    /** Returns a record of the same load with an unused directory. */
+    public LoadRecord createRelocatedRecord(byte[] newData) {
+        return new LoadRecord(getLoadId() + "." + UUID.randomUUID().toString().substring(0, 8), newData, baseHash);
     }
 }

@@ -79,6 +79,9 @@ public interface ReleaseCatalog {
     /** Returns the stored record if the release is LOADING, with every change that was acknowledged before this call. */
     Optional<LoadRecord> findLoad(String name);
 
+    /** Replaces the record of a release while it is LOADING into {@code directory}. That directory gets no tombstone, so its files stay. */
+    void relocateLoad(String name, String directory, LoadRecord relocated);
+
     /**
      * Changes a LOADING release to STAGED. Every unit's files must be durable on its replicas, and replicated tables
      * on at least one worker; this call verifies the sizes and copies whatever is missing. Idempotent.

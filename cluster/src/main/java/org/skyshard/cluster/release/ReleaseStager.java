@@ -105,6 +105,22 @@ final class ReleaseStager {
         return store.readLatestCatalog().findByName(name).flatMap(this::readLoad);
     }
 
+    void relocateLoad(String name, String directory, LoadRecord relocated) {
+        CatalogStore.checkDirectory(relocated.directory());
+        store.updateCatalog(snapshot -> snapshot.findByName(name)
+                .filter(release -> release.getDirectory().equals(directory)
+                        && CatalogSnapshot.getState(release) == ReleaseState.LOADING)
+                .map(release -> List.of(
+                        snapshot.createUpdate(snapshot.putRelease(release.toBuilder()
+                                .setDirectory(relocated.directory())
+                                .build())),
+                        new MetadataOperation.Delete(
+                                CatalogStore.getLoadPath(directory), MetadataOperation.ANY_VERSION),
+                        new MetadataOperation.Create(
+                                CatalogStore.getLoadPath(relocated.directory()), relocated.data())))
+                .orElse(List.of()));
+    }
+
     private Optional<LoadRecord> readLoad(ReleaseRecord release) {
         return services.metadata()
                 .getValue(CatalogStore.getLoadPath(release.getDirectory()))

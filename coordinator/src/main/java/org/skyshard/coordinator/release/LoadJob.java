@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -76,6 +77,7 @@ final class LoadJob {
     private final RpcChannels channels;
     private final PlannedShutdowns shutdowns;
     private final ReleaseCatalog catalog;
+    private final LoadDirectoryGuard directoryGuard;
     private final LoadSource source;
     private final String name;
     private final String fingerprint;
@@ -91,8 +93,11 @@ final class LoadJob {
     /** Set once a file may be damaged. Until then a retry does not reread the files that earlier attempts wrote. */
     private boolean verifyChecksums;
 
+    /** Set once the directory may hold a manifest that this job has written. */
+    private boolean hasStartedStaging;
+
     private volatile boolean isSuperseded;
-    private volatile String reservedDirectory = "";
+    private volatile String reservedLoadId = "";
 
     LoadJob(
             NodeConfiguration configuration,
@@ -100,6 +105,7 @@ final class LoadJob {
             RpcChannels channels,
             PlannedShutdowns shutdowns,
             ReleaseCatalog catalog,
+            LoadDirectoryGuard directoryGuard,
             LoadSource source) {
         this.configuration = configuration;
         this.membership = membership;
@@ -107,6 +113,7 @@ final class LoadJob {
         this.shutdowns = shutdowns;
         this.source = source;
         this.catalog = catalog;
+        this.directoryGuard = directoryGuard;
         name = source.getRelease();
         Hasher hasher = Hashing.sha256()
                 .newHasher()
@@ -121,9 +128,9 @@ final class LoadJob {
         return progress.getStatus();
     }
 
-    /** Returns whether this job is still driving the load that has reserved the directory. */
-    boolean isRunning(String directory) {
-        return getStatus().state() == LoadStatus.State.RUNNING && !isSuperseded && reservedDirectory.equals(directory);
+    /** Returns whether this job is still driving the load with {@code loadId}. */
+    boolean isRunning(String loadId) {
+        return getStatus().state() == LoadStatus.State.RUNNING && !isSuperseded && reservedLoadId.equals(loadId);
     }
 
     /** Stops this job, because another one has taken over its load or its release's name. */
@@ -153,7 +160,10 @@ final class LoadJob {
         BaseRelease base = source.getBase();
         LoadRecord record = catalog.beginLoad(
                 name,
-                new LoadRecord(directory, compressSettings(createSettings()), base == null ? "" : base.getHash()));
+                new LoadRecord(
+                        directory,
+                        directoryGuard.createRecordData(createSettings()),
+                        base == null ? "" : base.getHash()));
         adoptReservation(record);
         return record;
     }
@@ -182,7 +192,7 @@ final class LoadJob {
                     "release " + name
                             + " has an unfinished load with other files or options; repeat that load, or drop the release first");
         }
-        reservedDirectory = record.directory();
+        reservedLoadId = record.getLoadId();
     }
 
     /** Runs the load of a coordinator that is gone. The cluster may be starting, so it waits for workers without a timeout. */
@@ -204,7 +214,7 @@ final class LoadJob {
                     failure.getMessage(),
                     failure.getCode() == ErrorCode.INTERNAL ? e : null);
             if (isInputError(failure)) {
-                dropRelease(record);
+                dropRelease();
             }
             boolean isResumable = !isInputError(failure) && failure.getCode() != ErrorCode.CONFLICT;
             progress.reportFailure(
@@ -214,7 +224,8 @@ final class LoadJob {
         }
     }
 
-    private void runAttempts(String directory, LoadSettings settings) throws InterruptedException {
+    private void runAttempts(String initialDirectory, LoadSettings settings) throws InterruptedException {
+        String directory = initialDirectory;
         long bestUnitCount = 0;
         long graceDeadlineNanos = System.nanoTime() + (awaitsFirstWorker ? MAINTENANCE_GRACE.toNanos() : 0);
         Set<NodeInfo> attemptedWorkers = new HashSet<>();
@@ -227,6 +238,16 @@ final class LoadJob {
                     this::checkStillLoading,
                     verifyChecksums);
             try {
+                checkStillLoading();
+                runner.selectWorkers(listCandidates());
+                String safeDirectory = hasStartedStaging
+                        ? directory
+                        : findSafeDirectory(runner.getWorkers()).orElse(directory);
+                if (!safeDirectory.equals(directory)) {
+                    directory = safeDirectory;
+                    failureCount = 0;
+                    continue;
+                }
                 runAttempt(directory, settings, runner);
                 return;
             } catch (SkyshardException e) {
@@ -234,7 +255,7 @@ final class LoadJob {
                 if (status != null
                         && !status.manifestHash().isEmpty()
                         && status.state() != ReleaseState.DROPPING
-                        && getDirectory(status).equals(directory)) {
+                        && LoadRecord.getLoadId(getDirectory(status)).equals(reservedLoadId)) {
                     // Another coordinator, or a commit with an unknown outcome, has staged this load.
                     return;
                 }
@@ -324,9 +345,15 @@ final class LoadJob {
         }
     }
 
+    /** Returns the directory that this load may overwrite or delete, or nothing if its name was staged, dropped or reused. */
+    private Optional<String> findSafeDirectory(List<NodeInfo> workers) {
+        return directoryGuard
+                .relocateIfStaged(name, workers)
+                .filter(load -> load.getLoadId().equals(reservedLoadId))
+                .map(LoadRecord::directory);
+    }
+
     private void runAttempt(String directory, LoadSettings settings, PhaseRunner runner) {
-        checkStillLoading();
-        runner.selectWorkers(listCandidates());
         ReleaseWriter writer =
                 new ReleaseWriter(source, directory, settings, runner, source.prepareRows(runner, settings));
         ReleaseManifest manifest = writer.writeRelease();
@@ -339,6 +366,7 @@ final class LoadJob {
         }
         progress.reportTotals(writer.getTotals());
         progress.startPhase("staging", 0);
+        hasStartedStaging = true;
 
         long startNanos = System.nanoTime();
         catalog.stageRelease(manifest, writer.getPlacement(manifest), () -> listUsableWorkers(runner));
@@ -401,7 +429,7 @@ final class LoadJob {
     }
 
     /** The names of 1,000 workers would otherwise come close to the size limit of a load's record. */
-    private static byte[] compressSettings(LoadSettings settings) {
+    static byte[] compressSettings(LoadSettings settings) {
         try (InputStream compressed =
                 new DeflaterInputStream(settings.toByteString().newInput())) {
             return compressed.readAllBytes();
@@ -418,15 +446,12 @@ final class LoadJob {
         }
     }
 
-    private void dropRelease(LoadRecord record) {
+    private void dropRelease() {
         try {
-            // The name may have been dropped and reused while this load was failing.
-            if (catalog.findLoad(name)
-                    .filter(load -> load.directory().equals(record.directory()))
-                    .isPresent()) {
+            findSafeDirectory(membership.getWorkers()).ifPresent(directory -> {
                 retainUnits(membership, channels, name, true);
-                catalog.abortLoad(name, record.directory(), DROP_TIMEOUT);
-            }
+                catalog.abortLoad(name, directory, DROP_TIMEOUT);
+            });
         } catch (SkyshardException e) {
             LOG.warn("cannot drop the failed release {}: {}", name, e.getMessage());
         }

@@ -42,6 +42,7 @@ final class LoadSupervisor implements AutoCloseable {
     private final RpcChannels channels;
 
     private final ReleaseCatalog catalog;
+    private final LoadDirectoryGuard directoryGuard;
     private final String owner;
     private final StoredLoads store;
     private final PlannedShutdowns shutdowns;
@@ -65,13 +66,15 @@ final class LoadSupervisor implements AutoCloseable {
             Membership membership,
             RpcChannels channels,
             MetadataStore metadataStore,
-            ReleaseCatalog catalog) {
+            ReleaseCatalog catalog,
+            LoadDirectoryGuard directoryGuard) {
         this.configuration = configuration;
         this.counters = counters;
         this.membership = membership;
         this.channels = channels;
 
         this.catalog = catalog;
+        this.directoryGuard = directoryGuard;
         owner = localNode.getProcessName();
         store = new StoredLoads(metadataStore);
         shutdowns = new PlannedShutdowns(metadataStore);
@@ -82,19 +85,19 @@ final class LoadSupervisor implements AutoCloseable {
     LoadStatus startLoad(StoredLoad request) {
         LoadSource source = createSource(request);
         String name = source.getRelease();
-        LoadJob job = new LoadJob(configuration, membership, channels, shutdowns, catalog, source);
+        LoadJob job = new LoadJob(configuration, membership, channels, shutdowns, catalog, directoryGuard, source);
         synchronized (this) {
             LoadRecord record = job.reserveName();
             if (record != null) {
                 store.putLoad(request.toBuilder()
                         .setOwner(owner)
                         .setRelease(name)
-                        .setDirectory(record.directory())
+                        .setDirectory(record.getLoadId())
                         .build());
             }
             unattendedNames.remove(name);
             LoadJob previous = jobs.get(name);
-            if (previous != null && record != null && previous.isRunning(record.directory())) {
+            if (previous != null && record != null && previous.isRunning(record.getLoadId())) {
                 return previous.getStatus();
             }
             replaceJob(name, job);
@@ -158,7 +161,7 @@ final class LoadSupervisor implements AutoCloseable {
     private void takeOverLoad(StoredLoads.Entry entry, boolean running) {
         StoredLoad load = entry.load();
         LoadRecord record = catalog.findLoad(load.getRelease())
-                .filter(found -> found.directory().equals(load.getDirectory()))
+                .filter(found -> found.getLoadId().equals(load.getDirectory()))
                 .orElse(null);
         if (record == null) {
             store.deleteEntry(entry);
@@ -189,7 +192,8 @@ final class LoadSupervisor implements AutoCloseable {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED, "it lost its coordinator " + MAXIMUM_CRASH_COUNT + " times");
         }
-        LoadJob job = new LoadJob(configuration, membership, channels, shutdowns, catalog, createSource(load));
+        LoadJob job = new LoadJob(
+                configuration, membership, channels, shutdowns, catalog, directoryGuard, createSource(load));
         job.adoptReservation(record);
         LOG.info("took over the load of release {} from {}", load.getRelease(), load.getOwner());
         counters.getCounter("resumed_loads").increment();

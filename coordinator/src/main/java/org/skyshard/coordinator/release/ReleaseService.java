@@ -32,6 +32,7 @@ public final class ReleaseService implements AutoCloseable {
     private final ReplicatedFiles replicatedFiles;
     private final ReleaseCatalog catalog;
     private final PlannedShutdowns shutdowns;
+    private final LoadDirectoryGuard directoryGuard;
     private final LoadSupervisor loads;
 
     public ReleaseService(
@@ -48,7 +49,9 @@ public final class ReleaseService implements AutoCloseable {
         this.replicatedFiles = replicatedFiles;
         this.catalog = catalog;
         shutdowns = new PlannedShutdowns(metadataStore);
-        loads = new LoadSupervisor(configuration, localNode, counters, membership, channels, metadataStore, catalog);
+        directoryGuard = new LoadDirectoryGuard(metadataStore, replicatedFiles, catalog);
+        loads = new LoadSupervisor(
+                configuration, localNode, counters, membership, channels, metadataStore, catalog, directoryGuard);
     }
 
     /** Starts or resumes a load, which continues in the background; see {@link #getLoadStatus}. */
@@ -103,6 +106,7 @@ public final class ReleaseService implements AutoCloseable {
     /** As {@link #dropRelease(String)}, but fails with CONFLICT unless {@code condition} holds in the commit. */
     public boolean dropRelease(String name, DropCondition condition) {
         try {
+            var _ = directoryGuard.relocateIfStaged(name, membership.getWorkers());
             return catalog.dropRelease(name, condition, DROP_TIMEOUT);
         } catch (SkyshardException e) {
             if (e.getCode() == ErrorCode.NOT_FOUND

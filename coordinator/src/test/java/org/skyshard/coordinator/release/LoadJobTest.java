@@ -38,6 +38,7 @@ class LoadJobTest {
                 runtime.getChannels(),
                 new PlannedShutdowns(runtime.getMetadataStore()),
                 catalog,
+                new LoadDirectoryGuard(runtime.getMetadataStore(), runtime.getReplicatedFiles(), catalog),
                 StoredLoads.createSource(
                         StoredLoad.newBuilder().setManifestPath(manifestPath).build(),
                         catalog,
