@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /** A worker's HTTP server, which serves only signed links. */
 public final class DownloadServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DownloadServer.class);
-    /** A stalled client holds one of the listener's threads for this long. */
+    /** A stalled client holds a buffer for this long. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
     private static final long DEFAULT_BYTES_PER_SECOND = 50L << 20;
