@@ -76,6 +76,10 @@ public final class CsvHeaderDetector {
                             .collect(Collectors.joining("; or ")));
         }
         Reading reading = readings.getFirst();
+        if (SkippedTitles.containsTable(text, reading.names())) {
+            throw file.createError("a second table starts at line " + reading.names().lineNumber()
+                    + "; save each table in its own file, or set skip_lines if the lines above it are no table");
+        }
         if (reading.getDelimiter().kind() == Delimiter.Kind.WHITESPACE && options.getDeclaredDelimiter() == null) {
             candidates.stream()
                     .filter(other -> other.getDelimiter().kind() == Delimiter.Kind.FIXED_WIDTH

@@ -138,6 +138,9 @@ final class HeaderFinder {
     }
 
     private boolean isCertainTitle(CsvRow row, Reading later) {
+        if (HeaderRows.hasKnownName(row) && !isProse(row)) {
+            return false;
+        }
         return HeaderRows.hasKnownName(later.names())
                         && (sample.countLabels(later.names()) > 1 || isCaption(row) && later.hasTypedColumn())
                 || isCaption(row)
