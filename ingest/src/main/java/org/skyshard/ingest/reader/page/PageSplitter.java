@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
@@ -59,7 +60,7 @@ final class PageSplitter {
         repetitionWriter = new RunLengthWriter(getBitWidth(column.maxRepetitionLevel()));
         definitionWriter = new RunLengthWriter(getBitWidth(column.maxDefinitionLevel()));
         Encoding encoding = getEncoding(header);
-        if (encoding == Encoding.PLAIN_DICTIONARY || encoding == Encoding.RLE_DICTIONARY) {
+        if (hasDictionaryIndexes(header)) {
             outputEncoding = encoding;
             codeBitWidth = page.hasRemaining() ? Objects.checkIndex(page.get(), Integer.SIZE + 1) : 0;
             codeReader = new HybridReader(page, codeBitWidth);
@@ -104,6 +105,22 @@ final class PageSplitter {
         return header.isSetData_page_header_v2()
                 ? header.getData_page_header_v2().getEncoding()
                 : header.getData_page_header().getEncoding();
+    }
+
+    /** Requires {@link #hasDictionaryIndexes}. Consumes the page, and reports the start of each row and the index of each value. */
+    void scanIndexes(Runnable onRowStart, IntConsumer onIndex) {
+        for (int index = 0; index < totalValueCount; index++) {
+            if (repetitionReader.readValue() == 0) {
+                onRowStart.run();
+            }
+            if (definitionReader.readValue() == column.maxDefinitionLevel()) {
+                onIndex.accept(Objects.requireNonNull(codeReader).readValue());
+            }
+        }
+    }
+
+    static boolean hasDictionaryIndexes(PageHeader header) {
+        return getEncoding(header) == Encoding.PLAIN_DICTIONARY || getEncoding(header) == Encoding.RLE_DICTIONARY;
     }
 
     void writePages(OutputStream output) throws IOException {
