@@ -77,8 +77,9 @@ public final class CsvHeaderDetector {
         }
         Reading reading = readings.getFirst();
         if (SkippedTitles.containsTable(text, reading.names())) {
-            throw file.createError("a second table starts at line " + reading.names().lineNumber()
-                    + "; save each table in its own file, or set skip_lines if the lines above it are no table");
+            throw file.createError(
+                    "a second table starts at line " + reading.names().lineNumber()
+                            + "; save each table in its own file, or set skip_lines if the lines above it are no table");
         }
         if (reading.getDelimiter().kind() == Delimiter.Kind.WHITESPACE && options.getDeclaredDelimiter() == null) {
             candidates.stream()

@@ -81,7 +81,8 @@ public final class DictionaryEntries {
             throws IOException {
         IntList entryLengths = readEntryLengths(input, chunk);
         long offset = chunk.chunkStartOffset();
-        for (long valueCount = 0; !entryLengths.isEmpty() && valueCount < chunk.metaData().numValues(); ) {
+        for (long valueCount = 0;
+                !entryLengths.isEmpty() && valueCount < chunk.metaData().numValues(); ) {
             Page page = readPage(input, chunk, offset);
             offset = page.bodyOffset() + page.header().getCompressed_page_size();
             if (PageSplitter.isSupported(page.header())) {
@@ -102,7 +103,8 @@ public final class DictionaryEntries {
         IntList lengths = new IntArrayList();
         if (metadata.type() != PhysicalType.BYTE_ARRAY
                 || metadata.totalCompressedSize() < 2
-                || metadata.encodings().stream().noneMatch(encoding -> encoding.name().endsWith("_DICTIONARY"))) {
+                || metadata.encodings().stream()
+                        .noneMatch(encoding -> encoding.name().endsWith("_DICTIONARY"))) {
             return lengths;
         }
         byte[] prefix = new byte[2];
@@ -138,7 +140,8 @@ public final class DictionaryEntries {
                 return new Page(header, offset + prefix.length - remainder.available());
             } catch (IOException e) {
                 if (byteCount >= availableBytes || remainder.available() > 0) {
-                    throw new IOException("column " + chunk.metaData().pathInSchema() + " has a damaged page header", e);
+                    throw new IOException(
+                            "column " + chunk.metaData().pathInSchema() + " has a damaged page header", e);
                 }
             }
         }
@@ -147,11 +150,14 @@ public final class DictionaryEntries {
     /** The levels of a version 2 page are never compressed. */
     private static ByteBuffer decompressPage(InputFile input, ColumnChunk chunk, Page page) throws IOException {
         int pageBytes = page.header().getUncompressed_page_size();
-        ByteBuffer body = input.readRange(page.bodyOffset(), page.header().getCompressed_page_size()).slice();
-        Decompressor decompressor = DECOMPRESSORS.getDecompressor(chunk.metaData().codec());
+        ByteBuffer body = input.readRange(page.bodyOffset(), page.header().getCompressed_page_size())
+                .slice();
+        Decompressor decompressor =
+                DECOMPRESSORS.getDecompressor(chunk.metaData().codec());
         DataPageHeaderV2 version2 = page.header().getData_page_header_v2();
         if (version2 == null) {
-            return ByteBuffer.wrap(decompressor.decompress(body, pageBytes), 0, pageBytes).order(ByteOrder.LITTLE_ENDIAN);
+            return ByteBuffer.wrap(decompressor.decompress(body, pageBytes), 0, pageBytes)
+                    .order(ByteOrder.LITTLE_ENDIAN);
         }
         int levelBytes = version2.getRepetition_levels_byte_length() + version2.getDefinition_levels_byte_length();
         if (!version2.isIs_compressed() || pageBytes == levelBytes) {
@@ -160,7 +166,10 @@ public final class DictionaryEntries {
         int valueBytes = pageBytes - levelBytes;
         return ByteBuffer.allocate(pageBytes)
                 .put(body.slice(0, levelBytes))
-                .put(decompressor.decompress(body.slice(levelBytes, body.limit() - levelBytes), valueBytes), 0, valueBytes)
+                .put(
+                        decompressor.decompress(body.slice(levelBytes, body.limit() - levelBytes), valueBytes),
+                        0,
+                        valueBytes)
                 .flip();
     }
 }
