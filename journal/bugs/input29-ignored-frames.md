@@ -6,5 +6,6 @@
   Later tables took the first one's frame. Names could have no punctuation and no equinox but 1950. On a base of 0.3.0, a default UCD outranked the names.
 - **Fix:** `KeywordFrames` reads one set of keywords for all formats. `VoTableFrames` resolves each table's `COOSYS` by its `RESOURCE` after the whole document, and `FrameDeclarations.checkSameFrames` compares the tables.
   `CoordinateNames` normalizes punctuation and finds any equinox before 1984. An appended position is compared with the frame in which the base's rows are read. Nested fields keep their annotations.
-- **Cost:** A FITS table with an unusual `EPOCH`, and neither `EQUINOX` nor the system ICRS, needs a declared frame. Astropy drops the equinox when it writes `to_table()` to FITS, so that file gets its system's default.
+  `VizierFrames` reads `#Coosys` and `#Column`. A first version of this fix took citations, "precessed from B1950", and dates in `EPOCH` for equinoxes, and gave FK4 to columns that are described as ICRS; a second test found that.
+- **Cost:** A table whose `EPOCH` may or may not be an old equinox needs a declared frame. Astropy drops the equinox when it writes `to_table()` to FITS, so that file gets its system's default.
 - **Tests:** `FileFramesTest`, `DerivedSchemaTest`, `NestedColumnTest.keepsTheAnnotationsOfFields`.

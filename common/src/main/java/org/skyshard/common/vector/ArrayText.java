@@ -15,7 +15,10 @@ import org.skyshard.common.DataType;
 /** The text of an array, such as {@code [1.0, null]}. A string is quoted only if it would be ambiguous. */
 public final class ArrayText {
     private static final Pattern ELEMENT = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"|[^\\[\\],\\s][^\\[\\],]*+");
-    private static final Pattern AMBIGUOUS_STRING = Pattern.compile("^(null)?$|^\\s|\\s$|[\\[\\],\"]");
+    /** Includes the NULLs and string literals of SQL and Python, which the loader also accepts in a list. */
+    private static final Pattern AMBIGUOUS_STRING = Pattern.compile(
+            "^(null|NULL)?$|^(None|nan)(\\s|$)|^\\s|\\s$|[\\[\\],\"]|^'|^\\.\\.\\.\\s|(?s:^[\\w.]*+\\(?'.*'\\)?$)");
+
     private static final Pattern ESCAPE = Pattern.compile("\\\\([\\\\\"])");
     private static final Pattern SEPARATORS = Pattern.compile("\\s*+x(\\s*+,\\s*+x)*+\\s*+");
     private static final Set<String> BRACKETS = Set.of("[]", "()", "{}");

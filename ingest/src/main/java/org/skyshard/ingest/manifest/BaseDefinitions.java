@@ -5,8 +5,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.AngleUnit;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.FrameName;
+import org.skyshard.ingest.reader.column.ColumnNames;
+import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.ReadOptions;
+import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.nodes.Node;
@@ -74,6 +82,38 @@ record BaseDefinitions(ReleaseManifest base) {
         return definition.isEmpty()
                 ? List.of()
                 : parseDefinition(simpleName, definition, allowedKeys).findItems("columns");
+    }
+
+    /** Rejects a {@code file} of a replaced table that states another unit or frame than a declaration that the table inherits. */
+    static void checkInheritedColumns(LoadManifest.Table table, TableFile file, FileLayout layout) {
+        List<String> names = ColumnNames.getNames(layout.columns());
+        for (LoadManifest.Column declared : table.columns()) {
+            int index = declared.isInherited() ? ColumnNames.find(names, declared.name().text()) : -1;
+            if (index < 0) {
+                continue;
+            }
+            ColumnSchema column = layout.columns().get(index);
+            String unit = declared.unit();
+            if (unit != null
+                    && AngleUnit.isSpecified(unit)
+                    && AngleUnit.isSpecified(column.unit())
+                    && !column.unit().endsWith("?")
+                    && !Units.isSameUnit(unit, column.unit())) {
+                throw createConflictError(file, column, "unit " + column.unit(), unit);
+            }
+            FrameName frame = declared.frame();
+            Coordinate coordinate = column.getCoordinate();
+            if (frame != null
+                    && coordinate.isDeclared()
+                    && !coordinate.getEffectiveFrame().equals(frame.isAlignedWithIcrs() ? FrameName.ICRS : frame)) {
+                throw createConflictError(file, column, "frame " + coordinate.frame(), frame.toString());
+            }
+        }
+    }
+
+    private static SkyshardException createConflictError(TableFile file, ColumnSchema column, String stated, String inherited) {
+        return file.createError("the column " + column.name() + " has the " + stated + ", but the base's manifest declares "
+                + inherited + "; give the replaced table its own 'columns', which may be []");
     }
 
     private YamlMapping parseDefinition(String simpleName, String definition, List<String> allowedKeys) {

@@ -265,7 +265,8 @@ public final class ManifestParser {
         };
         boolean hasPosition = table.findScalar("ra_column") != null || table.findScalar("dec_column") != null;
         List<LoadManifest.Column> columns = new ArrayList<>();
-        table.findItems("columns").forEach(item -> columns.add(parseColumn(item, false)));
+        boolean inheritsColumns = parseMode(table) == LoadManifest.Mode.REPLACE && table.isInherited("columns");
+        table.findItems("columns").forEach(item -> columns.add(parseColumn(item, inheritsColumns)));
         String definition = columnDefaults == null ? table.formatYaml(BaseDefinitions.UNSTORED_KEYS) : "";
         if (definitions != null && parseMode(table) == LoadManifest.Mode.APPEND) {
             String name = table.getScalar("name").text();

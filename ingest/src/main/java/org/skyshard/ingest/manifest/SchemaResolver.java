@@ -62,6 +62,7 @@ public final class SchemaResolver {
                 : table.columnDefaults().columns();
         defaults.forEach(this::inheritColumn);
         checkUnits(table.files().getFirst(), layouts.getFirst());
+        BaseDefinitions.checkInheritedColumns(table, table.files().getFirst(), layouts.getFirst());
         // A million files may share one layout object.
         Set<FileLayout> mergedLayouts = Sets.newIdentityHashSet();
         for (int file = 1; file < layouts.size(); file++) {
@@ -69,6 +70,7 @@ public final class SchemaResolver {
                 mergeFile(table.files().get(file), layouts.get(file));
                 checkUnits(table.files().get(file), layouts.get(file));
                 checkFrames(table.files().get(file), layouts.get(file), layouts.getFirst());
+                BaseDefinitions.checkInheritedColumns(table, table.files().get(file), layouts.get(file));
             }
         }
         layouts.forEach(this::checkTypeErrors);

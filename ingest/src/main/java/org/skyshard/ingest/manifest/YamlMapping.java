@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
@@ -24,6 +25,7 @@ final class YamlMapping {
     private final String fileName;
     private final ManifestValue subject;
     private final Map<String, Node> values = new HashMap<>();
+    private final Set<String> ownKeys;
 
     /** {@code description} names the mapping in errors, for example "a table". */
     YamlMapping(String fileName, Node node, String description, List<String> allowedKeys) {
@@ -44,6 +46,7 @@ final class YamlMapping {
             }
         }
         values.values().removeIf(value -> value.getTag().equals(Tag.NULL));
+        ownKeys = Set.copyOf(values.keySet());
     }
 
     static String formatLocation(String fileName, Mark mark) {
@@ -126,6 +129,10 @@ final class YamlMapping {
     /** Adds the values of {@code defaults} for the keys that this mapping lacks, other than {@code excludedKeys}. */
     void addDefaults(YamlMapping defaults, Collection<String> excludedKeys) {
         Maps.filterKeys(defaults.values, key -> !excludedKeys.contains(key)).forEach(values::putIfAbsent);
+    }
+
+    boolean isInherited(String key) {
+        return containsKey(key) && !ownKeys.contains(key);
     }
 
     boolean containsKey(String key) {

@@ -27,6 +27,7 @@ import org.skyshard.ingest.reader.csv.CsvRow;
 import org.skyshard.ingest.reader.csv.CsvRows;
 import org.skyshard.ingest.reader.csv.CsvSplitter;
 import org.skyshard.ingest.reader.csv.DescribedUnits;
+import org.skyshard.ingest.reader.frame.VizierFrames;
 import org.skyshard.ingest.reader.input.DateOrder;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
@@ -120,7 +121,7 @@ final class CsvFormat implements TableFormat {
                         ""));
             }
             return new FileLayout(
-                    columns, untypedColumns, typeErrors, splitter.createSplits(rowCount, decimalComma, dateOrder));
+                    VizierFrames.annotateColumns(file, columns), untypedColumns, typeErrors, splitter.createSplits(rowCount, decimalComma, dateOrder));
         }
     }
 

@@ -274,7 +274,7 @@ public final class ParquetFormat implements TableFormat {
         int batchRowCount = computeBatchRowCount(rowGroups, readIndexes);
         rowGroups.removeIf(rowGroup -> !isInSplit(rowGroup, split));
         long rowBytes = DictionaryEntries.estimateRowBytes(input, rowGroups, readIndexes);
-        batchRowCount = Math.clamp(BATCH_TEXT_BYTES / Math.max(1, rowBytes), 1, batchRowCount);
+        batchRowCount = Math.min(batchRowCount, computeTextRowCount(Math.max(1, rowBytes), Runtime.getRuntime().maxMemory()));
         if (input instanceof RepagedInputFile repaged) {
             splitLargePages(repaged, reader, readIndexes);
         }
@@ -294,6 +294,12 @@ public final class ParquetFormat implements TableFormat {
                         .toList());
             }
         }
+    }
+
+    /** A long dictionary entry is usually rare, so a batch has fewer than the minimum of rows only if their worst case endangers the heap. */
+    static int computeTextRowCount(long rowBytes, long heapBytes) {
+        long minimumRowCount = Math.min(MINIMUM_BATCH_ROW_COUNT, heapBytes / 32 / rowBytes);
+        return Math.clamp(Math.max(BATCH_TEXT_BYTES / rowBytes, minimumRowCount), 1, MAXIMUM_BATCH_ROW_COUNT);
     }
 
     /** Tests the row group's midpoint, which the library's own filter would get wrong once a column chunk is replaced. */

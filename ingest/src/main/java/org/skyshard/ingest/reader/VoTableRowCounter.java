@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import org.skyshard.ingest.reader.input.DecodingLimits;
 import org.xml.sax.Attributes;
 
 /**
@@ -24,6 +25,7 @@ final class VoTableRowCounter {
 
     private static final long VARIABLE = -1;
 
+    private final DecodingLimits limits;
     private final List<Cell> cells = new ArrayList<>();
 
     /** Its capacity is a multiple of 4, so a full buffer can be decoded by itself. */
@@ -37,7 +39,8 @@ final class VoTableRowCounter {
     private long startedCellCount;
 
     /** @param fields the attributes of each FIELD */
-    VoTableRowCounter(List<Attributes> fields, boolean hasNullFlags) {
+    VoTableRowCounter(List<Attributes> fields, boolean hasNullFlags, DecodingLimits limits) {
+        this.limits = limits;
         if (hasNullFlags) {
             cells.add(new Cell(1, fields.size()));
         }
@@ -69,25 +72,27 @@ final class VoTableRowCounter {
                         .reduce(1L, LongMath::saturatedMultiply));
     }
 
+    /** Call this before STIL gets {@code text}, because it allocates a cell before it reads the elements. */
     void addText(char[] text, int start, int length) {
         for (int index = start; index < start + length; index++) {
             if (text[index] > ' ' && !base64.put((byte) text[index]).hasRemaining()) {
-                decodeBuffer();
+                decodeBuffer(base64.position());
             }
         }
+        decodeBuffer(base64.position() / 4 * 4);
     }
 
     /** Returns the number of rows in the whole stream, or -1 if it ends inside a row. */
     long countRows() {
-        decodeBuffer();
+        decodeBuffer(base64.position());
         int cellCount = Math.max(1, cells.size());
         boolean isAtRowEnd = missingByteCount == 0 && countBytes.position() == 0 && startedCellCount % cellCount == 0;
         return isAtRowEnd ? startedCellCount / cellCount : -1;
     }
 
-    private void decodeBuffer() {
-        ByteBuffer bytes = Base64.getMimeDecoder().decode(base64.flip());
-        base64.clear();
+    private void decodeBuffer(int characterCount) {
+        ByteBuffer bytes = Base64.getMimeDecoder().decode(base64.slice(0, characterCount));
+        base64.flip().position(characterCount).compact();
         while (bytes.hasRemaining() && !cells.isEmpty()) {
             Cell cell = cells.get((int) (startedCellCount % cells.size()));
             if (missingByteCount > 0) {
@@ -95,13 +100,16 @@ final class VoTableRowCounter {
                 bytes.position(bytes.position() + byteCount);
                 missingByteCount -= byteCount;
             } else if (cell.elementCount() != VARIABLE) {
-                missingByteCount = cell.getByteCount(cell.elementCount());
-                startedCellCount++;
+                startCell(cell, cell.elementCount());
             } else if (!countBytes.put(bytes.get()).hasRemaining()) {
-                missingByteCount = cell.getByteCount(
-                        Integer.toUnsignedLong(countBytes.clear().getInt(0)));
-                startedCellCount++;
+                startCell(cell, Integer.toUnsignedLong(countBytes.clear().getInt(0)));
             }
         }
+    }
+
+    private void startCell(Cell cell, long elementCount) {
+        missingByteCount = cell.getByteCount(elementCount);
+        limits.checkBinaryCell(startedCellCount / cells.size() + 1, Math.max(elementCount, missingByteCount));
+        startedCellCount++;
     }
 }

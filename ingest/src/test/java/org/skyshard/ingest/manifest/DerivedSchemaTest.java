@@ -97,6 +97,18 @@ class DerivedSchemaTest {
     }
 
     @Test
+    void refusesAReplacementThatContradictsAnInheritedDeclaration() throws IOException {
+        Version base = resolveVersion(null, "kind: replicated, columns: [{name: flux, unit: mJy}, {name: lon, frame: FK4}]", "lon,lat,flux");
+        assertThat(resolveVersion(base, "mode: replace", "lon,lat,flux", "lon,lat,flux:mJy")).isEqualTo(base);
+        assertThatThrownBy(() -> resolveVersion(base, "mode: replace", "lon,lat,flux", "lon,lat,flux:Jy"))
+                .hasMessageContaining("unit Jy, but the base's manifest declares mJy");
+        assertThatThrownBy(() -> resolveVersion(base, "mode: replace", GALACTIC_COLUMNS + ",flux"))
+                .hasMessageContaining("frame GALACTIC, but the base's manifest declares FK4");
+        assertThat(resolveVersion(base, "mode: replace, columns: []", "flux:Jy").schema().columns().getFirst().unit()).isEqualTo("Jy");
+        assertThat(resolveVersion(base, "mode: replace, columns: [{name: flux, unit: mJy}]", "flux:Jy").schema().columns().getFirst().unit()).isEqualTo("mJy");
+    }
+
+    @Test
     void storesNoGalacticPositionAsIcrsOnABaseOfVersion03() throws IOException {
         Version named = createOldVersion("glon:deg:pos.eq.ra;meta.main,glat:deg:pos.eq.dec;meta.main");
         assertThat(resolveVersion(named, "mode: replace", "glon,glat").schema().findPositionSources())
@@ -144,6 +156,11 @@ class DerivedSchemaTest {
             REAL | 16777217 | false
             REAL | 12.345678 | true
             REAL | 0.10000000149011612 | true
+            REAL | 20.007812 | true
+            REAL | 20.007813 | true
+            REAL | 1.5474251e+26 | true
+            REAL | 1e-50 | false
+            REAL | 1e-5 | true
             REAL | None | true
             BIGINT | 007 | false
             BIGINT | 123456789.0 | true

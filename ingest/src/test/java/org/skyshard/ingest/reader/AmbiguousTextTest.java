@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.input.TableFile;
 
@@ -59,6 +60,7 @@ class AmbiguousTextTest {
             t.cat => `# 1 X~# 2 Y~1.5 2.5~# 1 X~# 2 Y~3.5 4.5` => [X, Y] [[1.5, 2.5], [3.5, 4.5]]
             t.txt => `# ra dec~1.5 2.5~# dec ra` => [ra, dec] [[1.5, 2.5]]
             t.txt => `# Created by my script~# mjd err~    -47.1375     202.9250~    219.0625      39.7625` => [mjd, err] [[-47.1375, 202.925], [219.0625, 39.7625]]
+            t.txt => `# mjd mag~1.5 2.5~# 3 mag outliers removed~3.5 4.5` => [mjd, mag] [[1.5, 2.5], [3.5, 4.5]]
             t.csv => g mag~12,5~13,25 => [g mag] [[12.5], [13.25]]
             t.csv => mag~12,5~13,25 => [mag] [[12.5], [13.25]]
             t.csv => ra,dec,3.6,4.5~1.5,2.5,3.5,4.25 => [ra, dec, 3.6, 4.5] [[1.5, 2.5, 3.5, 4.25]]
@@ -77,6 +79,12 @@ class AmbiguousTextTest {
                 .hasMessageContaining("line 302 is not aligned");
         assertThatThrownBy(() -> readTable("t.txt", sample + "M31      12."))
                 .hasMessageContaining("line 302 has 2 fields");
+    }
+
+    @Test
+    @ExpectedToFail(value = "INPUT31", withExceptions = AssertionError.class)
+    void refusesALaterCommentedHeaderWithOnlyOtherNames() {
+        assertThatThrownBy(() -> readTable("t.txt", "# x y~1 2~# time flux~3 4")).hasMessageContaining("second table");
     }
 
     private static String readTable(String name, String text) {

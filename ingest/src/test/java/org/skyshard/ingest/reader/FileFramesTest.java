@@ -26,6 +26,10 @@ class FileFramesTest {
             EQUINOX=2000.0 EPOCH=1950.0 | ra dec | ICRS
             RADESYS='ICRS' EPOCH=2016.0 | ra dec | ICRS
             EPOCH=1955.5 | ra dec | FK4(EPOCH=1955.5)
+            EPOCH=2016.0 | ra dec | ICRS
+            EPOCH=2459000.5 | ra dec | ICRS
+            EPOCH=1325.3 | ra dec | ICRS
+            EPOCH='2019-03-04' | ra dec | ICRS
             FRAME='fk4' | ra dec | FK4
             FRAME='LIGHT' | ra dec | ICRS
             FRAME='barycentricmeanecliptic' | lon lat | ECLIPTIC
@@ -49,7 +53,7 @@ class FileFramesTest {
 
     @Test
     void readsTheVoTableOfFitsPlus() {
-        String document = "<VOTABLE><RESOURCE><RESOURCE>" + FK4_SYSTEM + "</RESOURCE>"
+        String document = "<!DOCTYPE VOTABLE SYSTEM 'absent.dtd'><VOTABLE><RESOURCE><RESOURCE>" + FK4_SYSTEM + "</RESOURCE>"
                 + formatTable("ref='old'").replaceFirst("<DATA>.*</DATA>", "") + "</RESOURCE></VOTABLE>";
         assertThat(readFrame(Bytes.concat(
                         FitsFormatTest.formatHeader(
@@ -81,6 +85,7 @@ class FileFramesTest {
     @CsvSource(delimiter = '|', textBlock = """
             '' | [{equinox: {jd1: 2442414.0, jd2: -0.25}}, {frame: fk5}] | FK5 J1975
             '' | {RADESYS: FK4, EQUINOX: 1900.0} | FK4 B1900
+            '' | {epoch: 1950.0} | FK4(EPOCH=1950.0)
             '' | {epoch: 2016.0, frame: 17} | ICRS
             p. | {__serialized_columns__: {p: {__class__: astropy.coordinates.builtin_frames.fk4.FK4}}} | FK4
             """)
@@ -109,7 +114,8 @@ class FileFramesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"(B1950),FK4", "'(equinox 1900)',FK4 B1900", "(J2000) from B1950,ICRS", "at epoch 1950,ICRS"})
+    @CsvSource({"(B1950),FK4", "'(equinox 1900)',FK4 B1900", "(J2000) from B1950,ICRS", "at epoch 1950,ICRS", "1950,FK4", "(FK4),FK4", "'(FK4, 1900)',FK4 B1900", "(Eq=1950),FK4", "(equinox: 1950),FK4",
+ "precessed from B1950,ICRS", "from Sanduleak (1975),ICRS", "(B1950) from Sanduleak (1975),FK4"})
     void readsCdsExplanations(String explanation, String expected) {
         assertThat(readFrame("""
                 Byte-by-byte Description of file: t.dat
@@ -122,6 +128,30 @@ class FileFramesTest {
                 1.5 2.5
                 """.replace("~", explanation).getBytes(StandardCharsets.UTF_8)))
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void appliesAKeywordToTheColumnsThatStateNoOtherFrame() {
+        String parameter = "<PARAM name='EQUINOX' datatype='double' value='1950.0'/>";
+        assertThat(readVoTableFrame(parameter + formatTable(""))).isEqualTo("FK4");
+        assertThat(readVoTableFrame(ICRS_SYSTEM + parameter + formatTable(""))).isEqualTo("ICRS");
+        assertThat(readVoTableFrame(parameter + formatTable("").replace("/>", "><DESCRIPTION>ICRS position</DESCRIPTION></FIELD>")))
+                .isEqualTo("ICRS");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            eq_FK4 B1900 | Position | FK4 B1900
+            eq_FK5 J2000 | Position | ICRS
+            eq_FK5 J2000,eq_FK4 B1950 | Position | ICRS_OR_FK4
+            eq_FK5 J2000,eq_FK4 B1950 | Position (J2000) | ICRS
+            eq_FK5 J2000,eq_FK4 B1950 | Right ascension or declination (FK4) Equinox=B1950 | FK4
+            """)
+    void readsVizierComments(String systems, String explanation, String expected) {
+        String text = ("," + systems).replace(",", "\n#Coosys\tid:\t")
+                + "\n#Table\tt:\n#Column\t_RA\t(F3.1)\t~\n#Column\t_DE\t(F3.1)\t~\n_RA\t_DE\ndeg\tdeg\n----\t----\n1.5\t2.5\n"
+                        .replace("~", explanation);
+        assertThat(readFrame(text.getBytes(StandardCharsets.UTF_8))).isEqualTo(expected);
     }
 
     private static String formatTable(String attributes) {

@@ -3,6 +3,8 @@ package org.skyshard.ingest.reader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.ingest.reader.input.DecodingLimits;
 import org.skyshard.ingest.reader.input.TableFile;
 
@@ -67,6 +70,32 @@ class TableDecoderTest {
     void boundsTheBatchesOfARepeatedDictionaryEntry() throws SQLException {
         TableFile file = writeParquet("SELECT repeat('x', 10000) a FROM range(2000)");
         assertThat(TableFiles.readTable(file, Long.MAX_VALUE).batches()).allMatch(batch -> batch.rowCount() < 500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"*", "1048576"})
+    void refusesALongBinaryCellByItsCount(String arraysize) {
+        TableFile file = wrapText("<?xml version='1.0'?><VOTABLE><RESOURCE><TABLE><FIELD name='a' datatype='int' arraysize='"
+                + arraysize + "'/><DATA><BINARY><STREAM encoding='base64'>ABAAAAAA</STREAM></BINARY></DATA></TABLE></RESOURCE></VOTABLE>");
+        assertThatThrownBy(() -> new TableDecoder(file.withLimits(LIMITS)).tryReadTable(Long.MAX_VALUE))
+                .hasMessageContaining("declares 4194304 bytes");
+    }
+
+    @Test
+    @ExpectedToFail(value = "CRASH26", withExceptions = AssertionError.class)
+    void refusesALongArrayAmongShortOnesBeforeDecodingIt() throws SQLException {
+        int elementCount = 4_000_000;
+        TableFile file = writeParquet("SELECT list_resize([1], CASE range WHEN 0 THEN " + elementCount + " ELSE 1 END, 1) a FROM range(10)");
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long previousBytes = threads.getTotalThreadAllocatedBytes();
+        assertThatThrownBy(() -> TableFiles.readTable(file, Long.MAX_VALUE)).hasMessageContaining("elements");
+        assertThat(threads.getTotalThreadAllocatedBytes() - previousBytes).isLessThan((long) elementCount * Integer.BYTES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100,16384", "10000,419", "100000,256", "2200000,15", "100000000,1"})
+    void sizesTheBatchesOfALongDictionaryEntryByTheHeap(long rowBytes, int expected) {
+        assertThat(ParquetFormat.computeTextRowCount(rowBytes, 1 << 30)).isEqualTo(expected);
     }
 
     private static TableFile wrapText(String text) {

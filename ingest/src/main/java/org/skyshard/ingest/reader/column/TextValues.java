@@ -246,7 +246,7 @@ public final class TextValues {
 
     /** Returns whether {@code text} is a number that is neither a REAL nor a REAL rounded to the digits that it has. */
     public static boolean losesDigitsAsReal(String text) {
-        if (text.length() <= EXACT_REAL_DIGITS || !isNumber(text)) {
+        if ((text.length() <= EXACT_REAL_DIGITS && text.lastIndexOf('-') <= 0) || !isNumber(text)) {
             return false;
         }
         double value = parseNumber(text, DataType.DOUBLE);
@@ -254,9 +254,8 @@ public final class TextValues {
             return (float) value != value;
         }
         BigDecimal exact = new BigDecimal(normalizeExponent(text)).stripTrailingZeros();
-        return new BigDecimal((float) value)
-                        .round(new MathContext(exact.precision()))
-                        .compareTo(exact)
-                != 0;
+        // Writers round a tie in either direction, and the shortest form of a power of two need not be the nearest.
+        BigDecimal tolerance = BigDecimal.valueOf(5, exact.scale() + 1);
+        return new BigDecimal((float) value).subtract(exact).abs().compareTo(tolerance) > 0 && new BigDecimal(Float.toString((float) value)).compareTo(exact) != 0;
     }
 }

@@ -100,7 +100,7 @@ final class CommentedHeaders {
         if (column.matches()) {
             int offset = Integer.parseInt(column.group(1)) - names.indexOf(column.group(2));
             return names.contains(column.group(2))
-                    ? offset != 0 && offset != 1
+                    ? offset != 0 && offset != 1 && !column.group(3).matches("( \\p{Ll}+)+")
                     : hasNames && column.group(2).matches("[A-Z]+_[A-Z_\\d]+");
         }
         CsvRow words = CsvRow.parseLine(0, text.replace(',', ' '), Delimiter.WHITESPACE);

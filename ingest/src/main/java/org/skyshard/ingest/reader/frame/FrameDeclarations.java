@@ -1,8 +1,11 @@
 package org.skyshard.ingest.reader.frame;
 
+import com.google.common.base.Joiner;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,6 +33,8 @@ public record FrameDeclarations(
     /** Catalogs in older frames often have a second position with such names. */
     private static final Pattern ICRS_NAME = Pattern.compile("(?i)2000|icrs");
 
+    private static final Pattern ICRS_DESCRIPTION = Pattern.compile("(?is)(?!.*(1[89]\\d\\d|FK4|from)).*\\b(ICRS|J2000).*");
+
     private static final Pattern POSSIBLE_COORDINATE_NAME = Pattern.compile(
             "(?i)(.*[^a-z])?(ra|dec?|decl|alpha|delta|lon|long|lat|world)([^a-z].*)?|(ra|de).*(deg|rad)|.*(ra|dec)");
 
@@ -48,6 +53,18 @@ public record FrameDeclarations(
         }
     }
 
+    /** Returns the frame of a table for which all of {@code frames} are declared. Several equatorial ones give one that cannot be converted. */
+    static @Nullable FrameName combineFrames(Set<FrameName> frames) {
+        List<FrameName> candidates = frames.stream()
+                .filter(frame -> frames.size() == 1 || frame.isEquatorial())
+                .map(frame -> frame.isAlignedWithIcrs() ? FrameName.ICRS : frame)
+                .distinct()
+                .toList();
+        return candidates.size() > 1
+                ? FrameName.create(Joiner.on(" or ").join(candidates), "", "")
+                : Iterables.getFirst(candidates, null);
+    }
+
     List<ColumnSchema> annotateColumns(List<ColumnSchema> fileColumns) {
         List<ColumnSchema> columns = new ArrayList<>(fileColumns);
         columnFrames.keySet().stream()
@@ -58,7 +75,8 @@ public record FrameDeclarations(
             List<Integer> indexes = IntStream.range(0, columns.size())
                     .filter(index -> !columnFrames.containsKey(index)
                             && columns.get(index).coordinate() == null
-                            && !ICRS_NAME.matcher(columns.get(index).name()).find())
+                            && !ICRS_NAME.matcher(columns.get(index).name()).find()
+                            && !(tableFrame.system().contains("FK4") && ICRS_DESCRIPTION.matcher(columns.get(index).description()).matches()))
                     .boxed()
                     .toList();
             declareFrame(columns, indexes, tableFrame);

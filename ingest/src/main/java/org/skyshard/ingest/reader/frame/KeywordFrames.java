@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader.frame;
 
+import com.google.common.base.Strings;
 import com.google.common.primitives.Doubles;
 import java.util.HashMap;
 import java.util.List;
@@ -26,9 +27,21 @@ public final class KeywordFrames {
 
     private static final Pattern YEAR = Pattern.compile("(?i)[BJ]?[12]\\d{3}.*");
 
+    /** A later EPOCH without a system is that of the positions or of an ephemeris. */
+    private static final Pattern BESSELIAN_YEAR = Pattern.compile("(?i)[BJ]?(18\\d\\d|19[0-7]\\d|198[0-3])(\\.\\d*)?");
+
+    private static final Pattern DECIMAL_YEAR = Pattern.compile("(?i)[BJ]?(1[89]|20)\\d\\d(\\.\\d*)?");
+    private static final String COORDINATE_WORD = "(?i:right ascension|declination|\\b(?:ra|dec?)\\b)";
+
     /** Matches the explanation of a coordinate in a byte-by-byte description, such as "Right ascension (B1950)". */
     private static final Pattern EXPLAINED_EQUINOX = Pattern.compile(
-            "(?i)(?!.*(?:2000|icrs))(?=.*(?:right ascension|declination|\\b(?:ra|dec?)\\b)).*?(?:\\bB|\\(|equinox[ =]*)(1855|1[89](?:00|25|50|75))(?!\\d).*");
+            "(?i)(?!.*(?:2000|icrs))(?=.*" + COORDINATE_WORD + ")(?:.*?(?:\\bB|\\(|\\b(?:eq|equinox|FK4)[ =:,.]*|"
+                    + COORDINATE_WORD + "[ ,]+)(1855|1[89](?:00|25|50|75))(?!\\d)|.*\\bFK4\\b).*");
+
+    /** Matches a citation, and the frame from which a position was converted. */
+    private static final Pattern ORIGIN = Pattern.compile(
+            "(?:\\b(?:from|by|see) (?!" + COORDINATE_WORD + ")\\p{Lu}\\p{Ll}[^()]*|et al\\.? *)\\(\\d{4}[a-z]?\\)"
+                    + "|\\bfrom(?: (?:the|equinox|FK4|B?1[89]\\d\\d(?:\\.0*)?)\\b)++");
 
     private KeywordFrames() {}
 
@@ -36,9 +49,9 @@ public final class KeywordFrames {
     public static List<ColumnSchema> annotateExplanations(List<ColumnSchema> columns) {
         Map<Integer, FrameName> columnFrames = new HashMap<>();
         for (int index = 0; index < columns.size(); index++) {
-            Matcher equinox = EXPLAINED_EQUINOX.matcher(columns.get(index).description());
+            Matcher equinox = EXPLAINED_EQUINOX.matcher(ORIGIN.matcher(columns.get(index).description()).replaceAll(""));
             if (equinox.matches()) {
-                columnFrames.put(index, FrameName.create("FK4", equinox.group(1), ""));
+                columnFrames.put(index, FrameName.create("FK4", Strings.nullToEmpty(equinox.group(1)), ""));
             }
         }
         return new FrameDeclarations(columnFrames, null).annotateColumns(columns);
@@ -52,7 +65,7 @@ public final class KeywordFrames {
 
     /**
      * @param getValue returns an empty string for an absent keyword
-     * @param isFits if true, an EPOCH that may or may not be the equinox gives a frame that cannot be converted
+     * @param isFits only FITS defines EPOCH as the equinox. One that may or may not be the equinox gives a frame that cannot be converted.
      */
     static @Nullable FrameName findFrame(UnaryOperator<String> getValue, boolean isFits) {
         String system = Stream.concat(
@@ -63,10 +76,11 @@ public final class KeywordFrames {
                 .orElse("");
         String equinox = getValue.apply("EQUINOX");
         String epoch = getValue.apply("EPOCH");
-        if (!YEAR.matcher(equinox).matches() && YEAR.matcher(epoch).matches()) {
-            if (STANDARD_EQUINOX.matcher(epoch).matches()) {
+        if (!YEAR.matcher(equinox).matches() && DECIMAL_YEAR.matcher(epoch).matches()) {
+            boolean isStandard = STANDARD_EQUINOX.matcher(epoch).matches();
+            if (isStandard && (isFits || !system.isEmpty())) {
                 equinox = epoch;
-            } else if (isFits) {
+            } else if ((isFits || isStandard) && (!system.isEmpty() || BESSELIAN_YEAR.matcher(epoch).matches())) {
                 return FrameName.create(system.isEmpty() ? getDefaultSystem(epoch) : system, "EPOCH=" + epoch, "");
             }
         }

@@ -1,7 +1,5 @@
 package org.skyshard.ingest.reader.frame;
 
-import com.google.common.base.Joiner;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import javax.xml.XMLConstants;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +40,7 @@ public final class VoTableFrames {
 
     private static final class Scope {
         final Set<FrameName> frames = new LinkedHashSet<>();
+        final Map<String, String> keywords = new HashMap<>();
         boolean hasTable;
     }
 
@@ -73,7 +73,11 @@ public final class VoTableFrames {
         };
         try {
             SAXParserFactory factory = SAXParserFactory.newDefaultNSInstance();
-            factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+            // VOTable 1.0 has a DOCTYPE.
+            factory.setFeature(XMLConstants.FEATURE_SECURE_PROCESSING, true);
+            factory.setFeature("http://apache.org/xml/features/nonvalidating/load-external-dtd", false);
+            factory.setFeature("http://xml.org/sax/features/external-general-entities", false);
+            factory.setFeature("http://xml.org/sax/features/external-parameter-entities", false);
             factory.newSAXParser().parse(document, handler);
         } catch (ParserConfigurationException | SAXException e) {
             throw new IOException(e);
@@ -95,13 +99,9 @@ public final class VoTableFrames {
                 keywords = new HashMap<>();
                 scopes.forEach(scope -> scope.hasTable = true);
             }
-            case "PARAM" -> {
-                if (keywords != null) {
-                    keywords.put(
+            case "PARAM" -> Objects.requireNonNullElse(keywords, scopes.getFirst().keywords).put(
                             getText(attributes, "name").toUpperCase(Locale.ROOT),
                             getText(attributes, "value").strip());
-                }
-            }
             case "COOSYS" -> {
                 enclosingSystemId = Objects.toString(attributes.getValue("ID"), "#" + framesById.size());
                 framesById.put(
@@ -164,27 +164,23 @@ public final class VoTableFrames {
                 columnFrames.put(index, frame);
             }
         }
+        FrameName tableFrame = columnFrames.isEmpty() ? findEnclosingFrame(table) : null;
+        Map<String, String> tableKeywords = new HashMap<>(table.keywords());
+        if (columnFrames.isEmpty() && tableFrame == null) {
+            table.scopes().forEach(scope -> scope.keywords.forEach(tableKeywords::putIfAbsent));
+        }
         return KeywordFrames.annotateColumns(
-                table.keywords(),
-                new FrameDeclarations(columnFrames, columnFrames.isEmpty() ? findEnclosingFrame(table) : null)
+                tableKeywords,
+                new FrameDeclarations(columnFrames, tableFrame)
                         .annotateColumns(columns));
     }
 
-    /** Several equatorial frames in the innermost scope give one that cannot be converted. */
     private static @Nullable FrameName findEnclosingFrame(TableContext table) {
-        Set<FrameName> frames = table.scopes().stream()
+        return FrameDeclarations.combineFrames(table.scopes().stream()
                 .map(scope -> scope.frames)
                 .filter(declared -> !declared.isEmpty())
                 .findFirst()
-                .orElse(Set.of());
-        List<FrameName> candidates = frames.stream()
-                .filter(frame -> frames.size() == 1 || frame.isEquatorial())
-                .map(frame -> frame.isAlignedWithIcrs() ? FrameName.ICRS : frame)
-                .distinct()
-                .toList();
-        return candidates.size() > 1
-                ? FrameName.create(Joiner.on(" or ").join(candidates), "", "")
-                : Iterables.getFirst(candidates, null);
+                .orElse(Set.of()));
     }
 
     private static String getText(Attributes attributes, String name) {

@@ -40,6 +40,15 @@ public record DecodingLimits(long maximumBytes, long maximumRowCount, int maximu
         }
     }
 
+    /** A cell of a binary VOTable has the limit of an XML element. */
+    public void checkBinaryCell(long rowNumber, long byteCount) {
+        if (byteCount > 2L * maximumLineLength) {
+            throw createError("a cell in row " + rowNumber + " of a binary VOTable declares " + byteCount
+                    + " bytes, which exceeds the limit of " + 2L * maximumLineLength
+                    + "; the stream may be damaged, or not match its FIELDs");
+        }
+    }
+
     /** The returned stream also fails once its thread is interrupted, which a decompressor ignores. */
     InputStream limitStream(InputStream decompressed) {
         return new ProxyInputStream(decompressed) {

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
+import org.skyshard.common.vector.ArrayText;
 
 class ListTextTest {
     @ParameterizedTest
@@ -32,6 +34,13 @@ class ListTextTest {
                                 ? "invalid"
                                 : Joiner.on('|').useForNull("<null>").join(elements))
                 .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NULL", "null", "None", "nan", "nan nan", "'g'", "'g", "b'g'", "5'", "... 'g", "a\\n"})
+    void parsesTheTextOfAResult(String element) {
+        List<String> elements = List.of(element, element);
+        assertThat(ListText.parseElements(ArrayText.formatElements(elements), DataType.VARCHAR)).isEqualTo(elements);
     }
 
     @Test
