@@ -6,5 +6,5 @@
 - **Fix:** An appended table keeps the base's definition, and inherits its column declarations beside its own. A column stores the first unit that any file gives.
   An inherited declaration overrides only a unit or frame that the file does not state, in a replacement too.
 - **Cost:** If a manifest corrects a unit or frame that its files state, each append or replacement with such files must repeat that declaration. A definition that 0.4.0 has overwritten cannot be recovered; replace that table with a full definition.
-- **Open:** ICRS that a file states for its whole table, not for a column, is not compared with an inherited frame.
+- **Limit:** ICRS that a file states for its whole table is compared with an inherited frame only for columns with the UCDs or usual names of a position.
 - **Tests:** `DerivedSchemaTest`.

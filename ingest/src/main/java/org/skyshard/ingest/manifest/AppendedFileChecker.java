@@ -19,6 +19,7 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.FrameName;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.column.ColumnTypes;
+import org.skyshard.ingest.reader.frame.FrameDeclarations;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.TableFile;
 
@@ -200,8 +201,7 @@ final class AppendedFileChecker {
             checkUnit(file, fileColumn, column);
             // The base's declaration replaces a frame that names or defaults give, but not one that this file states.
             boolean isOverridden = isDeclaredByEntry(column, LoadManifest.Column::frame)
-                    || isDeclared(column, LoadManifest.Column::frame)
-                            && !fileColumn.getCoordinate().isDeclared();
+                    || isDeclared(column, LoadManifest.Column::frame) && !FrameDeclarations.hasStatedFrame(fileColumn);
             if (isOverridden) {
                 continue;
             }

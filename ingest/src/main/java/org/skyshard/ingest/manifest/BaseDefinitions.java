@@ -12,6 +12,7 @@ import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.FrameName;
 import org.skyshard.ingest.reader.column.ColumnNames;
+import org.skyshard.ingest.reader.frame.FrameDeclarations;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.ReadOptions;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -88,7 +89,9 @@ record BaseDefinitions(ReleaseManifest base) {
     static void checkInheritedColumns(LoadManifest.Table table, TableFile file, FileLayout layout) {
         List<String> names = ColumnNames.getNames(layout.columns());
         for (LoadManifest.Column declared : table.columns()) {
-            int index = declared.isInherited() ? ColumnNames.find(names, declared.name().text()) : -1;
+            int index = declared.isInherited()
+                    ? ColumnNames.find(names, declared.name().text())
+                    : -1;
             if (index < 0) {
                 continue;
             }
@@ -104,16 +107,18 @@ record BaseDefinitions(ReleaseManifest base) {
             FrameName frame = declared.frame();
             Coordinate coordinate = column.getCoordinate();
             if (frame != null
-                    && coordinate.isDeclared()
+                    && FrameDeclarations.hasStatedFrame(column)
                     && !coordinate.getEffectiveFrame().equals(frame.isAlignedWithIcrs() ? FrameName.ICRS : frame)) {
                 throw createConflictError(file, column, "frame " + coordinate.frame(), frame.toString());
             }
         }
     }
 
-    private static SkyshardException createConflictError(TableFile file, ColumnSchema column, String stated, String inherited) {
-        return file.createError("the column " + column.name() + " has the " + stated + ", but the base's manifest declares "
-                + inherited + "; give the replaced table its own 'columns', which may be []");
+    private static SkyshardException createConflictError(
+            TableFile file, ColumnSchema column, String stated, String inherited) {
+        return file.createError(
+                "the column " + column.name() + " has the " + stated + ", but the base's manifest declares " + inherited
+                        + "; give the replaced table its own 'columns', which may be []");
     }
 
     private YamlMapping parseDefinition(String simpleName, String definition, List<String> allowedKeys) {

@@ -28,6 +28,7 @@ import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.column.ColumnTypes;
+import org.skyshard.ingest.reader.frame.FrameDeclarations;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.TableFile;
 
@@ -53,7 +54,8 @@ public final class SchemaResolver {
     /** {@code layouts} has one element for each of the table's files. */
     private SchemaResolver(LoadManifest.Table table, List<FileLayout> layouts) {
         this.table = table;
-        columns = new ArrayList<>(layouts.getFirst().columns());
+        columns = new ArrayList<>(
+                FrameDeclarations.removeConfirmedDefaults(layouts.getFirst().columns()));
         names = new ArrayList<>(ColumnNames.getNames(columns));
         untypedColumns = new HashSet<>(layouts.getFirst().untypedColumns());
         table.columns().forEach(this::applyOverride);

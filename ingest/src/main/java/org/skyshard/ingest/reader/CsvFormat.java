@@ -121,7 +121,10 @@ final class CsvFormat implements TableFormat {
                         ""));
             }
             return new FileLayout(
-                    VizierFrames.annotateColumns(file, columns), untypedColumns, typeErrors, splitter.createSplits(rowCount, decimalComma, dateOrder));
+                    VizierFrames.annotateColumns(file, columns),
+                    untypedColumns,
+                    typeErrors,
+                    splitter.createSplits(rowCount, decimalComma, dateOrder));
         }
     }
 

@@ -274,7 +274,9 @@ public final class ParquetFormat implements TableFormat {
         int batchRowCount = computeBatchRowCount(rowGroups, readIndexes);
         rowGroups.removeIf(rowGroup -> !isInSplit(rowGroup, split));
         long rowBytes = DictionaryEntries.estimateRowBytes(input, rowGroups, readIndexes);
-        batchRowCount = Math.min(batchRowCount, computeTextRowCount(Math.max(1, rowBytes), Runtime.getRuntime().maxMemory()));
+        batchRowCount = Math.min(
+                batchRowCount,
+                computeTextRowCount(Math.max(1, rowBytes), Runtime.getRuntime().maxMemory()));
         if (input instanceof RepagedInputFile repaged) {
             splitLargePages(repaged, reader, readIndexes);
         }

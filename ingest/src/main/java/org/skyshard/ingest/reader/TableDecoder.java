@@ -10,6 +10,7 @@ import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.ingest.reader.column.GeometryValues;
+import org.skyshard.ingest.reader.frame.FrameDeclarations;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.TableFile;
 
@@ -31,8 +32,8 @@ public final class TableDecoder {
         rowCount = 0;
         try {
             TableFormat format = FormatDetector.detectFormat(file);
-            List<ColumnSchema> columns =
-                    new ArrayList<>(format.readWholeFile(file, () -> inspectOnce(format), batch -> {
+            List<ColumnSchema> columns = new ArrayList<>(FrameDeclarations.removeConfirmedDefaults(
+                    format.readWholeFile(file, () -> inspectOnce(format), batch -> {
                         rowCount += batch.rowCount();
                         file.limits().checkRowCount(rowCount);
                         byteCount += Batches.getByteSize(batch);
@@ -40,7 +41,7 @@ public final class TableDecoder {
                             throw new CancellationException();
                         }
                         batches.add(batch);
-                    }));
+                    })));
             GeometryValues.resolveColumns(columns, batches, file);
             return new TableFiles.Table(columns, batches);
         } catch (IOException | RuntimeException e) {

@@ -225,7 +225,9 @@ final class VoTableFormat extends StilFormat {
                 case "VALUES" -> addNullText(attributes);
                 case "BINARY", "BINARY2" -> {
                     hasNullFlags = localName.equals("BINARY2");
-                    rowCounter = isSelected ? new VoTableRowCounter(declaration.fields(), hasNullFlags, file.limits()) : null;
+                    rowCounter = isSelected
+                            ? new VoTableRowCounter(declaration.fields(), hasNullFlags, file.limits())
+                            : null;
                 }
                 case "STREAM" -> streamUri = uri;
                 default -> {}

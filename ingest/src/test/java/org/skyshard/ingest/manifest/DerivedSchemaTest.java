@@ -31,7 +31,7 @@ import org.skyshard.storage.proto.ManifestEntry;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.TableEntries;
 
-/** Resolves the versions of one table without loading rows. A file is its columns, each as {@code NAME[:UNIT[:UCD]]}. */
+/** Resolves the versions of one table without loading rows. A file is its text, or its columns, each as {@code NAME[:UNIT[:UCD]]}. */
 class DerivedSchemaTest {
     private static final String POSITION = "kind: replicated, ra_column: ra, dec_column: dec";
     private static final String GALACTIC_COLUMNS = "lon:deg:pos.galactic.lon,lat:deg:pos.galactic.lat";
@@ -98,14 +98,39 @@ class DerivedSchemaTest {
 
     @Test
     void refusesAReplacementThatContradictsAnInheritedDeclaration() throws IOException {
-        Version base = resolveVersion(null, "kind: replicated, columns: [{name: flux, unit: mJy}, {name: lon, frame: FK4}]", "lon,lat,flux");
-        assertThat(resolveVersion(base, "mode: replace", "lon,lat,flux", "lon,lat,flux:mJy")).isEqualTo(base);
+        Version base = resolveVersion(
+                null, "kind: replicated, columns: [{name: flux, unit: mJy}, {name: lon, frame: FK4}]", "lon,lat,flux");
+        assertThat(resolveVersion(base, "mode: replace", "lon,lat,flux", "lon,lat,flux:mJy"))
+                .isEqualTo(base);
         assertThatThrownBy(() -> resolveVersion(base, "mode: replace", "lon,lat,flux", "lon,lat,flux:Jy"))
                 .hasMessageContaining("unit Jy, but the base's manifest declares mJy");
         assertThatThrownBy(() -> resolveVersion(base, "mode: replace", GALACTIC_COLUMNS + ",flux"))
                 .hasMessageContaining("frame GALACTIC, but the base's manifest declares FK4");
-        assertThat(resolveVersion(base, "mode: replace, columns: []", "flux:Jy").schema().columns().getFirst().unit()).isEqualTo("Jy");
-        assertThat(resolveVersion(base, "mode: replace, columns: [{name: flux, unit: mJy}]", "flux:Jy").schema().columns().getFirst().unit()).isEqualTo("mJy");
+        assertThat(resolveVersion(base, "mode: replace, columns: []", "flux:Jy")
+                        .schema()
+                        .columns()
+                        .getFirst()
+                        .unit())
+                .isEqualTo("Jy");
+        assertThat(resolveVersion(base, "mode: replace, columns: [{name: flux, unit: mJy}]", "flux:Jy")
+                        .schema()
+                        .columns()
+                        .getFirst()
+                        .unit())
+                .isEqualTo("mJy");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"append,RADESYS='ICRS'", "append,EQUINOX=2000.0", "replace,RADESYS='ICRS'"})
+    void refusesAStatedIcrsUnderAnInheritedFrame(String mode, String keyword) throws IOException {
+        String file = "\\" + keyword + "\n|    ra|   dec|\n|double|double|\n    1.5    2.5\n";
+        Version icrs = resolveVersion(null, POSITION, file);
+        assertThat(icrs).isEqualTo(resolveVersion(null, POSITION, "ra,dec"));
+        assertThat(resolveVersion(icrs, "mode: " + mode, "ra,dec", file)).isEqualTo(icrs);
+        String declarations = ", columns: [{name: ra, frame: FK4}, {name: dec, frame: FK4}]";
+        Version base = resolveVersion(null, POSITION + declarations, file);
+        assertThatThrownBy(() -> resolveVersion(base, "mode: " + mode, file)).hasMessageContaining("frame ICRS");
+        assertThat(resolveVersion(base, "mode: " + mode + declarations, file)).isEqualTo(base);
     }
 
     @Test
@@ -259,7 +284,9 @@ class DerivedSchemaTest {
         LoadManifest manifest =
                 ManifestParser.parseManifest(path, (_, _) -> createManifest(Objects.requireNonNull(base)));
         List<FileLayout> layouts = Stream.of(files)
-                .map(file -> new FileLayout(parseColumns(file), Set.of(), List.of()))
+                .map(file -> file.contains("\n")
+                        ? TableFiles.inspect(TableFile.wrapBytes(file.getBytes(StandardCharsets.UTF_8), "t"))
+                        : new FileLayout(parseColumns(file), Set.of(), List.of()))
                 .toList();
         return new Version(
                 SchemaResolver.resolveSchemas(

@@ -84,7 +84,8 @@ class AmbiguousTextTest {
     @Test
     @ExpectedToFail(value = "INPUT31", withExceptions = AssertionError.class)
     void refusesALaterCommentedHeaderWithOnlyOtherNames() {
-        assertThatThrownBy(() -> readTable("t.txt", "# x y~1 2~# time flux~3 4")).hasMessageContaining("second table");
+        assertThatThrownBy(() -> readTable("t.txt", "# x y~1 2~# time flux~3 4"))
+                .hasMessageContaining("second table");
     }
 
     private static String readTable(String name, String text) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.CoordinateNames;
+import org.skyshard.ingest.reader.frame.FrameDeclarations;
 import org.skyshard.ingest.reader.input.TableFile;
 
 class FileFramesTest {
@@ -53,8 +54,9 @@ class FileFramesTest {
 
     @Test
     void readsTheVoTableOfFitsPlus() {
-        String document = "<!DOCTYPE VOTABLE SYSTEM 'absent.dtd'><VOTABLE><RESOURCE><RESOURCE>" + FK4_SYSTEM + "</RESOURCE>"
-                + formatTable("ref='old'").replaceFirst("<DATA>.*</DATA>", "") + "</RESOURCE></VOTABLE>";
+        String document =
+                "<!DOCTYPE VOTABLE SYSTEM 'absent.dtd'><VOTABLE><RESOURCE><RESOURCE>" + FK4_SYSTEM + "</RESOURCE>"
+                        + formatTable("ref='old'").replaceFirst("<DATA>.*</DATA>", "") + "</RESOURCE></VOTABLE>";
         assertThat(readFrame(Bytes.concat(
                         FitsFormatTest.formatHeader(
                                 "SIMPLE=T BITPIX=8 NAXIS=1 NAXIS1=" + document.length() + " VOTMETA=T"),
@@ -114,8 +116,20 @@ class FileFramesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"(B1950),FK4", "'(equinox 1900)',FK4 B1900", "(J2000) from B1950,ICRS", "at epoch 1950,ICRS", "1950,FK4", "(FK4),FK4", "'(FK4, 1900)',FK4 B1900", "(Eq=1950),FK4", "(equinox: 1950),FK4",
- "precessed from B1950,ICRS", "from Sanduleak (1975),ICRS", "(B1950) from Sanduleak (1975),FK4"})
+    @CsvSource({
+        "(B1950),FK4",
+        "'(equinox 1900)',FK4 B1900",
+        "(J2000) from B1950,ICRS",
+        "at epoch 1950,ICRS",
+        "1950,FK4",
+        "(FK4),FK4",
+        "'(FK4, 1900)',FK4 B1900",
+        "(Eq=1950),FK4",
+        "(equinox: 1950),FK4",
+        "precessed from B1950,ICRS",
+        "from Sanduleak (1975),ICRS",
+        "(B1950) from Sanduleak (1975),FK4"
+    })
     void readsCdsExplanations(String explanation, String expected) {
         assertThat(readFrame("""
                 Byte-by-byte Description of file: t.dat
@@ -135,7 +149,8 @@ class FileFramesTest {
         String parameter = "<PARAM name='EQUINOX' datatype='double' value='1950.0'/>";
         assertThat(readVoTableFrame(parameter + formatTable(""))).isEqualTo("FK4");
         assertThat(readVoTableFrame(ICRS_SYSTEM + parameter + formatTable(""))).isEqualTo("ICRS");
-        assertThat(readVoTableFrame(parameter + formatTable("").replace("/>", "><DESCRIPTION>ICRS position</DESCRIPTION></FIELD>")))
+        assertThat(readVoTableFrame(
+                        parameter + formatTable("").replace("/>", "><DESCRIPTION>ICRS position</DESCRIPTION></FIELD>")))
                 .isEqualTo("ICRS");
     }
 
@@ -184,7 +199,8 @@ class FileFramesTest {
     private static String readFrame(byte[] bytes) {
         TableFile file = TableFile.wrapBytes(bytes, "t");
         List<ColumnSchema> columns = TableFiles.inspect(file).columns();
-        assertThat(TableFiles.readTable(file, Long.MAX_VALUE).columns()).isEqualTo(columns);
+        assertThat(TableFiles.readTable(file, Long.MAX_VALUE).columns())
+                .isEqualTo(FrameDeclarations.removeConfirmedDefaults(columns));
         return CoordinateNames.resolveCoordinate(columns.getFirst(), columns)
                 .getEffectiveFrame()
                 .toString();

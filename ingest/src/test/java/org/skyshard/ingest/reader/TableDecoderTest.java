@@ -75,8 +75,9 @@ class TableDecoderTest {
     @ParameterizedTest
     @CsvSource({"*", "1048576"})
     void refusesALongBinaryCellByItsCount(String arraysize) {
-        TableFile file = wrapText("<?xml version='1.0'?><VOTABLE><RESOURCE><TABLE><FIELD name='a' datatype='int' arraysize='"
-                + arraysize + "'/><DATA><BINARY><STREAM encoding='base64'>ABAAAAAA</STREAM></BINARY></DATA></TABLE></RESOURCE></VOTABLE>");
+        TableFile file = wrapText(
+                "<?xml version='1.0'?><VOTABLE><RESOURCE><TABLE><FIELD name='a' datatype='int' arraysize='" + arraysize
+                        + "'/><DATA><BINARY><STREAM encoding='base64'>ABAAAAAA</STREAM></BINARY></DATA></TABLE></RESOURCE></VOTABLE>");
         assertThatThrownBy(() -> new TableDecoder(file.withLimits(LIMITS)).tryReadTable(Long.MAX_VALUE))
                 .hasMessageContaining("declares 4194304 bytes");
     }
@@ -85,11 +86,13 @@ class TableDecoderTest {
     @ExpectedToFail(value = "CRASH26", withExceptions = AssertionError.class)
     void refusesALongArrayAmongShortOnesBeforeDecodingIt() throws SQLException {
         int elementCount = 4_000_000;
-        TableFile file = writeParquet("SELECT list_resize([1], CASE range WHEN 0 THEN " + elementCount + " ELSE 1 END, 1) a FROM range(10)");
+        TableFile file = writeParquet(
+                "SELECT list_resize([1], CASE range WHEN 0 THEN " + elementCount + " ELSE 1 END, 1) a FROM range(10)");
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         long previousBytes = threads.getTotalThreadAllocatedBytes();
         assertThatThrownBy(() -> TableFiles.readTable(file, Long.MAX_VALUE)).hasMessageContaining("elements");
-        assertThat(threads.getTotalThreadAllocatedBytes() - previousBytes).isLessThan((long) elementCount * Integer.BYTES);
+        assertThat(threads.getTotalThreadAllocatedBytes() - previousBytes)
+                .isLessThan((long) elementCount * Integer.BYTES);
     }
 
     @ParameterizedTest

@@ -256,6 +256,7 @@ public final class TextValues {
         BigDecimal exact = new BigDecimal(normalizeExponent(text)).stripTrailingZeros();
         // Writers round a tie in either direction, and the shortest form of a power of two need not be the nearest.
         BigDecimal tolerance = BigDecimal.valueOf(5, exact.scale() + 1);
-        return new BigDecimal((float) value).subtract(exact).abs().compareTo(tolerance) > 0 && new BigDecimal(Float.toString((float) value)).compareTo(exact) != 0;
+        return new BigDecimal((float) value).subtract(exact).abs().compareTo(tolerance) > 0
+                && new BigDecimal(Float.toString((float) value)).compareTo(exact) != 0;
     }
 }

@@ -33,7 +33,8 @@ public record FrameDeclarations(
     /** Catalogs in older frames often have a second position with such names. */
     private static final Pattern ICRS_NAME = Pattern.compile("(?i)2000|icrs");
 
-    private static final Pattern ICRS_DESCRIPTION = Pattern.compile("(?is)(?!.*(1[89]\\d\\d|FK4|from)).*\\b(ICRS|J2000).*");
+    private static final Pattern ICRS_DESCRIPTION =
+            Pattern.compile("(?is)(?!.*(1[89]\\d\\d|FK4|from)).*\\b(ICRS|J2000).*");
 
     private static final Pattern POSSIBLE_COORDINATE_NAME = Pattern.compile(
             "(?i)(.*[^a-z])?(ra|dec?|decl|alpha|delta|lon|long|lat|world)([^a-z].*)?|(ra|de).*(deg|rad)|.*(ra|dec)");
@@ -71,12 +72,17 @@ public record FrameDeclarations(
                 .collect(Collectors.groupingBy(columnFrames::get))
                 .forEach((frame, indexes) -> declareFrame(columns, indexes, frame));
         columnFrames.forEach((index, frame) -> columns.set(index, declareTextFrame(columns.get(index), frame)));
-        if (tableFrame != null && !tableFrame.isAlignedWithIcrs()) {
+        if (tableFrame != null && tableFrame.isAlignedWithIcrs()) {
+            columns.replaceAll(column -> confirmDefaultFrame(column, fileColumns));
+        } else if (tableFrame != null) {
             List<Integer> indexes = IntStream.range(0, columns.size())
                     .filter(index -> !columnFrames.containsKey(index)
-                            && columns.get(index).coordinate() == null
+                            && (columns.get(index).coordinate() == null || isConfirmedDefault(columns.get(index)))
                             && !ICRS_NAME.matcher(columns.get(index).name()).find()
-                            && !(tableFrame.system().contains("FK4") && ICRS_DESCRIPTION.matcher(columns.get(index).description()).matches()))
+                            && !(tableFrame.system().contains("FK4")
+                                    && ICRS_DESCRIPTION
+                                            .matcher(columns.get(index).description())
+                                            .matches()))
                     .boxed()
                     .toList();
             declareFrame(columns, indexes, tableFrame);
@@ -93,6 +99,30 @@ public record FrameDeclarations(
         return canBeGeometry && column.geometryType() == null && !frame.isAlignedWithIcrs()
                 ? column.withCoordinate(column.getCoordinate().withFrame(frame, Evidence.DECLARED))
                 : column;
+    }
+
+    /** Returns whether the file gives a frame to {@code column}, which is from its layout. */
+    public static boolean hasStatedFrame(ColumnSchema column) {
+        return column.getCoordinate().isDeclared() || isConfirmedDefault(column);
+    }
+
+    /** A table's ICRS only confirms the default. Layouts record it for the comparison with inherited frames, but schemas do not. */
+    public static List<ColumnSchema> removeConfirmedDefaults(List<ColumnSchema> columns) {
+        return columns.stream()
+                .map(column -> isConfirmedDefault(column) ? column.withCoordinate(null) : column)
+                .toList();
+    }
+
+    private static ColumnSchema confirmDefaultFrame(ColumnSchema column, List<ColumnSchema> columns) {
+        ColumnSchema confirmed = column.withCoordinate(CoordinateNames.resolveCoordinate(column, columns));
+        return column.coordinate() == null && isConfirmedDefault(confirmed) ? confirmed : column;
+    }
+
+    private static boolean isConfirmedDefault(ColumnSchema column) {
+        Coordinate coordinate = column.coordinate();
+        return coordinate != null
+                && coordinate.evidence() == Evidence.NAMED
+                && coordinate.frame().equals(FrameName.ICRS);
     }
 
     /** Gives {@code frame} to those columns at {@code indexes} whose UCDs or names are those of its coordinates. */

@@ -49,7 +49,8 @@ public final class KeywordFrames {
     public static List<ColumnSchema> annotateExplanations(List<ColumnSchema> columns) {
         Map<Integer, FrameName> columnFrames = new HashMap<>();
         for (int index = 0; index < columns.size(); index++) {
-            Matcher equinox = EXPLAINED_EQUINOX.matcher(ORIGIN.matcher(columns.get(index).description()).replaceAll(""));
+            Matcher equinox = EXPLAINED_EQUINOX.matcher(
+                    ORIGIN.matcher(columns.get(index).description()).replaceAll(""));
             if (equinox.matches()) {
                 columnFrames.put(index, FrameName.create("FK4", Strings.nullToEmpty(equinox.group(1)), ""));
             }
@@ -80,7 +81,8 @@ public final class KeywordFrames {
             boolean isStandard = STANDARD_EQUINOX.matcher(epoch).matches();
             if (isStandard && (isFits || !system.isEmpty())) {
                 equinox = epoch;
-            } else if ((isFits || isStandard) && (!system.isEmpty() || BESSELIAN_YEAR.matcher(epoch).matches())) {
+            } else if ((isFits || isStandard)
+                    && (!system.isEmpty() || BESSELIAN_YEAR.matcher(epoch).matches())) {
                 return FrameName.create(system.isEmpty() ? getDefaultSystem(epoch) : system, "EPOCH=" + epoch, "");
             }
         }

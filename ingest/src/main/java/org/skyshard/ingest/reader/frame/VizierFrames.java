@@ -41,9 +41,13 @@ public final class VizierFrames {
                 .map(column -> column.withAnnotations(column.unit(), "", explanations.getOrDefault(column.name(), "")))
                 .toList());
         if (explained.stream().allMatch(column -> column.coordinate() == null)) {
-            explained = new FrameDeclarations(Map.of(), FrameDeclarations.combineFrames(frames)).annotateColumns(explained);
+            explained =
+                    new FrameDeclarations(Map.of(), FrameDeclarations.combineFrames(frames)).annotateColumns(explained);
         }
-        return Streams.zip(columns.stream(), explained.stream(), (column, source) -> column.withCoordinate(source.coordinate()))
+        return Streams.zip(
+                        columns.stream(),
+                        explained.stream(),
+                        (column, source) -> column.withCoordinate(source.coordinate()))
                 .toList();
     }
 }

@@ -99,9 +99,11 @@ public final class VoTableFrames {
                 keywords = new HashMap<>();
                 scopes.forEach(scope -> scope.hasTable = true);
             }
-            case "PARAM" -> Objects.requireNonNullElse(keywords, scopes.getFirst().keywords).put(
-                            getText(attributes, "name").toUpperCase(Locale.ROOT),
-                            getText(attributes, "value").strip());
+            case "PARAM" ->
+                Objects.requireNonNullElse(keywords, scopes.getFirst().keywords)
+                        .put(
+                                getText(attributes, "name").toUpperCase(Locale.ROOT),
+                                getText(attributes, "value").strip());
             case "COOSYS" -> {
                 enclosingSystemId = Objects.toString(attributes.getValue("ID"), "#" + framesById.size());
                 framesById.put(
@@ -170,9 +172,7 @@ public final class VoTableFrames {
             table.scopes().forEach(scope -> scope.keywords.forEach(tableKeywords::putIfAbsent));
         }
         return KeywordFrames.annotateColumns(
-                tableKeywords,
-                new FrameDeclarations(columnFrames, tableFrame)
-                        .annotateColumns(columns));
+                tableKeywords, new FrameDeclarations(columnFrames, tableFrame).annotateColumns(columns));
     }
 
     private static @Nullable FrameName findEnclosingFrame(TableContext table) {

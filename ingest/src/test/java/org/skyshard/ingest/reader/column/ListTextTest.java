@@ -40,7 +40,8 @@ class ListTextTest {
     @ValueSource(strings = {"NULL", "null", "None", "nan", "nan nan", "'g'", "'g", "b'g'", "5'", "... 'g", "a\\n"})
     void parsesTheTextOfAResult(String element) {
         List<String> elements = List.of(element, element);
-        assertThat(ListText.parseElements(ArrayText.formatElements(elements), DataType.VARCHAR)).isEqualTo(elements);
+        assertThat(ListText.parseElements(ArrayText.formatElements(elements), DataType.VARCHAR))
+                .isEqualTo(elements);
     }
 
     @Test
