@@ -27,9 +27,10 @@ final class ConcurrencyLimit {
     private final IntSupplier runningCount;
     private final AtomicInteger excessSlowCount = new AtomicInteger();
     private final AtomicDouble limit = new AtomicDouble();
-    private volatile long expiryNanos = System.nanoTime();
+    private volatile long expiryNanos;
 
-    ConcurrencyLimit(IntSupplier minimumLimit, IntSupplier runningCount) {
+    ConcurrencyLimit(IntSupplier minimumLimit, IntSupplier runningCount, long startNanos) {
+        this.expiryNanos = startNanos;
         this.minimumLimit = minimumLimit;
         this.runningCount = runningCount;
     }

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.PollingScheduler;
 import org.skyshard.common.SkyshardException;
@@ -68,6 +69,10 @@ final class QueryGate {
     private final int maximumWaitingCount;
     private final Duration queueTimeout;
     private final LongAdder refusalCount;
+
+    /** Measures latencies and rates. The timeout of a blocked thread uses the system's clock. */
+    private final LongSupplier nanoClock;
+
     private final Queue<Runnable> updates = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean updating = new AtomicBoolean();
     private final ConcurrencyLimit concurrencyLimit;
@@ -94,7 +99,8 @@ final class QueryGate {
                 Thread::yield,
                 () -> Math.max(MINIMUM_CONCURRENCY, MINIMUM_CONCURRENCY_PER_WORKER * workerCount.getAsInt()),
                 loads::areMostWorkersSaturated,
-                refusalCount);
+                refusalCount,
+                System::nanoTime);
     }
 
     QueryGate(
@@ -106,14 +112,16 @@ final class QueryGate {
             Runnable processorWait,
             IntSupplier minimumConcurrency,
             BooleanSupplier areWorkersSaturated,
-            LongAdder refusalCount) {
+            LongAdder refusalCount,
+            LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.hasProcessorBacklog = hasProcessorBacklog;
         this.areWorkersSaturated = areWorkersSaturated;
         this.processorWait = processorWait;
         this.minimumSlotCount = minimumSlotCount;
         this.slotCount = new AtomicInteger(minimumSlotCount);
         this.slots = new AdmissionQueue(this::computeSlotCount, Integer.MAX_VALUE);
-        this.concurrencyLimit = new ConcurrencyLimit(minimumConcurrency, executionCount::get);
+        this.concurrencyLimit = new ConcurrencyLimit(minimumConcurrency, executionCount::get, nanoClock.getAsLong());
         this.maximumWaitingCount = maximumWaitingCount;
         this.queueTimeout = queueTimeout;
         this.remainingColdCount = new AtomicInteger(coldQueryCount);
@@ -125,7 +133,7 @@ final class QueryGate {
         boolean isCold = remainingColdCount.get() > 0 && remainingColdCount.getAndDecrement() > 0;
         boolean isOpen = waitingCount == 0
                 && !areWorkersSaturated.getAsBoolean()
-                && !concurrencyLimit.isActive(System.nanoTime());
+                && !concurrencyLimit.isActive(nanoClock.getAsLong());
         if ((isOpen || hasSmallShare(user)) && !hasProcessorBacklog.getAsBoolean()) {
             return true;
         }
@@ -173,15 +181,15 @@ final class QueryGate {
         }
         // AdmissionQueue gives one user only three quarters of all slots.
         int count = slotCount.get() + Math.ceilDiv(4 * occupyingExecutionCount, 3);
-        return concurrencyLimit.isActive(System.nanoTime())
+        return concurrencyLimit.isActive(nanoClock.getAsLong())
                 ? Math.min(count, concurrencyLimit.getLimit() - (executionCount.get() - occupyingExecutionCount))
                 : count;
     }
 
     private void awaitProcessor() {
-        long startNanos = System.nanoTime();
+        long startNanos = nanoClock.getAsLong();
         processorWait.run();
-        int step = System.nanoTime() - startNanos < TARGET_PROCESSOR_WAIT.toNanos() ? 1 : -1;
+        int step = nanoClock.getAsLong() - startNanos < TARGET_PROCESSOR_WAIT.toNanos() ? 1 : -1;
         slotCount.updateAndGet(
                 count -> Math.clamp((long) count + step, minimumSlotCount, MAXIMUM_SLOT_MULTIPLE * minimumSlotCount));
     }
@@ -206,7 +214,7 @@ final class QueryGate {
 
     /** For the query's thread. */
     final class Execution implements AutoCloseable {
-        private final long startNanos = System.nanoTime();
+        private final long startNanos = nanoClock.getAsLong();
         private final boolean occupiesSlot = concurrencyLimit.isActive(startNanos);
         private final String user;
         private boolean closed;
@@ -221,7 +229,7 @@ final class QueryGate {
         /** Does nothing after {@link #close}. */
         void recordSuccess() {
             if (!closed && remainingColdCount.get() <= 0) {
-                long nanos = System.nanoTime();
+                long nanos = nanoClock.getAsLong();
                 concurrencyLimit.recordLatency(nanos, nanos - startNanos, waitingCount > 0);
             }
         }
@@ -278,7 +286,7 @@ final class QueryGate {
         }
 
         void enqueueTicket() {
-            drainRate.recordArrival(System.nanoTime(), slots.getWaitingCount() == 0);
+            drainRate.recordArrival(nanoClock.getAsLong(), slots.getWaitingCount() == 0);
             long drainedCount = Math.max(MINIMUM_OVERLOAD_QUEUE_CAPACITY, drainRate.getCountPerSecond());
             int userWaitingCount = slots.getWaitingCount(user);
             // One user can fill at most half of the remaining queue.

@@ -5,18 +5,15 @@ import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cluster.concurrent.Concurrency;
 
 class QueryGateTest {
@@ -43,7 +40,8 @@ class QueryGateTest {
                 this::waitForProcessor,
                 () -> 32,
                 areWorkersSaturated::get,
-                refusalCount);
+                refusalCount,
+                System::nanoTime);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         // One at a time, since simultaneous arrivals may exceed the limit.
@@ -70,7 +68,8 @@ class QueryGateTest {
                 this::waitForProcessor,
                 () -> 32,
                 areWorkersSaturated::get,
-                refusalCount);
+                refusalCount,
+                System::nanoTime);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         assertRefused(gate);
@@ -90,7 +89,8 @@ class QueryGateTest {
                 this::waitForProcessor,
                 () -> 32,
                 areWorkersSaturated::get,
-                refusalCount);
+                refusalCount,
+                System::nanoTime);
         assertThat(gate.awaitTurn("user")).isTrue();
         assertThat(admittedCount.sum()).isZero();
     }
@@ -111,7 +111,8 @@ class QueryGateTest {
                 },
                 () -> 32,
                 areWorkersSaturated::get,
-                refusalCount);
+                refusalCount,
+                System::nanoTime);
         for (int index = 0; index < 200; index++) {
             assertThat(gate.awaitTurn("flooder")).isTrue();
         }
@@ -132,7 +133,8 @@ class QueryGateTest {
                 this::waitForProcessor,
                 () -> 32,
                 areWorkersSaturated::get,
-                refusalCount);
+                refusalCount,
+                System::nanoTime);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         Thread thread = Thread.startVirtualThread(() -> gate.awaitTurn("flooder"));
@@ -143,21 +145,36 @@ class QueryGateTest {
         assertThat(refusalCount.sum()).isOne();
     }
 
+    /** With a constant clock, the gate measures no drain rate and grows to 32 slots, of which one user gets 24. */
     @Test
+    @SuppressWarnings("ThreadPriorityCheck")
     void losesNoSlotAmongConcurrentQueries() {
+        AtomicBoolean isBlocking = new AtomicBoolean();
         QueryGate gate = new QueryGate(
                 1,
                 100_000,
                 Duration.ofMinutes(1),
                 0,
                 () -> true,
-                Thread::yield,
+                () -> {
+                    if (isBlocking.get()) {
+                        waitForProcessor();
+                    }
+                    Thread.yield();
+                },
                 () -> 32,
                 areWorkersSaturated::get,
-                refusalCount);
-        submitQueries(gate, 20_000);
-        finishQueries();
+                refusalCount,
+                () -> 0);
+        try (ExecutorService burst = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int index = 0; index < 20_000; index++) {
+                burst.execute(() -> gate.awaitTurn("flooder"));
+            }
+        }
         assertThat(refusalCount.sum()).isZero();
+        isBlocking.set(true);
+        submitQueries(gate, 24);
+        await().until(() -> admittedCount.sum() == 24);
     }
 
     /** The processors stay busy, so the query waits for all of {@code QUEUE_TIMEOUT} on any machine. */
@@ -172,7 +189,8 @@ class QueryGateTest {
                 this::waitForProcessor,
                 () -> 32,
                 areWorkersSaturated::get,
-                refusalCount);
+                refusalCount,
+                System::nanoTime);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         long startNanos = System.nanoTime();
@@ -183,31 +201,27 @@ class QueryGateTest {
     /** The workers serve 500 lookups per second in arrival order, and are offered 1,500 for 3 s. Without a limit, the last would take 6 s. */
     @Test
     void keepsTwoSecondsAndRefusesOnArrivalWhenWorkersAreOverloaded() {
-        QueryGate gate = createGateWithFreeProcessors();
-        long startNanos = System.nanoTime();
-        AtomicLong backlogEndNanos = new AtomicLong(startNanos);
-        LongAccumulator maximumLatencyNanos = new LongAccumulator(Math::max, 0);
-        Set<String> refusedUsers = ConcurrentHashMap.newKeySet();
+        GateSimulation simulation = new GateSimulation(Duration.ofMillis(2), Integer.MAX_VALUE, refusalCount);
         for (int index = 0; index < 4500; index++) {
-            String user = index % 50 == 0 ? "other" : "flooder";
-            sleepUntil(startNanos + index * 1_000_000_000L / 1500);
-            threads.execute(() -> {
-                long arrivalNanos = System.nanoTime();
-                if (!gate.awaitTurn(user)) {
-                    refusedUsers.add(user);
-                    return;
-                }
-                try (QueryGate.Execution execution = gate.beginExecution(user)) {
-                    sleepUntil(backlogEndNanos.updateAndGet(nanos -> Math.max(nanos, System.nanoTime()) + 2_000_000));
-                    execution.recordSuccess();
-                }
-                maximumLatencyNanos.accumulate(System.nanoTime() - arrivalNanos);
-            });
+            simulation.submitLookup(index % 50 == 0 ? "other" : "flooder", index * 1_000_000_000L / 1500);
         }
-        finishQueries();
-        assertThat(Duration.ofNanos(maximumLatencyNanos.get())).isLessThan(Duration.ofSeconds(2));
-        assertThat(refusedUsers).containsExactly("flooder");
+        simulation.finishLookups();
+        assertThat(simulation.getMaximumLatency()).isLessThan(Duration.ofSeconds(2));
+        assertThat(simulation.refusedUsers).containsExactly("flooder");
         assertThat(refusalCount.sum()).isLessThan(3000);
+    }
+
+    /** Three workers serve 10,000 lookups per second, are offered 500, and stall for 1.2 s. */
+    @Test
+    @ExpectedToFail(value = "FAIL40", withExceptions = AssertionError.class)
+    void refusesNoLookupDuringAShortStallOfTheWorkers() {
+        GateSimulation simulation = new GateSimulation(Duration.ofNanos(100_000), 3 * 64, refusalCount);
+        simulation.stallWorkers(Duration.ofMillis(1200));
+        for (int index = 0; index < 1000; index++) {
+            simulation.submitLookup("user", index * 1_000_000_000L / 500);
+        }
+        simulation.finishLookups();
+        assertThat(refusalCount.sum()).as("refused lookups").isZero();
     }
 
     @Test
@@ -248,7 +262,16 @@ class QueryGateTest {
     void admitsABoundedNumberOfOtherUsersLookupsWhileOneUserSaturatesTheWorkers() {
         for (boolean isOneUser : List.of(true, false)) {
             QueryGate gate = new QueryGate(
-                    4, 10, Duration.ofMillis(1), 0, () -> false, () -> {}, () -> 32, () -> true, refusalCount);
+                    4,
+                    10,
+                    Duration.ofMillis(1),
+                    0,
+                    () -> false,
+                    () -> {},
+                    () -> 32,
+                    () -> true,
+                    refusalCount,
+                    System::nanoTime);
             beginExecutions(gate, 200);
             assertRefused(gate);
             int executingCount = 0;
@@ -267,7 +290,16 @@ class QueryGateTest {
     void admitsAnotherUserAfterAProcessorBacklogAlthoughWorkersStaySaturated() throws InterruptedException {
         AtomicBoolean hasBacklog = new AtomicBoolean(true);
         QueryGate gate = new QueryGate(
-                4, 10, Duration.ofSeconds(30), 0, hasBacklog::get, () -> {}, () -> 32, () -> true, refusalCount);
+                4,
+                10,
+                Duration.ofSeconds(30),
+                0,
+                hasBacklog::get,
+                () -> {},
+                () -> 32,
+                () -> true,
+                refusalCount,
+                System::nanoTime);
         beginExecutions(gate, 200);
         Thread thread = Thread.startVirtualThread(() -> gate.awaitTurn("other"));
         await().until(() -> thread.getState() == Thread.State.TIMED_WAITING);
@@ -279,7 +311,16 @@ class QueryGateTest {
     @Test
     void admitsTheFirstQueriesOfAProcessAlthoughWorkersAreSaturated() {
         QueryGate gate = new QueryGate(
-                4, 10, Duration.ofMillis(20), 2, () -> false, () -> {}, () -> 32, () -> true, refusalCount);
+                4,
+                10,
+                Duration.ofMillis(20),
+                2,
+                () -> false,
+                () -> {},
+                () -> 32,
+                () -> true,
+                refusalCount,
+                System::nanoTime);
         try (var _ = gate.beginExecution("user")) {
             assertThat(gate.awaitTurn("user")).isTrue();
         }
@@ -296,17 +337,14 @@ class QueryGateTest {
                 () -> {},
                 () -> 32,
                 areWorkersSaturated::get,
-                refusalCount);
+                refusalCount,
+                System::nanoTime);
     }
 
     private static void beginExecutions(QueryGate gate, int count) {
         for (int index = 0; index < count; index++) {
             var _ = gate.beginExecution("flooder");
         }
-    }
-
-    private static void sleepUntil(long nanos) {
-        Concurrency.sleepFor(Duration.ofNanos(Math.max(0, nanos - System.nanoTime())));
     }
 
     private void submitQueries(QueryGate gate, int count) {
