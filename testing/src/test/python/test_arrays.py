@@ -131,5 +131,16 @@ class ArrayTest(unittest.TestCase):
         self.assertEqual(read_arrow(download_result("arrow", table.slice(0, 1))), table.slice(0, 1))
 
 
+class FitsNullElementTest(unittest.TestCase):
+    """The download is in setUp, whose errors do not count as the expected failure."""
+
+    def setUp(self):
+        self.path = download_result("fits", ARRAYS.select(["id", "int"]))
+
+    @unittest.expectedFailure  # FAIL46
+    def test_astropy_reads_an_integer_array_with_a_null(self):
+        self.assertEqual(len(Table.read(self.path, format="fits")), len(ARRAYS))
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -252,6 +253,26 @@ class ResultDownloadTest extends ServerFixture {
                         fetchBytes(path)))
                 .extracting(HttpResponse::statusCode)
                 .containsExactly(409, 409, 409, 206, 409, 206, 409, 200);
+    }
+
+    /**
+     * A coordinator of 0.4.0 continues a download with its own bytes. While one is registered, a file must therefore be refused or
+     * have those bytes. The checksum is the first one of {@link #changesItsBytesOnlyWithTheEntityTag} in that version.
+     */
+    @Test
+    @ExpectedToFail(value = "WRONG39", withExceptions = AssertionError.class)
+    void sendsOnlyFilesThatAnOutdatedCoordinatorCanResume() throws Exception {
+        ((FakeJobService) backend.getJobService()).spansUpgrade = true;
+        CRC32C checksum = new CRC32C();
+        boolean isRefused = false;
+        for (String format : List.of("votable", "votable/td", "csv", "tsv", "fits", "parquet")) {
+            HttpResponse<byte[]> response = fetchBytes(RESULTS + "/parts/part-00002-of-00004.csv?FORMAT=" + format);
+            isRefused |= response.statusCode() == 409;
+            checksum.update(response.body());
+        }
+        assertThat(isRefused || checksum.getValue() == 1696831184L)
+                .as("a file is refused, or checksum=%d is that of 0.4.0", checksum.getValue())
+                .isTrue();
     }
 
     @Test

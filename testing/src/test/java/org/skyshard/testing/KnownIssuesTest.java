@@ -3,6 +3,8 @@ package org.skyshard.testing;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -10,11 +12,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cli.release.ReleaseClient;
+import org.skyshard.cli.release.ReleaseExporter;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.coordinator.release.GenerateRequest;
 import org.skyshard.coordinator.release.LoadOptions;
+import org.skyshard.coordinator.release.LoadRequest;
 
 /**
  * The README's known issues. Each test asserts the right behavior, and is expected to fail on that assertion. It is an error if
@@ -42,6 +46,26 @@ class KnownIssuesTest {
         startCluster(1, Map.of("query.sync_time_limit", "10s"));
         generateRelease(30_000);
         assertAnswered("SELECT COUNT(*) FROM detection AS a JOIN detection AS b ON a.mjd < b.mjd", "time_limit");
+    }
+
+    @Test
+    @ExpectedToFail(value = "FAIL45", withExceptions = AssertionError.class)
+    void exportsATableThatIsNamedLikeTheManifest() throws IOException {
+        startCluster(1, Map.of());
+        Files.writeString(directory.resolve("rows.csv"), "id,ra,dec\n1,10.5,20.5\n");
+        Path manifest = Files.writeString(directory.resolve("input.yaml"), """
+                release: dr1
+                tables:
+                  - {name: release.yaml, kind: partitioned, files: [rows.csv], id_column: id, ra_column: ra, dec_column: dec}
+                """);
+        ReleaseClient releases = new ReleaseClient(client);
+        releases.loadRelease(new LoadRequest(manifest.toString(), LoadOptions.DEFAULT), _ -> {});
+        releases.publishRelease("dr1");
+        try {
+            var _ = new ReleaseExporter(releases, "dr1", directory.resolve("export")).exportRelease((_, _) -> {});
+        } catch (FileSystemException failure) {
+            fail("the export of a valid release failed", failure);
+        }
     }
 
     private void assertAnswered(String sql, String knownMessage) {

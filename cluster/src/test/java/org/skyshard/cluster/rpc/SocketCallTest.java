@@ -3,6 +3,7 @@ package org.skyshard.cluster.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
@@ -32,9 +33,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.InlineWork;
 import org.skyshard.cluster.security.CredentialsGenerator;
@@ -80,9 +83,30 @@ class SocketCallTest {
                     request);
         }
 
-        /** Waits until a socket is idle. */
         Future<StringValue> startSocketCall(String text) {
             StringValue request = StringValue.of(text);
+            return ClientCalls.futureUnaryCall(createSocketCall(request), request);
+        }
+
+        /** Sends one call on each of {@code socketCount} different sockets, and returns the number of failed ones. */
+        int countFailedSocketCalls(int socketCount) throws InterruptedException {
+            StringValue request = StringValue.getDefaultInstance();
+            List<ClientCall<StringValue, StringValue>> calls = Stream.generate(() -> createSocketCall(request))
+                    .limit(socketCount)
+                    .toList();
+            int failureCount = 0;
+            for (ClientCall<StringValue, StringValue> call : calls) {
+                try {
+                    ClientCalls.futureUnaryCall(call, request).get();
+                } catch (ExecutionException _) {
+                    failureCount++;
+                }
+            }
+            return failureCount;
+        }
+
+        /** Waits until a socket is idle, and reserves it. */
+        private ClientCall<StringValue, StringValue> createSocketCall(StringValue request) {
             AtomicReference<ClientCall<StringValue, StringValue>> call = new AtomicReference<>();
             assertThat(Concurrency.waitUntil(
                             () -> {
@@ -95,7 +119,7 @@ class SocketCallTest {
                             },
                             TIMEOUT))
                     .isTrue();
-            return ClientCalls.futureUnaryCall(call.get(), request);
+            return call.get();
         }
     }
 
@@ -134,10 +158,13 @@ class SocketCallTest {
     }
 
     private Stub createStub(String nodeId, RpcServer server, NodeCredentials credentials) {
+        return createStub(nodeId, server.getPort(), credentials);
+    }
+
+    private Stub createStub(String nodeId, int port, NodeCredentials credentials) {
         GrpcChannels channels = new GrpcChannels(credentials);
         closer.register(channels::close);
-        return new Stub(
-                channels.getChannel(nodeId, HostAndPort.fromParts("127.0.0.1", server.getPort())), CallOptions.DEFAULT);
+        return new Stub(channels.getChannel(nodeId, HostAndPort.fromParts("127.0.0.1", port)), CallOptions.DEFAULT);
     }
 
     private NodeCredentials createCredentials(String name) throws IOException {
@@ -215,6 +242,21 @@ class SocketCallTest {
         stub.startSocketCall("lower priority").get();
         assertThat(Iterables.getOnlyElement(socketThreads).join(TIMEOUT)).isTrue();
         assertThat(stub.startSocketCall("next")).succeedsWithin(TIMEOUT);
+    }
+
+    /** A query counts each failed call as the loss of a node, and fails at the eighth. */
+    @Test
+    @ExpectedToFail(value = "FAIL41", withExceptions = AssertionError.class)
+    void discardsAllIdleSocketsAfterAReset() throws Exception {
+        ResettingProxy firewall =
+                closer.register(new ResettingProxy(startServer(null).getPort()));
+        Stub stub = createStub("worker-0", firewall.getPort(), null);
+        Preconditions.checkState(stub.countFailedSocketCalls(16) == 0, "a call failed before the reset");
+        firewall.invalidateConnections();
+        var _ = stub.countFailedSocketCalls(2);
+        assertThat(stub.countFailedSocketCalls(8))
+                .as("failed calls after the first reset")
+                .isZero();
     }
 
     @Test

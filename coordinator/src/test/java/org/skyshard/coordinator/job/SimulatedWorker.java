@@ -129,7 +129,7 @@ final class SimulatedWorker {
                             .orElse(Partial.getDefaultInstance())
                             .toBuilder()
                             .setHolderIncarnation(incarnation));
-                } else if (simulation.isReadable(partial)) {
+                } else if (simulation.hasLink(id, partial.getHolderId()) && simulation.isReadable(partial)) {
                     results.addPartials(storePartial(
                             partial.toBuilder().clearFileNumbers().clearReplicas(),
                             simulation.readRows(partial),
@@ -196,15 +196,17 @@ final class SimulatedWorker {
             List<Row> rows = new ArrayList<>();
             for (PartialList input : new TreeMap<>(request.getInputsMap()).values()) {
                 for (Partial partial : input.getPartialsList()) {
-                    if (!simulation.isReadable(partial)) {
+                    boolean hasLink = simulation.hasLink(id, partial.getHolderId());
+                    if (!hasLink || !simulation.isReadable(partial)) {
                         finish(TaskEvent.newBuilder()
                                 .setUnreadablePartial(partial.getName())
                                 .setUnreadableCause(Failure.newBuilder()
                                         .setCode(
-                                                simulation
-                                                                .workers
-                                                                .get(partial.getHolderId())
-                                                                .isResponsive()
+                                                hasLink
+                                                                && simulation
+                                                                        .workers
+                                                                        .get(partial.getHolderId())
+                                                                        .isResponsive()
                                                         ? "CORRUPT_DATA"
                                                         : "UNAVAILABLE")));
                         return;

@@ -66,6 +66,9 @@ final class Simulation {
     /** Whether tasks share streams where they can, instead of each having its own call. */
     boolean usesStreams;
 
+    /** The worker that has no link to the other workers, or empty. */
+    private String isolatedWorkerId = "";
+
     private final List<List<String>> replicas = new ArrayList<>();
     private final Set<String> destroyedWorkers = new HashSet<>();
     private final QueryPlan plan;
@@ -176,6 +179,15 @@ final class Simulation {
         return getRecord().getError().getMessage();
     }
 
+    /** Runs a job whose only fault is that one worker and its peers cannot connect to each other. Returns the final record. */
+    JobRecord runWithIsolatedWorker(String workerId) {
+        isolatedWorkerId = workerId;
+        workers.values().forEach(worker -> worker.corruptChunks.clear());
+        startJob();
+        runUntilEnd();
+        return getRecord();
+    }
+
     /** Runs the job to its end, verifies the outcome and returns the final record. */
     JobRecord run() {
         startJob();
@@ -249,6 +261,13 @@ final class Simulation {
         SimulatedWorker holder = workers.get(partial.getHolderId());
         return holder == null
                 || holder.isResponsive() && holder.files.keySet().containsAll(Partials.listFileNames(partial));
+    }
+
+    /** A coordinator reaches every worker. */
+    boolean hasLink(String readerId, String holderId) {
+        return !workers.containsKey(readerId)
+                || !workers.containsKey(holderId)
+                || readerId.equals(isolatedWorkerId) == holderId.equals(isolatedWorkerId);
     }
 
     List<Row> readRows(Partial partial) {

@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.coordinator.protocol.JobRecord;
 
 class SimulationTest {
@@ -40,6 +41,18 @@ class SimulationTest {
             assertThat(crashes.runPoisonedJob(Simulation.Poison.CRASH))
                     .contains("lost its node 8 times", "at chunks [0");
             assertThat(crashes.poisonCount).isLessThan(25);
+        }
+    }
+
+    /** The other workers have two replicas of every chunk. */
+    @Test
+    @ExpectedToFail(value = "FAIL44", withExceptions = AssertionError.class)
+    void completesAJobWhileOneWorkerIsIsolatedFromItsPeers() {
+        for (long seed = 0; seed < 100; seed++) {
+            JobRecord record = new Simulation(seed).runWithIsolatedWorker("worker-0");
+            assertThat(record.getPhase())
+                    .as("seed %d: %s", seed, record.getError().getMessage())
+                    .isEqualTo(JobRecord.Phase.COMPLETED);
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -34,6 +35,7 @@ public final class FakeNodes implements Membership, AutoCloseable {
     private final Map<String, NodeInfo> nodes = new ConcurrentSkipListMap<>();
     private final Map<NodeInfo, RpcServer> servers = new HashMap<>();
     private final Set<NodeInfo> silentNodes = ConcurrentHashMap.newKeySet();
+    private final Set<NodeInfo> expiredNodes = ConcurrentHashMap.newKeySet();
 
     /** Registers a new incarnation of {@code nodeId}. The connections of an earlier one stay open. */
     public NodeInfo startNode(String nodeId, NodeRole role, BindableService... services) {
@@ -61,6 +63,17 @@ public final class FakeNodes implements Membership, AutoCloseable {
                         .setId(nodeId)
                         .clearFormatLevel()
                         .build()));
+    }
+
+    /** Ends the registration of an outdated node without a planned shutdown, as a pause does. */
+    public void expireOutdatedNode(String nodeId) {
+        expiredNodes.add(nodes.remove(nodeId));
+    }
+
+    @Override
+    public List<NodeInfo> listRecentOutdatedNodes() {
+        return Stream.concat(listOutdatedNodes().stream(), expiredNodes.stream())
+                .toList();
     }
 
     /** The node stays registered. */

@@ -2,8 +2,10 @@ package org.skyshard.tap.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Preconditions;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("process")
 class JwtVerifierTest {
@@ -60,9 +63,7 @@ class JwtVerifierTest {
     @Test
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void refreshesTheKeysWithoutARequest() throws Exception {
-        Path pipe = directory.resolve("pipe");
-        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
-                .isZero();
+        Path pipe = createPipe();
         try (JwtVerifier verifier = new JwtVerifier(settings, Duration.ofSeconds(6))) {
             assertThat(verifier.verifyToken(signToken(true))).isNotNull();
             Files.move(pipe, keysFile, StandardCopyOption.ATOMIC_MOVE);
@@ -71,6 +72,32 @@ class JwtVerifierTest {
                 output.write(new JWKSet(key).toString().getBytes(UTF_8));
             }
         }
+    }
+
+    /** The background fetch reads a named pipe that stays open and empty until the cached keys have expired. */
+    @Test
+    @ExpectedToFail(value = "FAIL51", withExceptions = AssertionError.class)
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void acceptsATokenOfAKnownKeyDuringASlowFetch() throws Exception {
+        Path pipe = createPipe();
+        String token = signToken(true);
+        Duration keyLifetime = Duration.ofSeconds(6);
+        try (JwtVerifier verifier = new JwtVerifier(settings, keyLifetime)) {
+            var _ = verifier.verifyToken(token);
+            Files.move(pipe, keysFile, StandardCopyOption.ATOMIC_MOVE);
+            try (var _ = Files.newOutputStream(keysFile)) {
+                Files.delete(keysFile);
+                Thread.sleep(keyLifetime);
+                assertThatCode(() -> verifier.verifyToken(token)).doesNotThrowAnyException();
+            }
+        }
+    }
+
+    private Path createPipe() throws Exception {
+        Path pipe = directory.resolve("pipe");
+        int exitStatus = new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
+        Preconditions.checkState(exitStatus == 0, "mkfifo exited with status %s", exitStatus);
+        return pipe;
     }
 
     private String signToken(Object emailVerified) throws JOSEException {

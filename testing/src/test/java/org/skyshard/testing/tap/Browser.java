@@ -115,6 +115,12 @@ final class Browser implements AutoCloseable {
                         isRepeat));
     }
 
+    void resizeViewport(int width, int height) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+    }
+
     void reloadPage() {
         driver.navigate().refresh();
     }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.Alert;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
@@ -521,6 +522,131 @@ class ConsoleTest {
         browser.findElement("#upload-file").sendKeys(file.toString());
         runQuery("SELECT id FROM TAP_UPLOAD.upload");
         browser.waitForText("#table tbody", "42");
+    }
+
+    @Test
+    @ExpectedToFail(value = "UI16", withExceptions = AssertionError.class)
+    void scalesOrLabelsTheHistogramOfASample() {
+        runQuery("SELECT 1 AS x FROM dr1.object, (VALUES (1), (2), (3)) AS t (n)");
+        browser.waitForText("#result-status", "20,000 rows");
+        browser.clickElement("#result-tabs [value=plot]");
+        browser.waitForText("#plot-note", "A uniform sample");
+        assertThat(recordRedrawing("fillText", "value"))
+                .anyMatch(label -> label.equals("60000") || label.contains("sample"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "UI17", withExceptions = AssertionError.class)
+    void clearsThePeriodForAnotherLightCurve() {
+        runQuery("SELECT * FROM (VALUES (1, 5), (2, 6)) AS t (mjd, flux)");
+        browser.waitForText("#result-status", "2 rows");
+        browser.clickElement("#result-tabs [value=plot]");
+        browser.typeText("#plot-period", "0.57" + Keys.ENTER);
+        runQuery("SELECT * FROM (VALUES (1, 7), (2, 8), (3, 9)) AS t (mjd, flux)");
+        browser.waitForText("#result-status", "3 rows");
+        assertThat(browser.findElement("#plot-period").getDomProperty("value")).isEmpty();
+    }
+
+    /** Only the table that replaces the queried one has a NULL. */
+    @Test
+    @ExpectedToFail(value = "UI18", withExceptions = AssertionError.class)
+    void plotsNoRowsOfATableThatWasReplacedAfterTheQuery() {
+        String statement = "CREATE TABLE mydb.replaced AS SELECT x FROM dr1.object, (VALUES (1), (%s)) AS t (x)";
+        signIn(userToken);
+        browser.waitForText("#account", "Sign out alice");
+        try (TapClient user = new TapClient(url, Credentials.createBearer(userToken))) {
+            user.fetchRows(statement.formatted("2"));
+            runQuery("SELECT x FROM mydb.replaced");
+            browser.waitForText("#result-status", "20,000 rows");
+            user.fetchRows("DROP TABLE mydb.replaced");
+            user.fetchRows(statement.formatted("NULL"));
+            browser.clickElement("#result-tabs [value=plot]");
+            browser.waitForText("#plot-note", "sample");
+            user.fetchRows("DROP TABLE mydb.replaced");
+        }
+        assertThat(browser.findElement("#plot-note").getText()).doesNotContain("not plotted");
+    }
+
+    @Test
+    @ExpectedToFail(value = "UI19", withExceptions = AssertionError.class)
+    void keepsThePlotReadableInALowWindow() {
+        runQuery("SELECT * FROM (VALUES (1, 5), (2, 6)) AS t (x, y)");
+        browser.waitForText("#result-status", "2 rows");
+        browser.clickElement("#result-tabs [value=plot]");
+        browser.resizeViewport(1280, 600);
+        await().atMost(Browser.TIMEOUT).until(() -> (Boolean) browser.runScript("return innerHeight === 600"));
+        assertThat(browser.findElement("#plot-canvas").getSize().getHeight())
+                .as("the canvas height in pixels")
+                .isGreaterThanOrEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "UI20", withExceptions = AssertionError.class)
+    void showsOrReportsAResultThatArrivesAfterAPreview() {
+        browser.typeText("#sql", "SELECT 'previewed'");
+        browser.clickElement("#submit");
+        browser.waitForText(".job", "COMPLETED");
+        delayResponses("tap/sync");
+        runQuery("SELECT 'delayed'");
+        waitForDelayedResponse();
+        browser.clickElement(".job .view");
+        browser.waitForText("#table tbody", "previewed");
+        browser.runScript("delayed.resolve()");
+        browser.waitForText("#run", "Run");
+        assertThat(browser.findElement("[aria-label=Result]").getText())
+                .containsAnyOf("delayed", "discarded", "Cancelled");
+    }
+
+    /** The browser's clock is 100 years ahead, which exceeds the query's duration on any machine. */
+    @Test
+    @ExpectedToFail(value = "UI21", withExceptions = AssertionError.class)
+    void estimatesTheRemainingTimeIndependentlyOfTheBrowserClock() {
+        browser.runScript("const getMillis = Date.now; Date.now = () => getMillis() + 100 * 365 * 86_400_000");
+        runQuery(SampleReleases.SLOW_QUERY);
+        String progress = await().atMost(Browser.TIMEOUT)
+                .until(() -> browser.findElement("#run-progress").getText(), text -> text.contains("%, about"));
+        browser.clickElement("#run");
+        browser.waitForText("#result-status", "Cancelled");
+        assertThat(progress).doesNotContain("about 0 ms left");
+    }
+
+    @Test
+    @ExpectedToFail(value = "UI22", withExceptions = AssertionError.class)
+    void staysSignedInAfterTheRefusalOfAnEarlierPoll() {
+        browser.runScript("""
+                const send = fetch;
+                window.fetch = async (path, options) => {
+                  const response = await send(path, options);
+                  if (path !== 'api/status' || response.status !== 401) return response;
+                  const text = await response.text();
+                  window.delayed = Promise.withResolvers();
+                  await delayed.promise;
+                  return Object.assign(response, {text: async () => text});
+                };
+                sessionStorage.setItem('skyshard.authorization', 'Bearer revoked');
+                """);
+        waitForDelayedResponse();
+        signIn(userToken);
+        await().atMost(Browser.TIMEOUT).until(() -> browser.countElements("#sign-in[open]") == 0);
+        // The page handles the refusal in microtasks, which precede the timer.
+        browser.runScript("delayed.resolve(); return new Promise(resolve => setTimeout(resolve))");
+        assertThat(browser.runScript("return sessionStorage.getItem('skyshard.authorization')"))
+                .as("the stored credentials")
+                .isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "UI23", withExceptions = AssertionError.class)
+    void givesAdviceThatWorksForAnUnconfirmedUnit() throws Exception {
+        String query = "SELECT COUNT(*) FROM TAP_UPLOAD.upload AS u JOIN dr1.object AS o"
+                + " ON DISTANCE(%s, u.dec, o.ra, o.dec) < 0.001";
+        Path file = Files.writeString(directory.resolve("hours.csv"), "id,RA (h),dec\n1,2.5,0.5\n");
+        browser.findElement("#upload-file").sendKeys(file.toString());
+        runQuery(query.formatted("u.\"RA (h)\""));
+        browser.waitForText("#error", "IN_UNIT(column, 'deg')");
+        runQuery(query.formatted("IN_UNIT(u.\"RA (h)\", 'deg')"));
+        browser.waitForText("#run", "Run");
+        assertThat(browser.findElement("#error").getText()).isEmpty();
     }
 
     private void recordIdempotencyKeys() {

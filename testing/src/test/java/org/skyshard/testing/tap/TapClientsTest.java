@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.skyshard.testing.ProcessCluster.runCommand;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,10 +20,13 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.common.client.Credentials;
+import org.skyshard.common.client.ResultPartList;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
+import org.skyshard.common.client.TapResult;
 import org.skyshard.coordinator.release.LoadOptions;
 import org.skyshard.coordinator.release.LoadRequest;
 import org.skyshard.tap.http.Json;
@@ -150,6 +154,43 @@ class TapClientsTest {
         ProcessCluster.CommandResult failure = runCommand("query", "--url", url, "SELECT absent FROM object");
         assertThat(failure.exitStatus()).isNotZero();
         assertThat(failure.errorOutput()).containsIgnoringCase("absent").hasLineCount(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "FAIL47", withExceptions = AssertionError.class)
+    void listsThePartsOfAStatementWithMaxrecZero() throws Exception {
+        String jobId = client.submitJob(
+                new TapQuery("CREATE TABLE mydb.unlisted AS SELECT 1 AS x", "csv").withParameter("MAXREC", "0"));
+        client.waitForJob(jobId).checkCompleted();
+        ResultPartList list = Json.MAPPER.readValue(client.getPartListJson(jobId, "csv"), ResultPartList.class);
+        client.fetchRows("DROP TABLE mydb.unlisted");
+        assertThat(list.parts().stream()
+                        .mapToLong(ResultPartList.Part::rowCount)
+                        .sum())
+                .as("the sum of the parts' row_count")
+                .isEqualTo(list.rowCount());
+    }
+
+    /** taplint reports a difference as E-MDQ-CTYP. */
+    @Test
+    @ExpectedToFail(value = "FAIL52", withExceptions = AssertionError.class)
+    void declaresTheResultTypeOfAPersonalTableFromAnUpload() throws Exception {
+        Path file = Files.writeString(directory.resolve("targets.csv"), "label,x\nVega,1\n");
+        client.executeQuery(new TapQuery("CREATE TABLE mydb.uploaded AS SELECT * FROM TAP_UPLOAD.t", "csv")
+                        .withUpload("t", file))
+                .readCsvRows();
+        String declaredType;
+        String document;
+        try (TapResult result = client.executeQuery(new TapQuery("SELECT label FROM mydb.uploaded", "votable/td"))) {
+            document = new String(result.body().readAllBytes(), StandardCharsets.UTF_8);
+            declaredType = client.fetchRows("SELECT datatype FROM TAP_SCHEMA.columns"
+                            + " WHERE table_name = 'mydb.uploaded' AND column_name = 'label'")
+                    .getFirst()
+                    .getFirst();
+        } finally {
+            client.fetchRows("DROP TABLE mydb.uploaded");
+        }
+        assertThat(document).contains("datatype=\"" + declaredType + "\"");
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.coordinator.node.FakeNodes;
 import org.skyshard.coordinator.protocol.StoredColumn;
 
@@ -15,6 +16,19 @@ class ColumnFormatsTest {
             .setUnit("deg")
             .setGeometryType("CIRCLE")
             .build();
+
+    @Test
+    @ExpectedToFail(value = "FAIL43", withExceptions = AssertionError.class)
+    void refusesANewTypeWhileAnOutdatedNodeIsPaused() {
+        StoredColumn column = BASE_COLUMN.toBuilder().setType("DOUBLE_ARRAY").build();
+        try (FakeNodes nodes = new FakeNodes()) {
+            nodes.registerOutdatedNode("coordinator-1");
+            nodes.expireOutdatedNode("coordinator-1");
+
+            assertThatThrownBy(() -> ColumnFormats.checkStoredColumns(nodes, List.of(column)))
+                    .hasMessageContaining("upgrade or stop coordinator-1,");
+        }
+    }
 
     @Test
     void refusesOnlyNewTypesAndOnlyWhileAnOutdatedNodeIsRegistered() {
