@@ -7,5 +7,7 @@
   with a distance is an error unless the factors convert the unit. Any integer division of such an angle is an error in a geometry.
 - **Not covered:** A parallax may have any factor, because published searches for binaries use `1.4e-2 * parallax`. A factor nearer to the conversion than to 1, such as
   `size / 100`, counts as a conversion. A personal table does not store the scale of a computed column.
+- **Regression:** A second model-run test found that `DISTANCE(...) * 3600 < 10 * radius * 60` was refused. A pair of factors now counts too. A factor from a column, a parallax
+  under an unknown name, and a position from an array that also holds a radius are still refused (FAIL53).
 - **Cost:** A query whose conversion factor is in a table's column must use `IN_UNIT`. Planning time was not measured.
 - **Tests:** `RadiusUnitTest`.

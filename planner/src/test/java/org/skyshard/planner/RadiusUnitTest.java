@@ -1,11 +1,14 @@
 package org.skyshard.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.planner.api.PlannerOptions;
 
 /** A radius from a column is an error unless the query converts it to degrees. */
@@ -14,6 +17,22 @@ class RadiusUnitTest {
     private static final String TABLE =
             "(SELECT 10.0 AS ra, 20.005 AS dec, IN_UNIT(COORD2(POINT(0, 0.01)), 'arcsec') AS r,"
                     + " COUNT(*) * 0 + 36 AS n FROM object) t";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"10 * IN_UNIT(r, 'arcmin') * 60", "IN_UNIT(r, 'rad') * 206265 / 10"})
+    void comparesInAThirdUnit(String bound) {
+        assertThat(executeQuery("SELECT COUNT(*) FROM $t WHERE DISTANCE(ra, dec, 10, 20.0049) * 3600 < " + bound))
+                .containsExactly(List.of(1L));
+    }
+
+    /** The divisor is 3600. */
+    @Test
+    @ExpectedToFail(value = "FAIL53", withExceptions = AssertionError.class)
+    void acceptsAConversionFactorFromAColumn() {
+        assertThatCode(() ->
+                        executeQuery("SELECT COUNT(*) FROM $t WHERE DISTANCE(ra, dec, 10, 20) < r / (n * n * 2.7778)"))
+                .doesNotThrowAnyException();
+    }
 
     @ParameterizedTest
     @ValueSource(

@@ -1,5 +1,6 @@
 package org.skyshard.planner.typing;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -113,14 +114,20 @@ public record AngleScale(AngleUnit unit, double exponent, double degreeExponent,
         return degreeExponent != 0 ? 2 : factors.isEmpty() ? 0 : 1;
     }
 
-    /** Returns true if no factor is the conversion, and their product is logarithmically nearer to 1 than to the conversion. */
+    /** Returns true if no factor or pair of factors is the conversion, and their product is logarithmically nearer to 1 than to the conversion. */
     private boolean lacksConversion() {
         if (!hasOtherUnit()) {
             return false;
         }
-        for (Scalar factor : factors) {
-            double number = Math.pow(Math.abs(evaluateConstant(factor)), 1 / exponent);
-            if (isNear(number, unit.getDegrees()) || (unit == AngleUnit.RADIAN && isNear(number, 180))) {
+        double[] numbers = factors.stream()
+                .mapToDouble(factor -> Math.pow(Math.abs(evaluateConstant(factor)), 1 / exponent))
+                .toArray();
+        for (int index = 0; index < numbers.length; index++) {
+            double number = numbers[index];
+            // A pair converts both sides of a comparison to a third unit.
+            if (isNear(number, unit.getDegrees())
+                    || (unit == AngleUnit.RADIAN && isNear(number, 180))
+                    || Arrays.stream(numbers, 0, index).anyMatch(other -> isNear(number * other, unit.getDegrees()))) {
                 return false;
             }
         }
