@@ -7,3 +7,4 @@
   A position pairs the names of the columns that its coordinates are computed from.
 - **Not covered:** Text that a query concatenates from numbers has no frame.
 - **Tests:** `FramePropagationTest`, `AmbiguousFrameTest`.
+- **Regression:** A second model-run test found that plain text, which is ICRS, adopted the frame of a galactic geometry in another branch of `COALESCE`, `CASE` or `UNION`. Such text is now mixed, and refused (`GeometryTextFrameTest`).

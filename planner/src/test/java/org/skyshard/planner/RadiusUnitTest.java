@@ -25,12 +25,26 @@ class RadiusUnitTest {
                 .containsExactly(List.of(1L));
     }
 
-    /** The divisor is 3600. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "3 * parallax_error",
+                "parallax_error",
+                "3 * (SELECT STDDEV(r) FROM $t)",
+                "(SELECT MAD(r) FROM $t)"
+            })
+    void rejectsAMultipleOfAParallaxOrADeviation(String bound) {
+        assertThatThrownBy(() -> executeQuery("SELECT DISTANCE(ra, dec, 10, 20) < " + bound
+                        + " FROM (SELECT *, IN_UNIT(r, 'mas') AS parallax_error FROM $t) s"))
+                .hasMessageContaining("must be in degrees");
+    }
+
     @Test
     @ExpectedToFail(value = "FAIL53", withExceptions = AssertionError.class)
     void acceptsAConversionFactorFromAColumn() {
-        assertThatCode(() ->
-                        executeQuery("SELECT COUNT(*) FROM $t WHERE DISTANCE(ra, dec, 10, 20) < r / (n * n * 2.7778)"))
+        assertThatCode(
+                        () -> executeQuery(
+                                "SELECT COUNT(*) FROM $t WHERE DISTANCE(ra, dec, 10, 20) < r / (SELECT MAX(x) FROM generate_series(1, 3600) x)"))
                 .doesNotThrowAnyException();
     }
 

@@ -2,12 +2,12 @@ package org.skyshard.planner.binding;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlUtil;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AngleUnit;
 import org.skyshard.common.schema.Coordinate;
@@ -15,6 +15,7 @@ import org.skyshard.common.schema.Coordinate.Axis;
 import org.skyshard.common.schema.Coordinate.Evidence;
 import org.skyshard.common.sky.FrameName;
 import org.skyshard.plan.ValueType;
+import org.skyshard.planner.geometry.GeometryColumns;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
@@ -72,13 +73,23 @@ final class CoordinateBinder {
             return Coordinate.NONE;
         }
         List<SqlNode> alternatives = ValueOperands.findOperands(scope, call);
-        return scope.bindInOperands(
-                call,
-                () -> Coordinates.mergeAlternatives((alternatives.isEmpty() ? call.getOperandList() : alternatives)
-                        .stream()
-                                .filter(Objects::nonNull)
-                                .map(this::deriveTextCoordinate)
-                                .toList()));
+        return scope.bindInOperands(call, () -> {
+            List<Coordinate> coordinates = (alternatives.isEmpty() ? call.getOperandList() : alternatives)
+                    .stream()
+                            .filter(operand -> operand != null && !SqlUtil.isNullLiteral(operand, true))
+                            .map(this::deriveTextCoordinate)
+                            .toList();
+            return alternatives.isEmpty() ? Coordinates.mergeAlternatives(coordinates) : mergeTexts(coordinates);
+        });
+    }
+
+    /** Returns the attribute of a text that is one of {@code alternatives}. Text without a frame is ICRS, and adopts no other. */
+    static Coordinate mergeTexts(List<Coordinate> alternatives) {
+        return alternatives.stream().noneMatch(Coordinate::hasFrame)
+                ? Coordinate.NONE
+                : Coordinates.mergeAlternatives(alternatives.stream()
+                        .map(text -> text.hasFrame() ? text : GeometryColumns.ICRS.toTextCoordinate())
+                        .toList());
     }
 
     private Coordinate deriveCoordinate(SqlNode node) {

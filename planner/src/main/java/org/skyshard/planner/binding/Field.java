@@ -59,7 +59,7 @@ public record Field(
         return new Field(qualifier, schema, column, geometry, qualifiedOnly, newFacts);
     }
 
-    /** Returns the origin of a reference to this field. A multiple of a parallax is the angle of a length, so its factor is arbitrary. */
+    /** Returns the origin of a reference to this field. */
     ValueOrigin getOrigin() {
         ValueOrigin origin = angleFacts.origin();
         boolean usesUnit = origin.columns().isEmpty() && origin.scale().equals(AngleScale.NONE);
@@ -67,7 +67,7 @@ public record Field(
         ValueOrigin merged = origin.mergeWith(new ValueOrigin(scale, List.of(schema)));
         boolean isParallax = merged.scale().hasOtherUnit()
                 && PARALLAX.matcher(schema.name() + " " + schema.ucd()).find();
-        return isParallax ? merged.withScale(AngleScale.NONE) : merged;
+        return isParallax ? merged.withScale(merged.scale().markParallax()) : merged;
     }
 
     Field withOrigin(ValueOrigin origin) {

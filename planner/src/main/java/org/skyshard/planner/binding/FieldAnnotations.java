@@ -46,7 +46,10 @@ public final class FieldAnnotations {
                                 : findCoordinate(sources.get(index), tables.get(index)));
             }
         }
-        Coordinate coordinate = Coordinates.mergeAlternatives(coordinates);
+        boolean hasGeometryText =
+                typed.stream().anyMatch(source -> source.getTextCoordinate().hasFrame());
+        Coordinate coordinate =
+                hasGeometryText ? CoordinateBinder.mergeTexts(coordinates) : Coordinates.mergeAlternatives(coordinates);
         String ucd = findCommonText(typed, ColumnSchema::ucd);
         boolean keepsName = typed.stream()
                 .allMatch(source -> source.getName().equalsIgnoreCase(result.getName())

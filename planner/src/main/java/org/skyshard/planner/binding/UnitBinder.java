@@ -107,7 +107,8 @@ final class UnitBinder {
                     case PLUS, MINUS, MINUS_PREFIX, PLUS_PREFIX -> call.getOperandList();
                     default ->
                         switch (ExpressionBinder.getFunctionName(call)) {
-                            case "ABS", "SUM", "ARRAY_SUM", "STDDEV_POP", "STDDEV_SAMP" -> call.getOperandList();
+                            case "ABS", "SUM", "ARRAY_SUM", "STDDEV", "STDDEV_POP", "STDDEV_SAMP", "MAD" ->
+                                call.getOperandList();
                             default -> ValueOperands.findOperands(expressions.getScope(), call);
                         };
                 });

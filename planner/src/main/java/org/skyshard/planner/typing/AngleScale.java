@@ -20,8 +20,10 @@ import org.skyshard.planner.scalar.Simplifier;
  * @param exponent the total exponent of those angles
  * @param degreeExponent the total exponent of the angles in degrees
  * @param factors the constants. They are evaluated late, because a cached plan is valid only for the literals that were evaluated.
+ * @param hasParallax whether an angle is a parallax, any fraction of which is the angle of a length
  */
-public record AngleScale(AngleUnit unit, double exponent, double degreeExponent, List<Scalar> factors) {
+public record AngleScale(
+        AngleUnit unit, double exponent, double degreeExponent, List<Scalar> factors, boolean hasParallax) {
     public static final AngleScale NONE = new AngleScale(AngleUnit.DEGREE, 0, 0, List.of());
 
     private static final int MAXIMUM_FACTOR_COUNT = 16;
@@ -30,6 +32,14 @@ public record AngleScale(AngleUnit unit, double exponent, double degreeExponent,
     private static final Pattern AREA_UNIT = Pattern.compile("([a-zA-Z]+)(\\*\\*|\\^)?\\+?2");
     /** Matches the denominator of a proper motion's unit, which a query multiplies by years. */
     private static final Pattern PER_YEAR = Pattern.compile(" ?/ ?(yr|year|a)$|[. ](yr|a)(\\*\\*|\\^)?\\(?-1\\)?$");
+
+    private AngleScale(AngleUnit unit, double exponent, double degreeExponent, List<Scalar> factors) {
+        this(unit, exponent, degreeExponent, factors, false);
+    }
+
+    public AngleScale markParallax() {
+        return new AngleScale(unit, exponent, degreeExponent, factors, true);
+    }
 
     /** Returns the scale of a value whose unit is {@code text}. */
     public static AngleScale fromUnit(String text) {
@@ -63,7 +73,8 @@ public record AngleScale(AngleUnit unit, double exponent, double degreeExponent,
                 hasOtherUnit() ? unit : other.unit,
                 exponent + other.exponent,
                 degreeExponent + other.degreeExponent,
-                product.size() > MAXIMUM_FACTOR_COUNT ? List.of(Constant.of(evaluateProduct(product))) : product);
+                product.size() > MAXIMUM_FACTOR_COUNT ? List.of(Constant.of(evaluateProduct(product))) : product,
+                hasParallax || other.hasParallax);
     }
 
     public AngleScale divide(AngleScale divisor) {
@@ -80,7 +91,8 @@ public record AngleScale(AngleUnit unit, double exponent, double degreeExponent,
                 factors.stream()
                         .<Scalar>map(
                                 factor -> Scalars.apply(Function.POWER, factor, Scalars.cast(power, ValueType.DOUBLE)))
-                        .toList());
+                        .toList(),
+                hasParallax);
     }
 
     /** Returns the scale of a sum or a selection: that of the operand which is less likely to be in degrees. */
@@ -116,7 +128,7 @@ public record AngleScale(AngleUnit unit, double exponent, double degreeExponent,
 
     /** Returns true if no factor or pair of factors is the conversion, and their product is logarithmically nearer to 1 than to the conversion. */
     private boolean lacksConversion() {
-        if (!hasOtherUnit()) {
+        if (!hasOtherUnit() || (hasParallax && (degreeExponent != 0 || Math.abs(evaluateProduct(factors)) < 1))) {
             return false;
         }
         double[] numbers = factors.stream()
