@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.skyshard.planner.FunctionDomainTest.executeQuery;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.plan.PlanNode;
+import org.skyshard.plan.QueryPlan;
+import org.skyshard.plan.Stages;
 
 /** A function fails a query only for the rows that reach it. */
 class FallibleFunctionTest {
@@ -27,5 +31,14 @@ class FallibleFunctionTest {
         assertThat(executeQuery("SELECT CAST(MAX((SELECT MAX(" + value
                         + ") FROM visit v WHERE v.visit_id = d.visit_id)) AS INTEGER) FROM " + detections))
                 .isEqualTo(executeQuery("SELECT 10"));
+    }
+
+    @Test
+    void splitsAJoinOnADisjunctionWithAPolygon() {
+        String table = "(SELECT n AS id, n / 1000.0 AS ra, n / 2000.0 AS dec FROM generate_series(1, 100000) n)";
+        QueryPlan plan = FunctionDomainTest.planQuery("SELECT COUNT(*) FROM " + table + " a JOIN " + table
+                + " b ON a.id = b.id OR 1 = CONTAINS(POINT(a.ra, a.dec), BOX(b.ra, b.dec, 0.01, 0.01))");
+        assertThat(plan.getStagesList().stream().flatMap(stage -> Stages.streamNodes(stage.getRoot())))
+                .anyMatch(PlanNode::hasNeighborJoin);
     }
 }

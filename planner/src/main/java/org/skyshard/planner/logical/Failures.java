@@ -20,6 +20,20 @@ public final class Failures {
                 value, term -> term instanceof Call call && Scalars.isFallible(call) && !isSafe(relation, call));
     }
 
+    /**
+     * As {@link #canFail(Relation, Scalar)}, but takes geometries and arrays to be valid. It is for a rewrite without which a join
+     * compares all pairs of rows.
+     */
+    public static boolean canFailInArithmetic(Relation relation, Scalar value) {
+        return Scalars.contains(
+                value,
+                term -> term instanceof Call call
+                        && Scalars.isFallible(call)
+                        && !FunctionRegistry.canFail(
+                                call.function(), call.getArgument(0).type())
+                        && !isSafe(relation, call));
+    }
+
     /** Returns true if an expression of any operator in the tree can fail. */
     public static boolean canFail(Relation relation) {
         return Relations.contains(

@@ -62,7 +62,7 @@ final class DisjunctiveJoins {
                 && !isIndexed(join)
                 && estimator.estimateRows(join.left()) * estimator.estimateRows(join.right())
                         > options.nestedLoopPairs()
-                && !Failures.canFail(join, join.condition());
+                && !Failures.canFailInArithmetic(join, join.condition());
     }
 
     private static boolean isIndexed(Relation.Join join) {

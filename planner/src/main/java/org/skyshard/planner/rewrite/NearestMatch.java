@@ -145,8 +145,8 @@ final class NearestMatch {
                 && estimator.estimateRows(join.left()) * estimator.estimateRows(join.right())
                         > options.nestedLoopPairs()
                 && Relations.countOperators(join) <= MAXIMUM_OPERATOR_COUNT
-                && !Failures.canFail(join, join.condition())
-                && !Failures.canFail(join, distance);
+                && !Failures.canFailInArithmetic(join, join.condition())
+                && !Failures.canFailInArithmetic(join, distance);
     }
 
     /** Estimates the distinct join keys of the input that has more, which divide the pairs; 1 if the join has no key. */
