@@ -8,5 +8,6 @@
   scanned columns exceed about 32 MiB; such a scan never enters the cache.
 - **Follow-up:** A second model-run test exhausted the heap with sixteen such hash joins. `JoinBuild` released its reservation before it had spilled its rows,
   and did not reserve their growth; `RowCollector` reserved nothing. `JoinBuildTest` covers the first.
-- **Cost:** A light curve that joins more than that has one more stage. A scan whose columns exceed a fifth of the heap uses the slower hash join. Not measured.
+- **Cost:** A light curve that joins more than that has one more stage. A scan whose columns exceed a fifth of the heap uses the slower hash join.
+  On a busy machine with workers of 1 GB, 16 concurrent joins with 240 MB of columns took 34 to 39 s in two runs, against 1.8 s before. 32 did not finish within 85 s.
 - **Tests:** `DimensionCacheTest`, `SharedScanTest.joinsAReplicatedTableWithinTheLimitOfTheDimensionCache`, `PlanShapeTest.readsOnlyTheJoinedRowsOfColumnsThatExceedTheWorkersCache`.

@@ -1,9 +1,12 @@
-# WRONG39: a download resumed across the upgrade is corrupt
+# WRONG39: a download resumed across an upgrade is corrupt
 
-Open, without a test. A client that sends `Range` without `If-Range` gets status 206 and bytes of another encoding, and pyarrow cannot read the file.
-Both cases concern a job created on a 0.4.0 coordinator; the cause is the limit of [the earlier fix](parquet-bytes-changed-under-one-etag.md).
+- **Found by:** an independent model-run test of a rolling upgrade.
+- **Symptom:** A client that sends `Range` without `If-Range` gets status 206 and bytes of another encoding, and pyarrow cannot read the file.
+- **Cause:** The limit of [the earlier fix](parquet-bytes-changed-under-one-etag.md).
 
-| case | a fix needs |
+| case | state |
 | --- | --- |
-| begun on 0.4.0, resumed on 0.3.0 | the old encoder, since 0.3.0 answers |
-| begun on 0.3.0, resumed after the upgrade | a flag in the job record that an old coordinator was registered |
+| begun on an older coordinator, resumed after its upgrade | Fixed. A job's record has the encoding version only if no older coordinator was known at its completion, and [other ranges are refused](wrong48-pieces-of-two-executions.md). |
+| begun on an upgraded coordinator, resumed on an older one | Open, since the older one answers. The upgraded one would have to relay its bytes, or refuse all such downloads during an upgrade. |
+
+- **Tests:** `ResultDownloadTest.sendsOnlyFilesThatAnOutdatedCoordinatorCanResume` is expected to fail.
