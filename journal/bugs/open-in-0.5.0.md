@@ -14,4 +14,5 @@ Independent model-run tests found these. The causes are from reading the code, a
 | FAIL47 | Polls are not repeated, replies with unknown fields are refused, and the list of parts ignores `MAXREC=0`. | `TapClientsTest` |
 | FAIL51 | A fetch of the provider's keys has no deadline, and holds the cache's lock. | `JwtVerifierTest` |
 | FAIL52 | A stored column keeps its `uploaded` flag, so results and table metadata declare different types. | `TapClientsTest` |
-| UI16 to UI23 | Not analyzed. | `ConsoleTest` |
+
+[The console's bugs](ui16-ui23-console.md) have their own file.
