@@ -17,8 +17,10 @@ public record ExecutionProgress(
 
     /** Extrapolates the mean rate under all owners, so lost work and waiting both delay the estimate. Returns 0 if it is unknown. */
     public long estimateRemainingMillis(AdmissionQueue.@Nullable Ticket ticket) {
-        if (acceptedUnitCount == 0 || ticket != null && !ticket.isAdmitted()) {
-            return ticket == null ? 0 : Math.ceilDiv(ticket.estimateRemainingNanos(), 1_000_000);
+        if (ticket != null && !ticket.isAdmitted()) {
+            return Math.ceilDiv(ticket.estimateRemainingNanos(), 1_000_000);
+        } else if (acceptedUnitCount == 0) {
+            return 0;
         }
         return Math.max(
                 1,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.skyshard.coordinator.schedule.ExecutionProgress;
+import org.skyshard.exchange.AdmissionQueue;
 
 class ProgressTrackerTest {
     private static final Duration LIMIT = Duration.ofMinutes(5);
@@ -18,6 +19,16 @@ class ProgressTrackerTest {
         nanos += Duration.ofSeconds(seconds).toNanos();
         tracker.recordProgress(ExecutionProgress.NONE);
         return tracker.wouldStallBeyond(LIMIT, startNanos);
+    }
+
+    @Test
+    void givesNoEstimateFromOtherScansOnceItExecutes() throws InterruptedException {
+        AdmissionQueue queue = new AdmissionQueue(() -> 1, 1);
+        try (var _ = queue.enqueue("earlier")) {
+            Thread.sleep(500);
+        }
+        tracker.setTicket(queue.enqueue("user"));
+        assertThat(tracker.createReport().getRemainingMillis()).isZero();
     }
 
     @Test

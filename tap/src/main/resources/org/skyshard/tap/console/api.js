@@ -32,8 +32,17 @@ export class RequestError extends Error {
   }
 }
 
+/** The coordinator's clock minus the browser's, to the second of the last response's Date header. */
+let clockOffsetMillis = 0;
+
+/** @type {() => number} */
+export const getServerMillis = () => Date.now() + clockOffsetMillis;
+
+/** @type {() => ?string} */
+export const getAuthorization = () => sessionStorage.getItem(AUTHORIZATION_KEY);
+
 /** @type {() => boolean} */
-export const hasCredentials = () => sessionStorage.getItem(AUTHORIZATION_KEY) !== null;
+export const hasCredentials = () => getAuthorization() !== null;
 
 /** @type {() => void} */
 export const clearCredentials = () => sessionStorage.removeItem(AUTHORIZATION_KEY);
@@ -55,11 +64,12 @@ export async function storeCredentials(user, secret) {
 }
 
 /** @type {(path: string, options?: RequestInit, authorization?: ?string) => Promise<Response>} */
-export async function sendRequest(path, options = {}, authorization = sessionStorage.getItem(AUTHORIZATION_KEY)) {
+export async function sendRequest(path, options = {}, authorization = getAuthorization()) {
   const headers = new Headers(options.headers);
   headers.set("X-Requested-With", "console");
   if (authorization) headers.set("Authorization", authorization);
   const response = await fetch(path, { ...options, headers });
+  clockOffsetMillis = Date.parse(response.headers.get("Date") ?? "") - Date.now() || 0;
   if (response.status >= 400) {
     const text = await response.text();
     const isXml = response.headers.get("Content-Type")?.includes("xml");

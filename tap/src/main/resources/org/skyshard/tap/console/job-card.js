@@ -1,7 +1,7 @@
 // @ts-check
 // One job's card. A refresh changes only text and progress, so that its controls keep the focus.
 /** @import {Job, Progress} from "./api.js" */
-import { downloadFile, sendRequest } from "./api.js";
+import { downloadFile, getServerMillis, sendRequest } from "./api.js";
 import { invalidateCatalog } from "./catalog.js";
 import { createClickHandler, createElement, createSpan, formatCount, formatDuration } from "./dom.js";
 import { loadQuery } from "./editor.js";
@@ -28,7 +28,9 @@ export function describeProgress(progress) {
   if (!progress?.queue_position && !progress?.planned_unit_count) return "";
   const { queue_position, completed_unit_count, planned_unit_count, estimated_completion } = progress;
   const state = queue_position ? `position ${queue_position}` : `${Math.floor((100 * completed_unit_count) / planned_unit_count)}%`;
-  return state + (estimated_completion ? `, about ${formatDuration(Date.parse(estimated_completion) - Date.now())} left` : "");
+  if (!estimated_completion) return state;
+  const remainingSeconds = Math.max(1, Math.round((Date.parse(estimated_completion) - getServerMillis()) / 1000));
+  return `${state}, about ${formatDuration(1000 * remainingSeconds)} left`;
 }
 
 /** Shows the first of as many parts as make each fit the preview. @type {(job: Job) => Promise<void>} */
@@ -40,7 +42,7 @@ async function previewResult(job) {
   try {
     const result = await readResult(await sendRequest(`tap/async/${job.id}/results/${name}?RESPONSEFORMAT=votable/b2`));
     const body = new URLSearchParams({ QUERY: `SELECT * FROM myjobs."${job.id}"` });
-    const loadSample = partCount > 1 ? createSampleLoader(body, result.fields.length) : null;
+    const loadSample = partCount > 1 ? createSampleLoader(body, result.fields.length, null) : null;
     if (ownsPanel()) showResult(result, origin, "truncated by the job's MAXREC", loadSample);
   } catch (error) {
     if (!ownsPanel()) return;

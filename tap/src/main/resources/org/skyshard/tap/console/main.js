@@ -2,7 +2,7 @@
 // Polls the cluster's state for the other modules.
 /** @import {Status} from "./api.js" */
 import { requestSignIn, setSignInListener } from "./account.js";
-import { RequestError, fetchStatus, hasCredentials } from "./api.js";
+import { RequestError, fetchStatus, getAuthorization } from "./api.js";
 import { refreshCatalog, setCatalogListener } from "./catalog.js";
 import { getElement } from "./dom.js";
 import { hasActiveJob, refreshJobs, setJobListener } from "./jobs.js";
@@ -47,13 +47,15 @@ function showWarnings(warnings) {
 /** @returns {Promise<void>} */
 async function pollState() {
   clearTimeout(pollTimer);
+  const authorization = getAuthorization();
   try {
     if (!document.hidden || pollTimer === 0) showWarnings(await refreshState());
   } catch (error) {
     if (error instanceof RequestError && error.status === 401) {
-      const hadCredentials = hasCredentials();
-      requestSignIn(hadCredentials ? error.message : "");
-      if (!hadCredentials) return;
+      // The user has signed in meanwhile, which has requested another poll.
+      if (authorization !== getAuthorization()) return;
+      requestSignIn(authorization ? error.message : "");
+      if (!authorization) return;
     } else {
       showWarnings([`This page is out of date: ${describeFailure(error)}`]);
     }

@@ -29,7 +29,7 @@ let loadSample = null;
 /** The sample of the plotted columns. Without `rows`, `message` gives the reason. @type {?{columns: number[], request: AbortController, rows: ?Result, message: string}} */
 let sample = null;
 
-/** Keeps the chosen axes if the new result has the same columns. @type {(newResult: ?Result, newLoader: ?SampleLoader) => void} */
+/** Keeps the chosen axes and their scales if the new result has the same columns. A period belongs to one result. @type {(newResult: ?Result, newLoader: ?SampleLoader) => void} */
 export function setPlotData(newResult, newLoader) {
   discardSample();
   loadSample = newLoader;
@@ -45,8 +45,9 @@ export function setPlotData(newResult, newLoader) {
     xColumn.value = String(lightCurve?.time ?? measurements[0] ?? indexes[0]);
     yColumn.value = String(lightCurve?.brightness ?? measurements[1] ?? "");
     colorColumn.replaceChildren(new Option("(none)", ""), ...fields.map((field, index) => new Option(field.name, String(index), false, index === lightCurve?.band)));
-    periodInput.value = "";
+    for (const id of ["log-x", "flip-x", "log-y", "flip-y"]) getElement(id, HTMLInputElement).checked = false;
   }
+  periodInput.value = "";
   drawPlot();
 }
 
@@ -61,7 +62,7 @@ function getSample(loader, columns) {
   const previous = sample;
   if (previous && columns.every(column => previous.columns.includes(column))) return previous;
   discardSample();
-  const next = (sample = { columns, request: new AbortController(), rows: null, message: "Sampling the whole result…" });
+  const next = (sample = { columns, request: new AbortController(), rows: null, message: "Sampling the whole result… Select Table to cancel." });
   void loader(columns, next.request.signal)
     .then(rows => ({ rows, message: `A uniform sample of ${formatCount(rows.rowCount, "row")} of the whole result` }),
       error => ({ message: `The sample failed: ${error.message}` }))
@@ -89,7 +90,8 @@ const applyScale = (values, name) => (isChecked(`log-${name}`) ? values.map(valu
 function getLabel(column) {
   const field = fields[Number(column.value)];
   if (column === xColumn && findPeriod()) return `phase of ${field.name}, period ${findPeriod()} ${field.unit}`;
-  return column.value === "" ? "rows" : field.unit ? `${field.name} [${field.unit}]` : field.name;
+  if (column.value === "") return loadSample ? "rows of the sample" : "rows";
+  return field.unit ? `${field.name} [${field.unit}]` : field.name;
 }
 
 /** @type {(values: number[], name: string, startPixel: number, endPixel: number) => Axis} */
@@ -184,8 +186,10 @@ function countBins(values) {
 
 /** @returns {void} */
 function drawPlot() {
-  canvas.width = canvas.clientWidth * devicePixelRatio;
-  canvas.height = canvas.clientHeight * devicePixelRatio;
+  // The note's height changes the canvas's, after which the ResizeObserver draws again.
+  const { clientWidth, clientHeight } = canvas;
+  canvas.width = clientWidth * devicePixelRatio;
+  canvas.height = clientHeight * devicePixelRatio;
   note.textContent = "";
   legend.replaceChildren();
   // A sample costs a scan, so it runs only while the plot is shown.
@@ -196,7 +200,7 @@ function drawPlot() {
   const columns = selections.filter(Boolean).map(Number);
   const source = loadSample && getSample(loadSample, [...new Set(columns)]);
   const rows = source ? source.rows : result;
-  note.textContent = note.title = source?.message ?? "";
+  note.textContent = source?.message ?? "";
   if (!rows) return;
   const [xTexts, yTexts, colorTexts] = selections.map(column =>
     column === "" ? [] : readTexts(rows, source ? source.columns.indexOf(Number(column)) : Number(column)));
@@ -206,12 +210,12 @@ function drawPlot() {
   const period = findPeriod();
   context.scale(devicePixelRatio, devicePixelRatio);
   context.font = FONT;
-  const [right, bottom] = [canvas.clientWidth - MARGIN.right, canvas.clientHeight - MARGIN.bottom];
+  const [right, bottom] = [clientWidth - MARGIN.right, clientHeight - MARGIN.bottom];
   const xValues = applyScale(period ? foldTimes(xData, period) : xData, "x");
   const bins = yColumn.value === "" ? countBins(xValues) : null;
   const yValues = applyScale(bins?.counts ?? yData, "y");
   const omittedCount = xValues.filter((value, index) => !Number.isFinite(value) || !(bins || Number.isFinite(yValues[index]))).length;
-  if (omittedCount) note.append(source ? " · " : "", `${formatCount(omittedCount, "row")} not plotted: NULL, not finite, or not above 0 on a log axis`);
+  if (omittedCount) note.append(source ? " · " : "", `${formatCount(omittedCount, "row")} not plotted${source ? " in the sample" : ""}: NULL, not finite, or not above 0 on a log axis`);
   if (!period && periodInput.value.trim()) note.prepend("The period must be a positive number, such as 0.57", note.textContent ? " · " : "");
   const baseline = isChecked("log-y") ? -0.3 : 0;
   const yAxis = createAxis(bins ? [baseline, ...yValues] : yValues, "y", bottom, MARGIN.top);

@@ -1,7 +1,7 @@
 // @ts-check
 // Uniform samples of results that exceed the preview. The workers draw them, so that only the sample reaches the browser.
 /** @import {SampleLoader} from "./api.js" */
-import { postQuery } from "./api.js";
+import { postQuery, sendRequest } from "./api.js";
 import { MAX_PREVIEW_ROWS } from "./result.js";
 import { checkUpload } from "./upload.js";
 import { readResult } from "./votable.js";
@@ -9,12 +9,16 @@ import { readResult } from "./votable.js";
 /** A literal, a quoted name, a comment, or a semicolon outside of them. */
 const SEMICOLON_CONTEXT = /'[^']*'|"[^"]*"|--.*|\/\*[^]*?\*\/|;/g;
 
+/** Returns a hash that changes when one of the user's personal tables does. @type {(signal: AbortSignal) => Promise<string>} */
+export const fetchTablesHash = async signal => (await sendRequest("api/personal-tables/hash", { signal })).json();
+
 /**
  * @param {URLSearchParams | FormData} body the request for the whole result, which the loader takes over
  * @param {number} columnCount the result's columns, whose names may be repeated or generated
+ * @param {?string} tablesHash of fetchTablesHash before the query ran, or null if it reads no personal table
  * @returns {SampleLoader}
  */
-export function createSampleLoader(body, columnCount) {
+export function createSampleLoader(body, columnCount, tablesHash) {
   const query = String(body.get("QUERY")).replace(SEMICOLON_CONTEXT, token => (token === ";" ? "" : token));
   const aliases = Array.from({ length: columnCount }, (_, column) => `c${column}`);
   body.delete("MAXREC");
@@ -23,6 +27,10 @@ export function createSampleLoader(body, columnCount) {
     await checkUpload(body);
     body.set("QUERY",
       `SELECT TOP ${MAX_PREVIEW_ROWS} ${columns.map(column => aliases[column])} FROM (\n${query}\n) AS plotted (${aliases}) ORDER BY RAND()`);
-    return readResult(await postQuery("tap/sync", body, signal));
+    const rows = await readResult(await postQuery("tap/sync", body, signal));
+    if (tablesHash !== null && tablesHash !== await fetchTablesHash(signal)) {
+      throw new Error("your personal tables have changed since the query ran; run it again");
+    }
+    return rows;
   };
 }

@@ -8,7 +8,7 @@ import { getQuery } from "./editor.js";
 import { describeProgress } from "./job-card.js";
 import { rememberJob } from "./jobs.js";
 import { MAX_PREVIEW_ROWS, claimResultPanel, clearResult, showError, showProgress, showResult } from "./result.js";
-import { createSampleLoader } from "./sample.js";
+import { createSampleLoader, fetchTablesHash } from "./sample.js";
 import { addUpload, checkUpload } from "./upload.js";
 import { readResult } from "./votable.js";
 
@@ -77,22 +77,25 @@ async function toggleQuery() {
   try {
     const body = createForm({ RESPONSEFORMAT: "votable/b2", MAXREC: String(MAX_PREVIEW_ROWS), RUNID: runId });
     await checkUpload(body);
+    const tablesHash = /\bmydb\b/i.test(query) && !changesTable ? await fetchTablesHash(signal) : null;
     const response = await postQuery("tap/sync", body, signal);
     const duration = formatDuration(performance.now() - startMillis);
     const result = await readResult(response);
     sessionStorage.removeItem(INTERRUPTION_KEY);
     if (result.release && !body.has("RELEASE")) body.set("RELEASE", result.release);
-    const loadSample = result.overflow ? createSampleLoader(body, result.fields.length) : null;
-    if (ownsPanel()) showResult(result, duration, "truncated: submit a job for all rows", loadSample);
+    const loadSample = result.overflow ? createSampleLoader(body, result.fields.length, tablesHash) : null;
+    // A job's preview that took the panel meanwhile can be opened again, unlike this result.
+    claimResultPanel("");
+    showResult(result, duration, "truncated: submit a job for all rows", loadSample);
   } catch (error) {
     // Some browsers fail the request of a page that is being left, and then the record must stay.
     if (signal.aborted || error instanceof RequestError) sessionStorage.removeItem(INTERRUPTION_KEY);
     if (changesTable && !isRefusal(error)) {
-      clearResult("The outcome is unknown: the statement may have taken effect. Check mydb in the schema before you repeat it.");
-    } else if (ownsPanel()) {
-      clearResult(signal.aborted ? "Cancelled." : "The query failed.");
+      claimResultPanel("The outcome is unknown: the statement may have taken effect. Check mydb in the schema before you repeat it.");
+    } else if (ownsPanel() || !signal.aborted) {
+      claimResultPanel(signal.aborted ? "Cancelled." : "The query failed.");
     }
-    if (!signal.aborted && (changesTable || ownsPanel())) showError(error);
+    if (!signal.aborted) showError(error);
   } finally {
     isExecuting = false;
     window.removeEventListener("beforeunload", confirmUnload);

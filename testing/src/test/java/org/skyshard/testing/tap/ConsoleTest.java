@@ -525,7 +525,6 @@ class ConsoleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "UI16", withExceptions = AssertionError.class)
     void scalesOrLabelsTheHistogramOfASample() {
         runQuery("SELECT 1 AS x FROM dr1.object, (VALUES (1), (2), (3)) AS t (n)");
         browser.waitForText("#result-status", "20,000 rows");
@@ -536,7 +535,6 @@ class ConsoleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "UI17", withExceptions = AssertionError.class)
     void clearsThePeriodForAnotherLightCurve() {
         runQuery("SELECT * FROM (VALUES (1, 5), (2, 6)) AS t (mjd, flux)");
         browser.waitForText("#result-status", "2 rows");
@@ -547,9 +545,20 @@ class ConsoleTest {
         assertThat(browser.findElement("#plot-period").getDomProperty("value")).isEmpty();
     }
 
+    @Test
+    void clearsTheScalesForOtherColumns() {
+        runQuery("SELECT * FROM (VALUES (1, 5), (2, 6)) AS t (mjd, mag)");
+        browser.waitForText("#result-status", "2 rows");
+        browser.clickElement("#result-tabs [value=plot]");
+        browser.clickElement("#log-y");
+        browser.clickElement("#flip-y");
+        runQuery("SELECT * FROM (VALUES (1, -7), (2, 8), (3, 9)) AS t (ra, dec)");
+        browser.waitForText("#result-status", "3 rows");
+        assertThat(browser.countElements("#plot input:checked")).isZero();
+    }
+
     /** Only the table that replaces the queried one has a NULL. */
     @Test
-    @ExpectedToFail(value = "UI18", withExceptions = AssertionError.class)
     void plotsNoRowsOfATableThatWasReplacedAfterTheQuery() {
         String statement = "CREATE TABLE mydb.replaced AS SELECT x FROM dr1.object, (VALUES (1), (%s)) AS t (x)";
         signIn(userToken);
@@ -568,7 +577,6 @@ class ConsoleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "UI19", withExceptions = AssertionError.class)
     void keepsThePlotReadableInALowWindow() {
         runQuery("SELECT * FROM (VALUES (1, 5), (2, 6)) AS t (x, y)");
         browser.waitForText("#result-status", "2 rows");
@@ -581,7 +589,6 @@ class ConsoleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "UI20", withExceptions = AssertionError.class)
     void showsOrReportsAResultThatArrivesAfterAPreview() {
         browser.typeText("#sql", "SELECT 'previewed'");
         browser.clickElement("#submit");
@@ -599,7 +606,6 @@ class ConsoleTest {
 
     /** The browser's clock is 100 years ahead, which exceeds the query's duration on any machine. */
     @Test
-    @ExpectedToFail(value = "UI21", withExceptions = AssertionError.class)
     void estimatesTheRemainingTimeIndependentlyOfTheBrowserClock() {
         browser.runScript("const getMillis = Date.now; Date.now = () => getMillis() + 100 * 365 * 86_400_000");
         runQuery(SampleReleases.SLOW_QUERY);
@@ -611,7 +617,6 @@ class ConsoleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "UI22", withExceptions = AssertionError.class)
     void staysSignedInAfterTheRefusalOfAnEarlierPoll() {
         browser.runScript("""
                 const send = fetch;
