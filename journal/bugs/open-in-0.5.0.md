@@ -11,8 +11,6 @@ Independent model-run tests found these. The causes are from reading the code, a
 | FAIL44 | Work is not moved away from a node that cannot reach its peers. | `SimulationTest` |
 | FAIL45 | An export puts the tables' directories beside its manifest. | `KnownIssuesTest` |
 | FAIL46 | astropy compares a whole column of variable-length arrays with `TNULL`. | `test_arrays.py` |
-| FAIL47 | Polls are not repeated, replies with unknown fields are refused, and the list of parts ignores `MAXREC=0`. | `TapClientsTest` |
 | FAIL51 | A fetch of the provider's keys has no deadline, and holds the cache's lock. | `JwtVerifierTest` |
 | FAIL52 | A stored column keeps its `uploaded` flag, so results and table metadata declare different types. | `TapClientsTest` |
 
-[The console's bugs](ui16-ui23-console.md) have their own file.

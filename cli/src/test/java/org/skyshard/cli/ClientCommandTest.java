@@ -335,6 +335,71 @@ class ClientCommandTest {
         assertThat(outputDirectory.resolve("part.csv")).hasContent(expectedHeader + "\n1\n");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"csv", "table"})
+    void repeatsAStatementWhoseBodyIsTruncatedWithTheSameKey(String format) throws IOException {
+        List<String> keys = new CopyOnWriteArrayList<>();
+        startServer(exchange -> {
+            keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+            if (keys.size() == 1) {
+                sendTruncatedResult(exchange, 1);
+            } else {
+                sendResult(exchange);
+            }
+        });
+        Path output = directory.resolve("result");
+        assertThat(runCommand("query", "-f", format, "-o", output.toString(), "DROP TABLE mydb.t"))
+                .isZero();
+        assertThat(output).hasContent("n\n1\n");
+        assertThat(directory.toFile().list()).containsExactly("result");
+        assertThat(keys).hasSize(2).doesNotContainNull().containsOnly(keys.getFirst());
+    }
+
+    @Test
+    void doesNotRepeatAQueryWhoseRowsWereWrittenDirectly() throws IOException {
+        startServer(exchange -> sendTruncatedResult(exchange, 3 << 20));
+        Path link = Files.createSymbolicLink(directory.resolve("link.csv"), directory.resolve("target.csv"));
+        assertThat(runCommand("query", "-o", link.toString(), "SELECT 1")).isEqualTo(1);
+        assertThat(requestBodies).hasSize(1);
+    }
+
+    /** Every second request fails: both kinds of poll, and the download. */
+    @Test
+    void repeatsEachRequestForAJobsResult() throws IOException {
+        startServer(exchange -> {
+            switch (requestBodies.size()) {
+                case 2 -> sendResponse(exchange, 200, "<job><phase>EXECUTING</phase></job>");
+                case 4 -> sendResponse(exchange, 200, "<job><phase>COMPLETED</phase></job>");
+                case 6 -> sendResult(exchange);
+                default -> sendResponse(exchange, 502, "Bad Gateway");
+            }
+        });
+        Path output = directory.resolve("result.csv");
+        assertThat(runCommand("job", "result", JOB_ID, "-o", output.toString())).isZero();
+        assertThat(output).hasContent("n\n1\n");
+    }
+
+    @Test
+    void ignoresUnknownFieldsOfAReply() throws IOException {
+        startServer(exchange -> sendResponse(exchange, 200, "{\"problems\": [], \"added\": 1}"));
+        assertThat(runCommand("release", "verify", "dr1")).isZero();
+    }
+
+    @Test
+    void omitsUnsetFieldsOfARequest() throws IOException {
+        startServer(exchange -> sendResponse(exchange, 404, "unknown path"));
+        assertThat(runCommand("release", "generate", "dr1", "--objects=1")).isEqualTo(1);
+        assertThat(requestBodies.getFirst()).contains("objects").doesNotContain("deep", "null");
+    }
+
+    private static void sendTruncatedResult(HttpExchange exchange, int byteCount) throws IOException {
+        exchange.getResponseHeaders().add("Skyshard-Row-Count", "1");
+        exchange.sendResponseHeaders(200, byteCount + 1);
+        exchange.getResponseBody().write(new byte[byteCount]);
+        exchange.getResponseBody().flush();
+        throw new IOException("the server closes the connection");
+    }
+
     private int runCommand(String... arguments) {
         return Main.runCommand(
                 Stream.concat(Stream.of(arguments), Stream.of("--url", url)).toArray(String[]::new));

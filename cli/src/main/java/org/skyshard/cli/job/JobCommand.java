@@ -134,7 +134,7 @@ public final class JobCommand {
         String format = output.getResponseFormat();
         try (TapClient client = connection.createClient()) {
             JobWaiter.waitForCompletion(client, argument.getJobId());
-            output.writeResult(client.openResult(argument.getJobId(), format));
+            output.writeResult(_ -> client.openResult(argument.getJobId(), format), false);
         }
     }
 

@@ -1,6 +1,5 @@
 package org.skyshard.cli.job;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -29,6 +28,7 @@ import org.skyshard.cli.terminal.OutputFiles;
 import org.skyshard.cli.terminal.StatusLine;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.RequestRepeater;
 import org.skyshard.common.client.ResultPartList;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapResult;
@@ -78,10 +78,8 @@ final class PartDownloader {
     }
 
     ResultPartList downloadParts(TapClient client, int connectionCount) throws IOException, InterruptedException {
-        ResultPartList list = Json.MAPPER
-                .readerFor(ResultPartList.class)
-                .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-                .readValue(client.getPartListJson(jobId, format));
+        ResultPartList list = Json.REPLY_READER.readValue(
+                RequestRepeater.readWithRetries(() -> client.getPartListJson(jobId, format)), ResultPartList.class);
         prepareStagingDirectory(list.resultId());
         // The credentials go to each of these, so a list must not downgrade HTTPS.
         String scheme = URI.create(client.getBaseUrl()).getScheme();

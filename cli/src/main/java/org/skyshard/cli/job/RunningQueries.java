@@ -26,7 +26,7 @@ record RunningQueries(TapClient client) {
     }
 
     Listing fetchListing() throws IOException {
-        return Json.MAPPER.readValue(client.getText("/admin/queries"), Listing.class);
+        return Json.REPLY_READER.readValue(client.getText("/admin/queries"), Listing.class);
     }
 
     void cancelQuery(String queryId) {

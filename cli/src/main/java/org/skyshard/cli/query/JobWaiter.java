@@ -3,6 +3,7 @@ package org.skyshard.cli.query;
 import java.time.Duration;
 import org.skyshard.cli.terminal.StatusLine;
 import org.skyshard.common.client.JobSummary;
+import org.skyshard.common.client.RequestRepeater;
 import org.skyshard.common.client.TapClient;
 
 /** Waits for a job while showing its progress. */
@@ -12,10 +13,10 @@ public final class JobWaiter {
     /** Returns once the job is COMPLETED, and throws if it ends in another phase. A PENDING job is an error too. */
     public static void waitForCompletion(TapClient client, String jobId) {
         try (StatusLine status = new StatusLine()) {
-            JobSummary job = client.getJob(jobId);
+            JobSummary job = RequestRepeater.readWithRetries(() -> client.getJob(jobId));
             while (!job.isFinal() && !job.phase().equals("PENDING")) {
                 status.showText(describeProgress(job));
-                job = client.waitForPhaseChange(jobId, Duration.ofSeconds(1));
+                job = RequestRepeater.readWithRetries(() -> client.waitForPhaseChange(jobId, Duration.ofSeconds(1)));
             }
             job.checkCompleted();
         }

@@ -14,12 +14,14 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cli.terminal.OutputFiles;
 import org.skyshard.cli.terminal.StatusLine;
 import org.skyshard.cli.terminal.TextTable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.RequestRepeater;
 import org.skyshard.common.client.TapResult;
 import picocli.CommandLine.Option;
 
@@ -40,6 +42,9 @@ public final class OutputOptions {
             description =
                     "Write to this file, which appears only once it is complete (a link or pipe is written directly).")
     private @Nullable Path outputFile;
+
+    /** False once the output has failed, or has received bytes that another attempt cannot replace. */
+    private boolean isRepeatable = true;
 
     boolean hasOutputFile() {
         return outputFile != null;
@@ -64,14 +69,27 @@ public final class OutputOptions {
         return format == null ? "parquet" : format;
     }
 
-    /** Writes and closes the result. Only the result goes to standard output. */
-    public void writeResult(TapResult result) {
+    /**
+     * Requests and writes a result, again after a broken connection unless a part of it has reached a pipe or terminal. Only
+     * the result goes to standard output.
+     *
+     * @param request receives the idempotency key
+     * @param hasEffect whether the request can change a table
+     */
+    public void writeResult(Function<String, TapResult> request, boolean hasEffect) {
+        TapResult result =
+                RequestRepeater.sendWithRetries(key -> writeOnce(request.apply(key)), () -> isRepeatable, hasEffect);
+        printSummary(result.release(), result.rowCount(), result.overflow());
+    }
+
+    /** Closes and returns {@code result}. */
+    private TapResult writeOnce(TapResult result) {
         try (result) {
             if (outputFile == null) {
-                writeBody(result, System.out);
+                writeBody(result, System.out, true);
             } else if (Files.exists(outputFile, NOFOLLOW_LINKS) && !Files.isRegularFile(outputFile, NOFOLLOW_LINKS)) {
                 // Renaming would replace a symbolic link, pipe or device instead of writing to it.
-                writeFile(result, outputFile);
+                writeFile(result, outputFile, true);
             } else {
                 Path partialFile =
                         outputFile.resolveSibling(outputFile.getFileName() + "." + UUID.randomUUID() + ".part");
@@ -82,7 +100,12 @@ public final class OutputOptions {
                             partialFile,
                             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
                 }
-                writeFile(result, partialFile);
+                try {
+                    writeFile(result, partialFile, false);
+                } catch (SkyshardException e) {
+                    Files.deleteIfExists(partialFile);
+                    throw e;
+                }
                 try (FileChannel channel = FileChannel.open(partialFile)) {
                     if (Files.exists(outputFile) && replacesFile) {
                         OutputFiles.copyAccessRights(outputFile, partialFile);
@@ -93,9 +116,14 @@ public final class OutputOptions {
                 OutputFiles.syncDirectory(outputFile.toAbsolutePath().resolveSibling(""));
             }
         } catch (IOException e) {
-            throw new SkyshardException(ErrorCode.UNAVAILABLE, "the result is incomplete: " + e.getMessage(), e);
+            isRepeatable = false;
+            throw createIncompleteError(e);
         }
-        printSummary(result.release(), result.rowCount(), result.overflow());
+        return result;
+    }
+
+    private static SkyshardException createIncompleteError(IOException cause) {
+        return new SkyshardException(ErrorCode.UNAVAILABLE, "the result is incomplete: " + cause.getMessage(), cause);
     }
 
     /** Describes a complete result on standard error. */
@@ -108,13 +136,13 @@ public final class OutputOptions {
         }
     }
 
-    private void writeFile(TapResult result, Path file) throws IOException {
+    private void writeFile(TapResult result, Path file, boolean isDirect) throws IOException {
         try (OutputStream stream = Files.newOutputStream(file)) {
-            writeBody(result, new PrintStream(stream));
+            writeBody(result, new PrintStream(stream), isDirect);
         }
     }
 
-    private void writeBody(TapResult result, PrintStream output) throws IOException {
+    private void writeBody(TapResult result, PrintStream output, boolean isDirect) throws IOException {
         if (getFormat().equals(TABLE_FORMAT)) {
             TextTable.printResult(result, output);
             checkOutput(output);
@@ -124,7 +152,8 @@ public final class OutputOptions {
         byte[] buffer = new byte[1 << 20];
         try (StatusLine status = new StatusLine()) {
             long byteCount = 0;
-            for (int length; (length = body.readNBytes(buffer, 0, buffer.length)) > 0; ) {
+            for (int length; (length = readBlock(body, buffer)) > 0; ) {
+                isRepeatable = !isDirect;
                 output.write(buffer, 0, length);
                 checkOutput(output);
                 byteCount += length;
@@ -132,6 +161,14 @@ public final class OutputOptions {
                     status.showText("received " + (byteCount >> 20) + " MiB");
                 }
             }
+        }
+    }
+
+    private static int readBlock(InputStream body, byte[] buffer) {
+        try {
+            return body.readNBytes(buffer, 0, buffer.length);
+        } catch (IOException e) {
+            throw createIncompleteError(e);
         }
     }
 

@@ -92,9 +92,10 @@ public final class QueryCommand implements Callable<Integer> {
                 String jobId = client.submitJob(query);
                 System.err.println("job " + jobId);
                 JobWaiter.waitForCompletion(client, jobId);
-                output.writeResult(client.openResult(jobId));
+                output.writeResult(_ -> client.openResult(jobId), false);
             } else {
-                output.writeResult(client.executeQuery(query));
+                boolean hasEffect = TapClient.mayChangeTable(query);
+                output.writeResult(key -> client.executeQuery(query, hasEffect ? key : null), hasEffect);
             }
         }
         return 0;

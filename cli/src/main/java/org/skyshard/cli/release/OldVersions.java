@@ -1,5 +1,6 @@
 package org.skyshard.cli.release;
 
+import com.google.common.base.Strings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,6 +36,11 @@ final class OldVersions {
                         name == null
                                 ? "no release is current; name one of the versions"
                                 : "there is no staged or published release " + name));
+        if (Strings.isNullOrEmpty(named.lineage())) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT,
+                    "--keep needs the lineage of " + named.name() + ", which the cluster does not report; upgrade it");
+        }
         List<ReleaseStatus> versions = releases.stream()
                 .filter(release -> release.lineage().equals(named.lineage()))
                 .toList();

@@ -1,6 +1,8 @@
 package org.skyshard.cli.release;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Strings;
 import java.io.InputStream;
 import java.net.URLEncoder;
@@ -8,10 +10,12 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.release.ReleaseStatus;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.RequestRepeater;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.coordinator.release.GenerateRequest;
 import org.skyshard.coordinator.release.LoadRequest;
@@ -23,6 +27,12 @@ import org.skyshard.tap.http.Json;
 /** A client of one coordinator's release API. Thread-safe; failures are those of {@link TapClient}. */
 public final class ReleaseClient implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** Omits unset fields, because a coordinator refuses a request with a field that it does not know. */
+    private static final ObjectMapper REQUEST_MAPPER = Json.MAPPER
+            .copy()
+            .setDefaultPropertyInclusion(
+                    JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS));
 
     private final TapClient client;
 
@@ -122,9 +132,11 @@ public final class ReleaseClient implements AutoCloseable {
 
     private <T> T sendRequest(String method, String path, @Nullable Object body, Class<T> responseType) {
         try {
-            return Json.MAPPER.readValue(
-                    client.sendJson(method, path, body == null ? "" : Json.MAPPER.writeValueAsString(body)),
-                    responseType);
+            String json = body == null ? "" : REQUEST_MAPPER.writeValueAsString(body);
+            Supplier<String> request = () -> client.sendJson(method, path, json);
+            return Json.REPLY_READER
+                    .forType(responseType)
+                    .readValue(method.equals("GET") ? RequestRepeater.readWithRetries(request) : request.get());
         } catch (JsonProcessingException e) {
             throw new SkyshardException(
                     ErrorCode.UNAVAILABLE,

@@ -100,7 +100,16 @@ public final class ReleaseCommand {
                     boolean deep,
             @Mixin StorageArguments storage) {
         GenerateRequest request = new GenerateRequest(
-                name, objects, seed, detections, visits, orphanFraction, denseRegion, wide, deep, storage.toOptions());
+                name,
+                objects,
+                seed,
+                detections,
+                visits,
+                orphanFraction,
+                denseRegion,
+                wide,
+                deep ? true : null,
+                storage.toOptions());
         runLoad(connection, storage, (client, listener) -> client.generateRelease(request, listener));
     }
 

@@ -109,11 +109,15 @@ public final class TapClient implements AutoCloseable {
 
     /** Runs a synchronous query, and returns when the response headers arrive. */
     public TapResult executeQuery(TapQuery query) {
-        String sql = Ascii.toUpperCase(Objects.toString(query.parameters().get("QUERY"), ""));
-        return (sql.contains("CREATE") || sql.contains("DROP"))
-                        && TABLE_CHANGE.matcher(sql).find()
+        return mayChangeTable(query)
                 ? RequestRepeater.sendWithRetries(key -> executeQuery(query, key))
                 : executeQuery(query, null);
+    }
+
+    public static boolean mayChangeTable(TapQuery query) {
+        String sql = Ascii.toUpperCase(Objects.toString(query.parameters().get("QUERY"), ""));
+        return (sql.contains("CREATE") || sql.contains("DROP"))
+                && TABLE_CHANGE.matcher(sql).find();
     }
 
     /** Sends the request once. The caller may repeat it with the same {@code idempotencyKey}, through any coordinator. */

@@ -51,7 +51,10 @@ public record TapResult(String release, long rowCount, boolean overflow, InputSt
             }
             return header.stream().map(String::valueOf).toList();
         } catch (IOException | UncheckedIOException e) {
-            throw new SkyshardException(ErrorCode.UNAVAILABLE, "the result transfer was interrupted: " + e, e);
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE,
+                    "the result transfer was interrupted: " + e,
+                    e instanceof UncheckedIOException ? e.getCause() : e);
         }
     }
 

@@ -157,16 +157,16 @@ public final class ResultRoutes implements Routes {
                         && backend.findLinkIssuer().isPresent()
                 ? ResultPart.chooseMinimumCount(job.byteCount(), job.rowCount())
                 : ResultPart.chooseCount(job.byteCount(), job.rowCount());
-        List<ResultPartList.Part> parts = new ArrayList<>();
-        for (int index = 0; index < partCount; index++) {
-            ResultPart part = new ResultPart(index + 1, partCount);
-            String name = part.formatName() + "." + format.getFileExtension();
-            String url = baseUrls.get(index % baseUrls.size()) + UwsDocuments.getJobPath(job) + "/results/parts/" + name
-                    + query;
-            parts.add(new ResultPartList.Part(name, url, part.getRowCount(job.rowCount())));
-        }
         sendOrForward(call, () -> {
             try (QueryResult result = openResult(job)) {
+                List<ResultPartList.Part> parts = new ArrayList<>();
+                for (int index = 0; index < partCount; index++) {
+                    ResultPart part = new ResultPart(index + 1, partCount);
+                    String name = part.formatName() + "." + format.getFileExtension();
+                    String url = baseUrls.get(index % baseUrls.size()) + UwsDocuments.getJobPath(job)
+                            + "/results/parts/" + name + query;
+                    parts.add(new ResultPartList.Part(name, url, part.getRowCount(result.getRowCount())));
+                }
                 call.sendJson(new ResultPartList(
                         Long.toString(getEndMillis(job)),
                         result.getRelease(),

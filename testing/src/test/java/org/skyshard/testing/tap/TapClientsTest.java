@@ -157,7 +157,6 @@ class TapClientsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "FAIL47", withExceptions = AssertionError.class)
     void listsThePartsOfAStatementWithMaxrecZero() throws Exception {
         String jobId = client.submitJob(
                 new TapQuery("CREATE TABLE mydb.unlisted AS SELECT 1 AS x", "csv").withParameter("MAXREC", "0"));
