@@ -92,7 +92,7 @@ public final class NodeSettings {
             ofIntegers(1),
             COORDINATOR,
             "3",
-            "Failure domains that hold each result, upload and checkpoint; at least 2.");
+            "Failure domains that hold each result, upload and checkpoint; 1 counts as 2.");
     public static final Setting<Duration> JOB_RETENTION = defineSetting(
             "job.retention", ofDurations("1ms"), COORDINATOR, "7d", "The lifetime of a job and its result.");
     public static final Setting<Long> JOB_SCRUB_BYTES_PER_SECOND = defineSetting(
