@@ -1,5 +1,7 @@
 package org.skyshard.cluster.metadata;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -419,6 +421,43 @@ class MemberIdentityTest extends MemberFixture {
         stopAllMembers();
         mountDirectories("new", 1, 2);
         assertRestartRecovers("new", "old");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsNewerLogWhoseEpochMembersFromOldCopiesHaveOvertaken(boolean restartsAllMembers) throws IOException {
+        createStore("old");
+        stopAllMembers();
+        for (int index = 0; index < 3; index++) {
+            copyTree(configureMember(index).dataDirectory(), directory.resolve("old" + index));
+        }
+        createStore("new");
+        unmountDirectories("new", 0, 1, 2);
+        mountDirectories("old", 0, 1, 2);
+        assertRestartRecovers("old");
+        assertRestartRecovers("old");
+        stopMember(0);
+        startMembers(0);
+        awaitQuorum();
+        for (int index = 0; index < 3; index++) {
+            assertThat(configureMember(index).dataDirectory().resolve("replaced"))
+                    .doesNotExist();
+        }
+
+        mountDirectories("new", 0);
+        if (restartsAllMembers) {
+            assertRestartRecovers("old");
+        } else {
+            startMembers(0);
+            awaitQuorum();
+        }
+
+        Path replaced = configureMember(0).dataDirectory().resolve("replaced");
+        assertThat(replaced).isDirectory();
+        assertThat(new StoreImage(TransactionLogCursor.listFiles(replaced)[0].toPath())
+                        .getTree()
+                        .getNode("/jobs/new"))
+                .isNotNull();
     }
 
     @Test

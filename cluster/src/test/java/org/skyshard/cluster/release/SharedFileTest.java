@@ -1,5 +1,7 @@
 package org.skyshard.cluster.release;
 
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.metadata.MetadataOperation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -182,6 +184,27 @@ class SharedFileTest {
                 }))
                 .isFalse();
         assertThat(deletedNames).noneMatch(name -> name.contains("chunk") || name.contains("visit"));
+    }
+
+    @Test
+    void keepsTheFilesThatAReleaseOfNewerMetadataSharesWithADroppedBase() throws IOException {
+        startCluster(2, 2, Map.of());
+        MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
+        byte[] olderCatalog =
+                metadata.getValue(CatalogStore.CATALOG_PATH).orElseThrow().data();
+        deriveVersion("v1", versions.getFirst(), unit -> unit == 0);
+        metadata.commit(
+                new MetadataOperation.Update(CatalogStore.CATALOG_PATH, olderCatalog, MetadataOperation.ANY_VERSION));
+        String unsharedName = versions.getFirst().getUnitFiles(0).getFirst().name();
+
+        dropVersion(0);
+
+        await().atMost(TIMEOUT).until(() -> !listStoredNames("worker-0").contains(unsharedName));
+        cluster.stopNode("worker-0");
+        versions.getFirst()
+                .streamFiles()
+                .forEach(file -> assertThat(directory.resolve("worker-0/files").resolve(file.name()))
+                        .exists());
     }
 
     @Test

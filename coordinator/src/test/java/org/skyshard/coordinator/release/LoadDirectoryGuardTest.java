@@ -1,5 +1,8 @@
 package org.skyshard.coordinator.release;
 
+import org.skyshard.cluster.release.CatalogFiles;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -107,6 +110,60 @@ class LoadDirectoryGuardTest {
 
         assertThat(hasTombstone(staged)).isFalse();
         staged.assertReplicasIntact();
+    }
+
+    @Test
+    void workerThatJoinsTheResumedLoadKeepsItsReplicatedTable() throws IOException {
+        createRequest("joined");
+        Path manifest = Files.writeString(
+                directory.resolve("joined.yaml"),
+                "- {name: r, kind: replicated, files: joined.csv}\n",
+                StandardOpenOption.APPEND);
+        LoadRequest request = new LoadRequest(manifest.toString(), null);
+        StoredRelease staged = loadAndRollBack("joined", request);
+        Path table = cluster.getFileRoot("worker-2")
+                .resolve(staged.manifest().getReplicatedFiles().getFirst().name());
+        byte[] expectedBytes = Files.readAllBytes(table);
+        keepManifestOnlyOnStoppedWorkers(staged, List.of("worker-2"));
+        writeRows("joined", 3);
+        AtomicBoolean hasJoined = new AtomicBoolean();
+        cluster.setUnitListener((_, phase) -> {
+            if (phase == Phase.WRITE_CHUNKS && !hasJoined.getAndSet(true)) {
+                cluster.startWorker("worker-2");
+            }
+        });
+
+        cluster.getReleases().startLoad(request);
+
+        assertThat(cluster.readRelease("joined").manifest().getDirectory())
+                .isNotEqualTo(staged.manifest().getDirectory());
+        assertThat(table).hasBinaryContent(expectedBytes);
+    }
+
+    @Test
+    void dropKeepsFilesThatOnlyAbsentWorkersHaveStaged() throws IOException {
+        StoredRelease staged = loadAndRollBack("absent", createRequest("absent"));
+        List<String> stoppedIds = List.of("worker-1", "worker-2");
+        keepManifestOnlyOnStoppedWorkers(staged, stoppedIds);
+
+        boolean isDropped = cluster.getReleases().dropRelease("absent");
+        stoppedIds.forEach(cluster::startWorker);
+
+        assertThat(isDropped).isTrue();
+        assertThat(hasTombstone(staged)).isFalse();
+    }
+
+    /** The other workers are then like those that have missed the staging. Also ends the generation. */
+    private static void keepManifestOnlyOnStoppedWorkers(StoredRelease staged, List<String> stoppedIds) {
+        stoppedIds.forEach(cluster::shutDownWorker);
+        await().until(() -> cluster.getCoordinator().getMembership().getWorkers().size()
+                == LoadCluster.WORKER_IDS.size() - stoppedIds.size());
+        assertThat(cluster.getCoordinator()
+                        .getReplicatedFiles()
+                        .deleteByPrefix(CatalogFiles.getManifestDirectory(
+                                staged.manifest().getDirectory())))
+                .isTrue();
+        endGeneration();
     }
 
     /** The same state follows a coordinator's crash between the manifest's write and the commit. */

@@ -1,5 +1,12 @@
 package org.skyshard.testing.fault;
 
+import org.skyshard.coordinator.job.store.StoreGeneration;
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
+import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
@@ -177,6 +184,71 @@ class JobFileCollectionTest {
             assertThat(store.findRecord(jobId))
                     .hasValueSatisfying(
                             record -> assertThat(record.getDeleted()).isFalse());
+        }
+    }
+
+    /** The jobs become due after the restart, and no worker has a receipt that proves the rollback. */
+    @Test
+    void expiresNoJobThatOnlyNewerMetadataHasExtendedOrMadeATable() throws Exception {
+        cluster = ProcessCluster.startCluster(directory, 1, 1, 1, Map.of("job.sweep_interval", "200ms"));
+        String extendedId = completeJob();
+        String shortenedId = completeJob();
+        for (String id : List.of(extendedId, shortenedId)) {
+            postForm("/" + id + "/destruction", "DESTRUCTION=2999-01-01T00:00:00Z");
+            postForm("/" + id + "/destruction", "DESTRUCTION=" + Instant.now().plus(Duration.ofHours(1)));
+        }
+        String tableId = postForm("", "LANG=ADQL&QUERY=CREATE+TABLE+mydb.t+AS+SELECT+1+AS+n");
+        Path memberDirectory = cluster.getNode("metadata-0").getDataDirectory();
+        cluster.killAllNodes();
+        NodeDisks.replaceContents(memberDirectory, backupDirectory);
+        runCommand("cluster", "start");
+        Instant extendedTime = Instant.now().plus(Duration.ofDays(3)).truncatedTo(ChronoUnit.SECONDS);
+        postForm("/" + extendedId + "/destruction", "DESTRUCTION=" + extendedTime);
+        postForm("/" + tableId + "/phase", "PHASE=RUN");
+        try (TapClient client = new TapClient(cluster.getUrl(0))) {
+            client.waitForJob(tableId).checkCompleted();
+        }
+        cluster.killAllNodes();
+        Files.deleteIfExists(cluster.getNode("worker-0").getDataDirectory().resolve("skyshard-report-receipt"));
+        NodeDisks.replaceContents(backupDirectory, memberDirectory);
+        runCommand("cluster", "start");
+
+        try (ZooKeeperStore metadata =
+                new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null)) {
+            JobStore store = new JobStore(metadata, null, null);
+            StoreGeneration generation = new StoreGeneration(metadata);
+            var _ = generation.fetchCurrentToken();
+            long restartMillis = generation.fetchExpiryEndTime(System.currentTimeMillis(), 0)
+                    - Duration.ofDays(1).toMillis();
+            for (String id : List.of(extendedId, shortenedId, tableId)) {
+                var _ = store.updateRecord(id, record -> record.setDestructionTime(restartMillis + 1));
+                await().atMost(TIMEOUT)
+                        .until(() -> store.findRecord(id)
+                                .filter(record -> record.getDestructionTime() == restartMillis + 1)
+                                .isEmpty());
+            }
+            for (String id : List.of(extendedId, tableId)) {
+                assertThat(store.findRecord(id))
+                        .hasValueSatisfying(record -> assertThat(record.getDestructionTime())
+                                .isGreaterThanOrEqualTo(extendedTime.toEpochMilli()));
+            }
+        }
+        await().atMost(TIMEOUT).until(() -> Files.notExists(getJobDirectory(shortenedId)));
+        assertThat(NodeDisks.listFiles(getJobDirectory(extendedId))).isNotEmpty();
+    }
+
+    /** Posts to {@code path} below the job list, and returns the ID of the job to which the response redirects. */
+    private String postForm(String path, String form) throws IOException, InterruptedException {
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            HttpResponse<String> response = client.send(
+                    HttpRequest.newBuilder(URI.create(cluster.getUrl(0) + "/tap/async" + path))
+                            .header("Content-Type", "application/x-www-form-urlencoded")
+                            .POST(HttpRequest.BodyPublishers.ofString(form))
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+            assertThat(response.statusCode()).as(response.body()).isEqualTo(303);
+            String location = response.headers().firstValue("Location").orElseThrow();
+            return location.substring(location.lastIndexOf('/') + 1);
         }
     }
 

@@ -1,5 +1,7 @@
 package org.skyshard.testing.fault;
 
+import org.skyshard.cluster.file.LocalFileStore;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -72,6 +74,31 @@ class UnregisteredCoordinatorTest {
             cluster.stopNodes(workerId);
         }
         cluster.wipeNode(workerId);
+    }
+
+    /** A worker that is killed and emptied is also still registered, and lacks the file. */
+    @Test
+    void refusesJobWhoseHoldersWereDrainedAndUndrainedUnderOneRegistration() throws Exception {
+        TapQuery query = new TapQuery("SELECT * FROM TAP_UPLOAD.t", "csv")
+                .withUpload("t", Files.writeString(directory.resolve("t.csv"), "id\n7\n"));
+        FutureTask<String> submission = new FutureTask<>(() -> client.submitJob(query, "key"));
+        try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
+            debugger.addBreakpoint("coordinator.job.store.JobFiles.writePayload");
+            Thread.startVirtualThread(submission);
+            debugger.waitForBreakpoint("writePayload");
+            for (String workerId : cluster.listNodeIds(NodeRole.WORKER)) {
+                Path jobs = cluster.getNode(workerId).getDataDirectory().resolve("files/jobs");
+                if (Files.exists(jobs)) {
+                    ProcessCluster.runCommand("cluster", "drain", workerId, "--dir=" + cluster.getDirectory())
+                            .getSuccessfulOutput();
+                    LocalFileStore.deleteTree(jobs);
+                    ProcessCluster.runCommand("cluster", "undrain", workerId, "--dir=" + cluster.getDirectory())
+                            .getSuccessfulOutput();
+                }
+            }
+        }
+
+        assertThatThrownBy(submission::get).hasMessageContaining("were drained or stopped during the request");
     }
 
     @ParameterizedTest
