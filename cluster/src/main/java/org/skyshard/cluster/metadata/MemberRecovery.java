@@ -1,5 +1,6 @@
 package org.skyshard.cluster.metadata;
 
+import org.skyshard.cluster.proto.VoteHistory;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Collections;
@@ -16,16 +17,22 @@ final class MemberRecovery {
 
     private final MemberStorage storage;
     private final List<String> addresses;
+    private final int index;
+    private final long incarnation;
     private volatile MemberState storedState;
+    private volatile VoteHistory voteHistory;
     private volatile long forceId;
     private volatile boolean relocated;
     private boolean wasAheadOfLeader;
     private boolean hasKeptOmittedData;
 
-    MemberRecovery(MemberStorage storage, List<String> addresses) throws IOException {
+    MemberRecovery(MemberStorage storage, List<String> addresses, int index, long incarnation) throws IOException {
         this.storage = storage;
         this.addresses = addresses;
+        this.index = index;
+        this.incarnation = incarnation;
         storedState = storage.recoverState();
+        voteHistory = storage.readVoteHistory();
         forceId = storage.readForceId();
         relocated = storage.isRelocated(addresses);
     }
@@ -33,6 +40,10 @@ final class MemberRecovery {
     /** Returns the position of the log before ZooKeeper last started. */
     MemberState getStoredState() {
         return storedState;
+    }
+
+    VoteHistory getVoteHistory() {
+        return voteHistory;
     }
 
     long getForceId() {
@@ -46,6 +57,7 @@ final class MemberRecovery {
     /** ZooKeeper must not be running. */
     void reloadState() throws IOException {
         storedState = storage.recoverState();
+        voteHistory = storage.readVoteHistory();
     }
 
     void deleteRedundantData() throws IOException {
@@ -63,11 +75,35 @@ final class MemberRecovery {
                 states.stream().filter(StartupChecks::isReachable).toList(), StartupPolicy.LOG_ORDER);
         if (!forced) {
             keepDivergentData(newest);
+        } else if (!hasKeptOmittedData && StartupChecks.hasChanges(storedState) && hasDiverged(newest)) {
+            keepReplacedData();
         }
         storage.prepareVote(storedState);
+        continueHistory(newest, states);
         if (forced) {
             storage.raiseAcceptedEpoch(StartupPolicy.computeForcedEpoch(newest.getEpoch(), forceId, Instant.now()));
         }
+    }
+
+    /** Prepares the directory for a copy of the state of {@code leader}. */
+    void prepareCatchUp(MemberState leader) throws IOException {
+        storage.prepareCatchUp();
+        continueHistory(leader, List.of());
+    }
+
+    private void continueHistory(MemberState leader, List<MemberState> comparedStates) throws IOException {
+        VoteHistory continued =
+                VoteHistories.continueHistory(voteHistory, leader.getVoteHistory(), index, incarnation, comparedStates);
+        storage.writeVoteHistory(continued);
+        voteHistory = continued;
+    }
+
+    private boolean hasDiverged(MemberState leader) {
+        return VoteHistories.hasDiverged(voteHistory, leader.getVoteHistory(), index, incarnation);
+    }
+
+    private void keepReplacedData() throws IOException {
+        LOG.warn("the leader may lack writes of this member's log, which is kept in {}", storage.keepReplacedData());
     }
 
     void recordZooKeeperStart() {
@@ -96,9 +132,8 @@ final class MemberRecovery {
     /** Keeps a copy of a log that may have writes which the leader lacks. */
     void keepDivergentData(MemberState leader) throws IOException {
         boolean missedForcedStart = leader.getForceId() != forceId;
-        if (StartupChecks.hasChanges(storedState) && (wasAheadOfLeader || missedForcedStart || relocated)) {
-            LOG.warn(
-                    "the leader may lack writes of this member's log, which is kept in {}", storage.keepReplacedData());
+        if (StartupChecks.hasChanges(storedState) && (wasAheadOfLeader || missedForcedStart || relocated || hasDiverged(leader))) {
+            keepReplacedData();
         }
         wasAheadOfLeader = false;
         if (missedForcedStart) {

@@ -1,5 +1,7 @@
 package org.skyshard.cluster.metadata;
 
+import org.skyshard.cluster.proto.VoteHistory;
+import com.google.protobuf.InvalidProtocolBufferException;
 import static org.skyshard.cluster.metadata.DataDirectoryRecovery.MISSING_ZXID_FILE;
 import static org.skyshard.cluster.metadata.DataDirectoryRecovery.RESTORED_FILE;
 import static org.skyshard.cluster.metadata.StoreImage.VERSION_DIRECTORY;
@@ -31,6 +33,7 @@ import org.skyshard.common.SkyshardException;
  * {@code replaced} keeps a log that a leader's may not contain.
  */
 public final class MemberStorage {
+    private static final String VOTE_HISTORY_FILE = "vote-history";
     private static final Set<String> DATA_DIRECTORY_ENTRIES = Set.of(
             VERSION_DIRECTORY, "myid", "initialize", RESTORED_FILE, MISSING_ZXID_FILE, MISSING_ZXID_FILE + ".tmp");
 
@@ -86,6 +89,22 @@ public final class MemberStorage {
 
     void writeForceId(long forceId) throws IOException {
         DataDirectoryRecovery.writeNumber(forceIdFile, forceId);
+    }
+
+    /** Returns an empty history if the file is absent or damaged, with which the member keeps its log at the next start. */
+    VoteHistory readVoteHistory() throws IOException {
+        Path file = current.resolve(VOTE_HISTORY_FILE);
+        try {
+            return VoteHistory.parseFrom(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
+        } catch (InvalidProtocolBufferException _) {
+            return VoteHistory.getDefaultInstance();
+        }
+    }
+
+    void writeVoteHistory(VoteHistory history) throws IOException {
+        DurableFiles.replaceFile(
+                Files.write(current.resolve(VOTE_HISTORY_FILE + DurableFiles.TEMPORARY_SUFFIX), history.toByteArray()),
+                current.resolve(VOTE_HISTORY_FILE));
     }
 
     /** Returns whether the last quorum of this directory had another address for most members. */

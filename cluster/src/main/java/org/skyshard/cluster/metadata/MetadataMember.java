@@ -68,7 +68,7 @@ public final class MetadataMember implements AutoCloseable {
         directoryLock = DirectoryLock.lockDirectory(configuration.dataDirectory());
         storage = new MemberStorage(configuration.dataDirectory());
         try {
-            recovery = new MemberRecovery(storage, listAddresses());
+            recovery = new MemberRecovery(storage, listAddresses(), configuration.index(), incarnation);
         } catch (IOException | RuntimeException failure) {
             directoryLock.close();
             throw failure;
@@ -128,6 +128,7 @@ public final class MetadataMember implements AutoCloseable {
         }
         return state.setForceId(recovery.getForceId())
                 .addAllMemberAddresses(listAddresses())
+                .setVoteHistory(recovery.getVoteHistory())
                 .setRelocated(recovery.isRelocated())
                 .setHeapBytes(Runtime.getRuntime().maxMemory())
                 .setIncarnation(incarnation)
@@ -319,7 +320,7 @@ public final class MetadataMember implements AutoCloseable {
         if (action == StartupPolicy.Action.CATCH_UP) {
             recovery.keepDivergentData(leader.orElseThrow());
             catchingUp = true;
-            storage.prepareCatchUp();
+            recovery.prepareCatchUp(leader.orElseThrow());
             electionGuard = ElectionGuard.createForCatchUp();
         } else {
             recovery.prepareVote(states, forced);

@@ -40,11 +40,12 @@ public final class CatalogStore {
         updateCatalog(snapshot -> {
             Set<String> workerIds = new TreeSet<>(snapshot.catalog().getDrainingWorkerIdsList());
             boolean changed = draining ? workerIds.add(workerId) : workerIds.remove(workerId);
-            return changed
-                    ? List.of(snapshot.createUpdate(snapshot.catalog().toBuilder()
-                            .clearDrainingWorkerIds()
-                            .addAllDrainingWorkerIds(workerIds)))
-                    : List.of();
+            CatalogRecord.Builder catalog =
+                    snapshot.catalog().toBuilder().clearDrainingWorkerIds().addAllDrainingWorkerIds(workerIds);
+            if (!draining) {
+                catalog.putUndrainCounts(workerId, catalog.getUndrainCountsOrDefault(workerId, 0) + 1);
+            }
+            return changed ? List.of(snapshot.createUpdate(catalog)) : List.of();
         });
     }
 

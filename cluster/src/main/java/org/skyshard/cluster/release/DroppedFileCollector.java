@@ -1,5 +1,9 @@
 package org.skyshard.cluster.release;
 
+import org.skyshard.storage.release.StoredFile;
+import org.skyshard.common.ErrorCode;
+import java.nio.file.Files;
+import java.io.IOException;
 import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +25,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes a node's files of deleted releases. A file is deleted only if its directory has a tombstone, and no manifest of its lineage lists it in a
  * catalog that was read after that tombstone. No later release can list it then: a derived release inherits files only from its base, which stays in the catalog
- * until the load has ended. While one manifest of a lineage is unreadable, all its files stay. For one thread at a time.
+ * until the load has ended. Newer metadata, which a recovery has replaced, may have further releases, so the local manifests
+ * in directories that have neither a record nor a tombstone count too. While one manifest of a lineage is unreadable, all its files stay. For one thread at a time.
  */
 public final class DroppedFileCollector {
     private static final Logger LOG = LoggerFactory.getLogger(DroppedFileCollector.class);
@@ -33,6 +38,12 @@ public final class DroppedFileCollector {
     private final Consumer<String> deletionListener;
     /** The local directories that have a tombstone. */
     private final Map<String, String> lineagesByDirectory = new HashMap<>();
+
+    /** The local manifests in directories that the metadata does not know. */
+    private Set<String> unknownManifestNames = Set.of();
+
+    /** For each lineage with such a manifest, the dropped files that it is known to list, which saves reading it in each pass. */
+    private final Map<String, Set<String>> retainedNamesByLineage = new HashMap<>();
 
     /**
      * @param isInUse accepts names of files that are known to be needed, which saves the search of the manifests
@@ -61,6 +72,14 @@ public final class DroppedFileCollector {
         directories.removeAll(lineagesByDirectory.keySet());
         directories.forEach(directory ->
                 store.readTombstone(directory).ifPresent(lineage -> lineagesByDirectory.put(directory, lineage)));
+        directories.removeAll(lineagesByDirectory.keySet());
+        Set<String> manifestNames = directories.stream()
+                .flatMap(directory -> files.listFiles(CatalogFiles.getManifestDirectory(directory)).stream())
+                .collect(Collectors.toSet());
+        if (!manifestNames.equals(unknownManifestNames)) {
+            unknownManifestNames = manifestNames;
+            retainedNamesByLineage.clear();
+        }
         boolean isComplete = true;
         for (String lineage : Set.copyOf(lineagesByDirectory.values())) {
             try {
@@ -81,19 +100,37 @@ public final class DroppedFileCollector {
                 .flatMap(directory -> files.listFiles(directory).stream())
                 .filter(name -> !isInUse.test(name) && !name.startsWith(CatalogFiles.getPlacementDirectory(lineage)))
                 .collect(Collectors.toCollection(HashSet::new));
-        if (names.isEmpty() && !snapshot.listVersions(lineage).isEmpty()) {
+        names.removeAll(retainedNamesByLineage.getOrDefault(lineage, Set.of()));
+        if (names.isEmpty() && (retainedNamesByLineage.containsKey(lineage) || !snapshot.listVersions(lineage).isEmpty())) {
             return;
         }
         List<ReleaseRecord> versions = store.readLatestCatalog().listVersions(lineage);
-        if (versions.isEmpty()) {
-            directories.forEach(this::deletePath);
-            return;
-        }
         for (ReleaseRecord version : versions) {
             manifestLoader.apply(version).streamFiles().forEach(file -> names.remove(file.name()));
         }
+        for (String manifestName : unknownManifestNames) {
+            ReleaseManifest manifest = readManifest(manifestName);
+            if (manifest.getLineage().equals(lineage)) {
+                Set<String> retainedNames = retainedNamesByLineage.computeIfAbsent(lineage, _ -> new HashSet<>());
+                manifest.streamFiles().map(StoredFile::name).filter(names::contains).forEach(retainedNames::add);
+                names.removeAll(retainedNames);
+            }
+        }
+        if (versions.isEmpty() && !retainedNamesByLineage.containsKey(lineage)) {
+            directories.forEach(this::deletePath);
+            return;
+        }
         names.forEach(this::deletePath);
         directories.forEach(files::deleteEmptyDirectories);
+    }
+
+    private ReleaseManifest readManifest(String name) {
+        try {
+            return ReleaseManifest.parse(Files.readAllBytes(files.resolvePath(name)));
+        } catch (IOException | SkyshardException failure) {
+            throw new SkyshardException(
+                    ErrorCode.CORRUPT_DATA, "cannot read manifest " + name + ": " + failure.getMessage(), failure);
+        }
     }
 
     private void deletePath(String name) {

@@ -125,7 +125,7 @@ record JobSubmitter(
             placeholder.createRecord(builder.build());
         }
         try (Subscription _ = fileGuard.registerWrite()) {
-            List<NodeInfo> workers = membership.getWorkers();
+            RequestFileGuard.WorkerSnapshot workers = fileGuard.takeSnapshot(membership.getWorkers(), needsFiles);
             JobRequest request = JobRequests.createRequest(files, id, WriteSequences.SUBMISSION, parameters, uploads);
             JobRecord record = builder.setRequest(files.writePayload(id, request))
                     .setLastWriteSequence(WriteSequences.SUBMISSION)

@@ -339,14 +339,17 @@ final class JobSweeper {
                 : storage.store()
                         .getGeneration()
                         .fetchExpiryEndTime(storage.clock().getMillis(), record.getDestructionTime());
+        long earliestMillis = storage.clock().hasPassed(undoEndMillis)
+                ? new ExpiryGuard(storage).fetchEarliestExpiryTime(record)
+                : undoEndMillis;
         return storage.store().updateRecord(record.getId(), current -> {
             if (!storage.clock().hasPassed(current.getDestructionTime())) {
                 return;
             }
-            if (storage.clock().hasPassed(undoEndMillis)) {
+            if (storage.clock().hasPassed(earliestMillis)) {
                 markDeleted(current);
             } else {
-                current.setDestructionTime(undoEndMillis);
+                current.setDestructionTime(earliestMillis);
             }
         });
     }
@@ -370,7 +373,8 @@ final class JobSweeper {
         }
         if (repair.hasLostFiles()
                 && isExpiryPostponed(repair.getRecord())
-                && !TableDirectory.holdsTable(repair.getRecord())) {
+                && !TableDirectory.holdsTable(repair.getRecord())
+                && storage.clock().hasPassed(new ExpiryGuard(storage).fetchEarliestExpiryTime(repair.getRecord()))) {
             // It had expired before the recovery too.
             indexJob(storage.store().updateRecord(id, this::markDeleted));
         } else if (repair.hasLostFiles()) {

@@ -53,7 +53,7 @@ record JobUpdater(
             }
         });
         try (Subscription _ = fileGuard.registerWrite()) {
-            List<NodeInfo> workers = membership.getWorkers();
+            RequestFileGuard.WorkerSnapshot workers = fileGuard.takeSnapshot(membership.getWorkers(), true);
             mergeRequest(
                     jobId,
                     sequence.get(),
@@ -73,7 +73,7 @@ record JobUpdater(
         }
     }
 
-    private void mergeRequest(String jobId, long sequence, JobRequest update, List<NodeInfo> workers) {
+    private void mergeRequest(String jobId, long sequence, JobRequest update, RequestFileGuard.WorkerSnapshot workers) {
         JobRecord updated = store.updateCurrentRecord(jobId, record -> {
             checkPending(record, UPDATE_ACTION);
             JobRequest earlier = files.readRequest(record.build());
@@ -112,7 +112,7 @@ record JobUpdater(
 
     void setDestructionTime(String jobId, Instant time) {
         long destructionMillis = retention.limitDestructionTime(time);
-        store.updateCurrentRecord(jobId, record -> record.setDestructionTime(destructionMillis));
+        store.updateCurrentRecord(jobId, record -> new ExpiryGuard(sweeper.getStorage()).setDestructionTime(record, destructionMillis));
     }
 
     void setExecutionDuration(String jobId, Duration duration) {

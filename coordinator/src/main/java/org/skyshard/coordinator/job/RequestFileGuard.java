@@ -1,5 +1,8 @@
 package org.skyshard.coordinator.job;
 
+import org.skyshard.cluster.proto.CatalogRecord;
+import java.util.function.Predicate;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import org.skyshard.cluster.concurrent.Subscription;
@@ -19,6 +22,18 @@ import org.skyshard.coordinator.protocol.Payload;
 
 /** Keeps a drain from losing the files that a request is writing. Thread-safe. */
 record RequestFileGuard(JobFiles files, ReleaseCatalog catalog, MetadataStore metadataStore) {
+    /** The workers before a request writes its files, and how often each had been undrained. */
+    record WorkerSnapshot(List<NodeInfo> workers, Map<String, Integer> undrainCounts) {}
+
+    /** Reads the metadata store only if the request {@code mayWriteFiles}. */
+    WorkerSnapshot takeSnapshot(List<NodeInfo> workers, boolean mayWriteFiles) {
+        return new WorkerSnapshot(workers, mayWriteFiles ? readCatalog().getUndrainCountsMap() : Map.of());
+    }
+
+    private CatalogRecord readCatalog() {
+        return new CatalogStore(metadataStore).readCatalog().catalog();
+    }
+
     /** Makes a drain wait for the files of a request. */
     Subscription registerWrite() {
         return files.getPendingWrites().registerWrite(catalog.getDrainingWorkerIds());
@@ -29,17 +44,18 @@ record RequestFileGuard(JobFiles files, ReleaseCatalog catalog, MetadataStore me
      * already: a drain does not wait for the writes of a coordinator that has left the membership. Call this before the commit, and
      * again after it; a later drain finds the record.
      *
-     * @param workers the workers before the write; one that has stopped since may have been drained, emptied and undrained
+     * @param before the workers before the write; one that has stopped or has been undrained since may have been emptied
      */
-    void checkHolders(JobRequest request, Payload payload, List<NodeInfo> workers) {
+    void checkHolders(JobRequest request, Payload payload, WorkerSnapshot before) {
         List<FileReferenceMessage> references = listRequestFiles(request, payload);
         if (references.isEmpty()) {
             return;
         }
-        List<String> drainingIds =
-                new CatalogStore(metadataStore).readCatalog().catalog().getDrainingWorkerIdsList();
+        CatalogRecord current = readCatalog();
+        Predicate<String> wasDrained = id -> current.getDrainingWorkerIdsList().contains(id)
+                || current.getUndrainCountsOrDefault(id, 0) != before.undrainCounts().getOrDefault(id, 0);
         for (FileReferenceMessage file : references) {
-            if (file.getHolderIdsList().stream().allMatch(id -> drainingIds.contains(id) || hasStopped(id, workers))) {
+            if (file.getHolderIdsList().stream().allMatch(wasDrained.or(id -> hasStopped(id, before.workers())))) {
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE,
                         "the holders of file " + file.getName() + ", " + file.getHolderIdsList()
@@ -56,8 +72,7 @@ record RequestFileGuard(JobFiles files, ReleaseCatalog catalog, MetadataStore me
         if (record.getEndTime() != 0 || record.getDeleted()) {
             return;
         }
-        List<String> drainingIds =
-                new CatalogStore(metadataStore).readCatalog().catalog().getDrainingWorkerIdsList();
+        List<String> drainingIds = readCatalog().getDrainingWorkerIdsList();
         for (FileReferenceMessage file : listRequestFiles(files.readRequest(record), record.getRequest())) {
             if (file.getHolderIdsList().stream()
                     .noneMatch(id -> !drainingIds.contains(id) && hasIntactReplica(id, file))) {

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.release;
 
+import org.skyshard.coordinator.job.store.DirectorySearch;
 import java.util.List;
 import java.util.Optional;
 import org.skyshard.cluster.concurrent.Concurrency;
@@ -25,11 +26,13 @@ final class LoadDirectoryGuard {
     private static final Logger LOG = LoggerFactory.getLogger(LoadDirectoryGuard.class);
 
     private final StoreGeneration generation;
+    private final DirectorySearch search;
     private final ReplicatedFiles files;
     private final ReleaseCatalog catalog;
 
     LoadDirectoryGuard(MetadataStore metadata, ReplicatedFiles files, ReleaseCatalog catalog) {
         generation = new StoreGeneration(metadata);
+        search = new DirectorySearch(metadata, files, catalog);
         this.files = files;
         this.catalog = catalog;
     }
@@ -42,10 +45,18 @@ final class LoadDirectoryGuard {
     }
 
     /**
-     * Returns the record of release {@code name} if it is LOADING, with a directory that may be overwritten or deleted.
-     * Only {@code workers} are asked for a manifest.
+     * Returns the record of release {@code name} if it is LOADING, with a directory that may be overwritten on {@code workers}.
      */
+    Optional<LoadRecord> relocateIfStagedOnWorkers(String name, List<NodeInfo> workers) {
+        return relocateLoad(name, workers, false);
+    }
+
+    /** As {@link #relocateIfStagedOnWorkers}, before a staging or a drop, which also affect the workers that are absent from {@code workers}. */
     Optional<LoadRecord> relocateIfStaged(String name, List<NodeInfo> workers) {
+        return relocateLoad(name, workers, true);
+    }
+
+    private Optional<LoadRecord> relocateLoad(String name, List<NodeInfo> workers, boolean affectsAllWorkers) {
         Optional<LoadRecord> found = catalog.findLoad(name);
         if (found.isEmpty()) {
             return found;
@@ -53,7 +64,7 @@ final class LoadDirectoryGuard {
         String directory = found.get().directory();
         LoadSettings settings = LoadJob.parseSettings(found.get());
         if (settings.getStoreGeneration().equals(generation.fetchCurrentToken())
-                || !mayHaveManifest(directory, workers)) {
+                || !mayHaveManifest(directory, workers, affectsAllWorkers)) {
             return found;
         }
         LOG.warn(
@@ -66,18 +77,8 @@ final class LoadDirectoryGuard {
         return catalog.findLoad(name);
     }
 
-    private boolean mayHaveManifest(String directory, List<NodeInfo> workers) {
-        String manifestDirectory = CatalogFiles.getManifestDirectory(directory);
-        return workers.isEmpty()
-                || Concurrency.mapInParallel(workers, worker -> {
-                            try {
-                                return files.listFiles(worker, manifestDirectory)
-                                                .getNamesCount()
-                                        > 0;
-                            } catch (SkyshardException _) {
-                                return true;
-                            }
-                        })
-                        .contains(true);
+    private boolean mayHaveManifest(String directory, List<NodeInfo> workers, boolean affectsAllWorkers) {
+        DirectorySearch.Result result = search.searchDirectory(CatalogFiles.getManifestDirectory(directory), workers);
+        return !result.names().isEmpty() || !result.hasAllAnswers() || (affectsAllWorkers && !result.isComplete());
     }
 }

@@ -242,7 +242,7 @@ final class LoadJob {
                 runner.selectWorkers(listCandidates());
                 String safeDirectory = hasStartedStaging
                         ? directory
-                        : findSafeDirectory(runner.getWorkers()).orElse(directory);
+                        : findOwnDirectory(directoryGuard.relocateIfStagedOnWorkers(name, runner.getWorkers())).orElse(directory);
                 if (!safeDirectory.equals(directory)) {
                     directory = safeDirectory;
                     failureCount = 0;
@@ -345,10 +345,13 @@ final class LoadJob {
         }
     }
 
-    /** Returns the directory that this load may overwrite or delete, or nothing if its name was staged, dropped or reused. */
-    private Optional<String> findSafeDirectory(List<NodeInfo> workers) {
-        return directoryGuard
-                .relocateIfStaged(name, workers)
+    /** Returns the directory that this load may stage or delete, or nothing if its name was staged, dropped or reused. */
+    private Optional<String> findSafeDirectory() {
+        return findOwnDirectory(directoryGuard.relocateIfStaged(name, membership.getWorkers()));
+    }
+
+    private Optional<String> findOwnDirectory(Optional<LoadRecord> record) {
+        return record
                 .filter(load -> load.getLoadId().equals(reservedLoadId))
                 .map(LoadRecord::directory);
     }
@@ -363,6 +366,10 @@ final class LoadJob {
             throw new SkyshardException(
                     ErrorCode.CORRUPT_DATA,
                     "the contents or attributes of " + changedName + " changed during the load");
+        }
+        if (!hasStartedStaging && !findSafeDirectory().orElse(directory).equals(directory)) {
+            throw new SkyshardException(
+                    ErrorCode.UNAVAILABLE, "newer metadata may have staged release " + name + " in " + directory);
         }
         progress.reportTotals(writer.getTotals());
         progress.startPhase("staging", 0);
@@ -448,7 +455,7 @@ final class LoadJob {
 
     private void dropRelease() {
         try {
-            findSafeDirectory(membership.getWorkers()).ifPresent(directory -> {
+            findSafeDirectory().ifPresent(directory -> {
                 retainUnits(membership, channels, name, true);
                 catalog.abortLoad(name, directory, DROP_TIMEOUT);
             });

@@ -59,6 +59,8 @@ public final class FileRetention {
             isObsolete = !isPending || WriteSequences.isClosed(record, sequence);
         } else if (kind.startsWith(JobFiles.RESULT_DIRECTORY_PREFIX)) {
             isObsolete = hasEnded || WriteSequences.isClosed(record, sequence);
+        } else if (kind.equals(JobFiles.RETENTION_DIRECTORY)) {
+            return sequence < record.getRetentionMarkerTime() ? State.OBSOLETE : State.RETAINED;
         } else {
             // A metadata backup may refer to a replaced payload, and an attachment may be committed at any time.
             return State.RETAINED;

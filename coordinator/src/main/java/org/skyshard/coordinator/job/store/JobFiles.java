@@ -37,6 +37,7 @@ import org.skyshard.coordinator.protocol.Payload;
 public final class JobFiles {
     public static final String CHECKPOINT_DIRECTORY = "checkpoints";
     public static final String RESULT_DIRECTORY_PREFIX = "result-";
+    public static final String RETENTION_DIRECTORY = "retention";
     static final String UPLOAD_DIRECTORY = "upload";
     private static final String PAYLOAD_DIRECTORY = "payload";
     private static final int MAXIMUM_INLINE_BYTES = 16 << 10;
@@ -104,7 +105,7 @@ public final class JobFiles {
                 Longs.tryParse(fileName.substring(fileName.lastIndexOf('_') + 1)), WriteSequences.NONE);
     }
 
-    static String parseKind(String fileName) {
+    public static String parseKind(String fileName) {
         return Splitter.on('/').splitToList(fileName).get(2);
     }
 
@@ -161,6 +162,12 @@ public final class JobFiles {
                         .setFile(writeRequestFile(createName(jobId, PAYLOAD_DIRECTORY), List.of(request.toByteArray())))
                         .setSummary(JobRequests.createSummary(request))
                         .build();
+    }
+
+    /** Writes an empty file whose name has {@code millis} as its sequence number, and returns the IDs of its holders. */
+    public List<String> writeRetentionMarker(String jobId, long millis) {
+        return writeRequestFile(createName(jobId, RETENTION_DIRECTORY, millis), List.of(new byte[0]))
+                .getHolderIdsList();
     }
 
     FileReferenceMessage writeRequestFile(String name, Iterable<byte[]> pieces) {

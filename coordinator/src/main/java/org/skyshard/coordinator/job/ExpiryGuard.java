@@ -1,0 +1,75 @@
+package org.skyshard.coordinator.job;
+
+import java.time.Duration;
+import java.util.List;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.job.store.DirectorySearch;
+import org.skyshard.coordinator.job.store.JobFiles;
+import org.skyshard.coordinator.job.store.JobIds;
+import org.skyshard.coordinator.job.store.StoreGeneration;
+import org.skyshard.coordinator.job.store.TableDirectory;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.query.TableChanges;
+import org.skyshard.planner.api.TableChange;
+
+/**
+ * Keeps older metadata from expiring a job that newer metadata retains. The workers' files do not return to an older state with the
+ * metadata, so an extension first stores a marker on them, and a job of an earlier {@link StoreGeneration} expires only after a search
+ * for markers that its record does not know. Thread-safe.
+ */
+record ExpiryGuard(JobStorage storage) {
+    /** By this time, repeatedly, a CREATE TABLE is postponed whose unlisted result may be a table of newer metadata. */
+    private static final Duration TABLE_EXTENSION = Duration.ofDays(7);
+
+    private static final Duration SEARCH_RETRY_DELAY = Duration.ofMinutes(10);
+
+    /** Sets the destruction time of {@code record}, after writing a marker if that extends it. */
+    void setDestructionTime(JobRecord.Builder record, long destructionMillis) {
+        if (destructionMillis > record.getDestructionTime()) {
+            long markerMillis = Math.max(destructionMillis, record.getRetentionMarkerTime() + 1);
+            JobRemover.addFormerHolders(record, storage.files().writeRetentionMarker(record.getId(), markerMillis));
+            record.setRetentionMarkerTime(markerMillis);
+        }
+        record.setDestructionTime(destructionMillis);
+    }
+
+    /** Returns the time before which the job of {@code record} must not expire, or 0. */
+    long fetchEarliestExpiryTime(JobRecord record) {
+        if (TableDirectory.holdsTable(record)
+                || !record.getOriginalJobId().isEmpty()
+                || JobIds.hasGeneration(
+                        record.getId(), storage.store().getGeneration().getRecentToken())) {
+            return 0;
+        }
+        DirectorySearch.Result result = new DirectorySearch(
+                        storage.metadataStore(), storage.files().getReplicatedFiles(), storage.catalog())
+                .searchDirectory(
+                        JobFiles.getDirectory(record.getId()),
+                        storage.membership().getWorkers());
+        List<String> names = result.names().stream()
+                .filter(name -> JobFiles.findJobId(name).isPresent())
+                .toList();
+        if (names.stream().anyMatch(name -> JobFiles.parseKind(name).startsWith(JobFiles.RESULT_DIRECTORY_PREFIX))
+                && createsTable(record)) {
+            return storage.clock().getMillis() + TABLE_EXTENSION.toMillis();
+        }
+        return names.stream()
+                .filter(name -> JobFiles.parseKind(name).equals(JobFiles.RETENTION_DIRECTORY))
+                .mapToLong(JobFiles::parseSequence)
+                .filter(millis -> millis > record.getRetentionMarkerTime())
+                .reduce(
+                        result.isComplete() ? 0 : storage.clock().getMillis() + SEARCH_RETRY_DELAY.toMillis(),
+                        Math::max);
+    }
+
+    /** Without a readable request, any job that has not completed may be a CREATE TABLE. */
+    private boolean createsTable(JobRecord record) {
+        try {
+            return TableChanges.findChange(storage.files().readRequest(record).getParametersOrDefault("QUERY", ""))
+                    .filter(change -> change.kind() == TableChange.Kind.CREATE)
+                    .isPresent();
+        } catch (SkyshardException _) {
+            return record.getPhase() != JobRecord.Phase.COMPLETED;
+        }
+    }
+}
