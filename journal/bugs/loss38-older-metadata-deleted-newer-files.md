@@ -14,5 +14,26 @@
   and postpones a job's expiry at most once.
 - **Follow-up:** A second model-run test showed that the first sweep after a start from old directories precedes the workers' proof, and expired an extended job. So a job that is overdue
   at any restart of all members is postponed too. Jobs that expire during such an outage therefore stay a day longer.
-- **Not covered:** Expiry after that day, and of a job that becomes due between a start from old directories and a worker's proof of it. A user's own deletion is final.
 - **Tests:** `JobFileCollectionTest.keepsWhatOnlyNewerMetadataLists` and `postponesAJobThatIsOverdueAtARestartOfAllMembers`.
+
+## The remainders
+
+Four cases stayed open, and were found by reading. In each, older metadata decided alone that something was unused. The rule is now that it first asks
+a witness that has not returned to an older state with it. A user's own deletion stays final.
+
+| case | witness | cost | test |
+| --- | --- | --- | --- |
+| A job that only newer metadata had extended, or whose `CREATE TABLE` only it had completed, expired after the day, or before a worker's proof. | An extension first writes a replicated marker. `ExpiryGuard` searches the workers for markers and for the table's parts before a job of an earlier generation expires. | An extension needs workers in two failure domains, like an upload. The expiry of such a job makes one request to each worker, and waits while two domains have an absent one. A `CREATE TABLE` that a restart of all members interrupts, and that then fails, stays until it is deleted. | `JobFileCollectionTest.expiresNoJobThatOnlyNewerMetadataHasExtendedOrMadeATable` |
+| The deletion of a base removed files of derived releases that only newer metadata has. The manual's advice to drop such a base again did so too. | Each worker has every release's manifest. `DroppedFileCollector` also reads those in directories without a record or a tombstone. | The shared files stay as long as that directory, also after a restore that was intended, and for a derived load that moved to a new directory. An unreadable manifest there stops that worker's deletions, with a warning. | `SharedFileTest.keepsTheFilesThatAReleaseOfNewerMetadataSharesWithADroppedBase` |
+| A resumed load overwrote the files of a worker that was absent at the start of its attempt. | See [the load's entry](loss-restored-load-overwrote-published-release.md). | | |
+| A member discarded its newer log once members from old copies had overtaken its epoch. | Such a start compares the logs of all members, and each voter stores which processes it has compared (`VoteHistories`). If the leader names one that never ran on the member's directory, the log is kept in `replaced/`. | One synced write for each start. A member that is killed between that comparison and its own start keeps a needless copy. | `MemberIdentityTest.keepsNewerLogWhoseEpochMembersFromOldCopiesHaveOvertaken` |
+
+**Rejected,** by reasoning:
+- Never expire a job of an earlier generation. Each restart of a local cluster would keep all its results for ever.
+- Wait for every worker's receipt. A worker that has sent no report between the copy and the extension proves nothing.
+- Repair markers like results. A lost marker would make `cluster health` report an intact job as lost.
+- Always keep a member's log at a restart. The copies would fill its disk, and a rotation could delete the one that matters.
+
+**Limits.** The witness must exist. An extension by 0.4.0 has no marker, and neither has one whose marker's holders have all been emptied since; both have only the day.
+A worker that was down from before a derived release's staging until the recovery lacks its manifest, and deletes its own replicas of the base.
+Members of 0.4.0 store no compared processes.

@@ -1,12 +1,12 @@
 package org.skyshard.cluster.metadata;
 
-import org.skyshard.cluster.proto.VoteHistory;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberState;
+import org.skyshard.cluster.proto.VoteHistory;
 import org.skyshard.common.SkyshardException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -132,7 +132,8 @@ final class MemberRecovery {
     /** Keeps a copy of a log that may have writes which the leader lacks. */
     void keepDivergentData(MemberState leader) throws IOException {
         boolean missedForcedStart = leader.getForceId() != forceId;
-        if (StartupChecks.hasChanges(storedState) && (wasAheadOfLeader || missedForcedStart || relocated || hasDiverged(leader))) {
+        if (StartupChecks.hasChanges(storedState)
+                && (wasAheadOfLeader || missedForcedStart || relocated || hasDiverged(leader))) {
             keepReplacedData();
         }
         wasAheadOfLeader = false;

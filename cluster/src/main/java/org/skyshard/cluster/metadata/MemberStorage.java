@@ -1,11 +1,10 @@
 package org.skyshard.cluster.metadata;
 
-import org.skyshard.cluster.proto.VoteHistory;
-import com.google.protobuf.InvalidProtocolBufferException;
 import static org.skyshard.cluster.metadata.DataDirectoryRecovery.MISSING_ZXID_FILE;
 import static org.skyshard.cluster.metadata.DataDirectoryRecovery.RESTORED_FILE;
 import static org.skyshard.cluster.metadata.StoreImage.VERSION_DIRECTORY;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,6 +23,7 @@ import org.skyshard.cluster.file.DurableFiles;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.node.DirectoryLock;
 import org.skyshard.cluster.proto.MemberState;
+import org.skyshard.cluster.proto.VoteHistory;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 

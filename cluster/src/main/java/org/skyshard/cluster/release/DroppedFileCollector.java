@@ -1,10 +1,8 @@
 package org.skyshard.cluster.release;
 
-import org.skyshard.storage.release.StoredFile;
-import org.skyshard.common.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
 import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,8 +15,10 @@ import java.util.stream.Collectors;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.proto.ReleaseRecord;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.storage.release.ReleaseManifest;
+import org.skyshard.storage.release.StoredFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,7 +101,9 @@ public final class DroppedFileCollector {
                 .filter(name -> !isInUse.test(name) && !name.startsWith(CatalogFiles.getPlacementDirectory(lineage)))
                 .collect(Collectors.toCollection(HashSet::new));
         names.removeAll(retainedNamesByLineage.getOrDefault(lineage, Set.of()));
-        if (names.isEmpty() && (retainedNamesByLineage.containsKey(lineage) || !snapshot.listVersions(lineage).isEmpty())) {
+        if (names.isEmpty()
+                && (retainedNamesByLineage.containsKey(lineage)
+                        || !snapshot.listVersions(lineage).isEmpty())) {
             return;
         }
         List<ReleaseRecord> versions = store.readLatestCatalog().listVersions(lineage);
@@ -112,7 +114,10 @@ public final class DroppedFileCollector {
             ReleaseManifest manifest = readManifest(manifestName);
             if (manifest.getLineage().equals(lineage)) {
                 Set<String> retainedNames = retainedNamesByLineage.computeIfAbsent(lineage, _ -> new HashSet<>());
-                manifest.streamFiles().map(StoredFile::name).filter(names::contains).forEach(retainedNames::add);
+                manifest.streamFiles()
+                        .map(StoredFile::name)
+                        .filter(names::contains)
+                        .forEach(retainedNames::add);
                 names.removeAll(retainedNames);
             }
         }

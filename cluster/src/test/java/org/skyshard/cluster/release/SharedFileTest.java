@@ -1,7 +1,5 @@
 package org.skyshard.cluster.release;
 
-import org.skyshard.cluster.metadata.MetadataStore;
-import org.skyshard.cluster.metadata.MetadataOperation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -32,6 +30,8 @@ import org.skyshard.cluster.InProcessCluster;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.CatalogRecord;
 import org.skyshard.cluster.proto.ReleaseRecord;

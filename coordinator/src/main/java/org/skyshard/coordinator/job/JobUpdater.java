@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.Membership;
-import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
@@ -112,7 +111,8 @@ record JobUpdater(
 
     void setDestructionTime(String jobId, Instant time) {
         long destructionMillis = retention.limitDestructionTime(time);
-        store.updateCurrentRecord(jobId, record -> new ExpiryGuard(sweeper.getStorage()).setDestructionTime(record, destructionMillis));
+        store.updateCurrentRecord(
+                jobId, record -> new ExpiryGuard(sweeper.getStorage()).setDestructionTime(record, destructionMillis));
     }
 
     void setExecutionDuration(String jobId, Duration duration) {

@@ -1,14 +1,14 @@
 package org.skyshard.coordinator.job;
 
-import org.skyshard.cluster.proto.CatalogRecord;
-import java.util.function.Predicate;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.proto.CatalogRecord;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.release.CatalogStore;
@@ -53,7 +53,8 @@ record RequestFileGuard(JobFiles files, ReleaseCatalog catalog, MetadataStore me
         }
         CatalogRecord current = readCatalog();
         Predicate<String> wasDrained = id -> current.getDrainingWorkerIdsList().contains(id)
-                || current.getUndrainCountsOrDefault(id, 0) != before.undrainCounts().getOrDefault(id, 0);
+                || current.getUndrainCountsOrDefault(id, 0)
+                        != before.undrainCounts().getOrDefault(id, 0);
         for (FileReferenceMessage file : references) {
             if (file.getHolderIdsList().stream().allMatch(wasDrained.or(id -> hasStopped(id, before.workers())))) {
                 throw new SkyshardException(

@@ -1,9 +1,7 @@
 package org.skyshard.coordinator.release;
 
-import org.skyshard.coordinator.job.store.DirectorySearch;
 import java.util.List;
 import java.util.Optional;
-import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.ReplicatedFiles;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
@@ -11,7 +9,7 @@ import org.skyshard.cluster.release.CatalogFiles;
 import org.skyshard.cluster.release.LoadRecord;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.replica.WorkerReleases;
-import org.skyshard.common.SkyshardException;
+import org.skyshard.coordinator.job.store.DirectorySearch;
 import org.skyshard.coordinator.job.store.StoreGeneration;
 import org.skyshard.ingest.proto.LoadSettings;
 import org.slf4j.Logger;

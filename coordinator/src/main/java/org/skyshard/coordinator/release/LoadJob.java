@@ -242,7 +242,8 @@ final class LoadJob {
                 runner.selectWorkers(listCandidates());
                 String safeDirectory = hasStartedStaging
                         ? directory
-                        : findOwnDirectory(directoryGuard.relocateIfStagedOnWorkers(name, runner.getWorkers())).orElse(directory);
+                        : findOwnDirectory(directoryGuard.relocateIfStagedOnWorkers(name, runner.getWorkers()))
+                                .orElse(directory);
                 if (!safeDirectory.equals(directory)) {
                     directory = safeDirectory;
                     failureCount = 0;
@@ -351,9 +352,7 @@ final class LoadJob {
     }
 
     private Optional<String> findOwnDirectory(Optional<LoadRecord> record) {
-        return record
-                .filter(load -> load.getLoadId().equals(reservedLoadId))
-                .map(LoadRecord::directory);
+        return record.filter(load -> load.getLoadId().equals(reservedLoadId)).map(LoadRecord::directory);
     }
 
     private void runAttempt(String directory, LoadSettings settings, PhaseRunner runner) {

@@ -1,26 +1,26 @@
 package org.skyshard.coordinator.release;
 
-import org.skyshard.cluster.release.CatalogFiles;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.release.CatalogFiles;
 import org.skyshard.cluster.release.CatalogStore;
 import org.skyshard.cluster.release.LoadRecord;
 import org.skyshard.cluster.release.ReleaseState;
@@ -156,8 +156,9 @@ class LoadDirectoryGuardTest {
     /** The other workers are then like those that have missed the staging. Also ends the generation. */
     private static void keepManifestOnlyOnStoppedWorkers(StoredRelease staged, List<String> stoppedIds) {
         stoppedIds.forEach(cluster::shutDownWorker);
-        await().until(() -> cluster.getCoordinator().getMembership().getWorkers().size()
-                == LoadCluster.WORKER_IDS.size() - stoppedIds.size());
+        await().until(() ->
+                cluster.getCoordinator().getMembership().getWorkers().size()
+                        == LoadCluster.WORKER_IDS.size() - stoppedIds.size());
         assertThat(cluster.getCoordinator()
                         .getReplicatedFiles()
                         .deleteByPrefix(CatalogFiles.getManifestDirectory(

@@ -1,20 +1,19 @@
 package org.skyshard.testing.fault;
 
-import org.skyshard.coordinator.job.store.StoreGeneration;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +27,7 @@ import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.JobStore;
+import org.skyshard.coordinator.job.store.StoreGeneration;
 import org.skyshard.testing.ProcessCluster;
 
 /** Places files on a worker that no coordinator knows of, as a hedged write does whose coordinator stops. */

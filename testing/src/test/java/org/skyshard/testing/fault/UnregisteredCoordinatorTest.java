@@ -1,7 +1,5 @@
 package org.skyshard.testing.fault;
 
-import org.skyshard.cluster.file.LocalFileStore;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -16,9 +14,11 @@ import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
