@@ -5,6 +5,7 @@
 - **Cause:** Units and frames had separate lists of the functions that keep them. Text had no frame. Prefixed names were paired only as the arguments themselves.
 - **Fix:** `ValueOperands` lists the array functions for both. Geometry text carries its frame, which `REGION` and `CAST` use, or refuse if it is mixed.
   A position pairs the names of the columns that its coordinates are computed from.
-- **Not covered:** Text that a query concatenates from numbers has no frame.
-- **Tests:** `FramePropagationTest`, `AmbiguousFrameTest`.
+- **Second fix:** Text that is concatenated from numbers has their frame, unless a literal in it names one, and is refused if they are not in degrees. sciSQL's functions refuse
+  coordinates in hours or in several frames.
+- **Tests:** `FramePropagationTest`, `AmbiguousFrameTest`, `PositionPropertyTest`.
 - **Regression:** A second model-run test found that plain text, which is ICRS, adopted the frame of a galactic geometry in another branch of `COALESCE`, `CASE` or `UNION`. Such text is now mixed, and refused (`GeometryTextFrameTest`).

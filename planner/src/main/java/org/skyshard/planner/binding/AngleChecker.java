@@ -54,10 +54,6 @@ final class AngleChecker {
 
     /** Checks the unit of a radius, a side, or a value that is compared with a distance. */
     void checkDegrees(SqlNode node) {
-        String unit = new UnitBinder(expressions).deriveUnit(node);
-        if (!Set.of(AngleUnit.DEGREE, AngleUnit.HOUR, AngleUnit.UNKNOWN).contains(AngleUnit.parse(unit))) {
-            throw createUnitError(node, unit);
-        }
         AngleScale scale = deriveScale(node);
         if (scale.isUnconvertedAngle()) {
             throw createUnitError(node, scale);
@@ -110,14 +106,17 @@ final class AngleChecker {
         }
     }
 
-    private static RuntimeException createUnitError(SqlNode node, AngleScale scale) {
-        return createUnitError(node, scale.unit().name().toLowerCase(Locale.ROOT));
-    }
-
-    private static RuntimeException createUnitError(SqlNode node, String unit) {
+    static RuntimeException createUnitError(SqlNode node, AngleScale scale) {
+        double unitsPerDegree = 1 / scale.unit().degrees();
+        String size = scale.unit().isRadian()
+                ? "RADIANS(1)"
+                : String.format(Locale.ROOT, unitsPerDegree >= 60 ? "%.1f" : "%.12g", unitsPerDegree);
         return SqlErrors.create(
                 node,
-                "this angle has the unit " + unit + ", but must be in degrees; convert it with IN_UNIT(column, 'deg')");
+                "this angle has the unit " + scale.unit().symbol()
+                        + ", but must be in degrees; convert it with IN_UNIT(column, 'deg') or column / " + size
+                        + ". If another factor already converts it, write (IN_UNIT(column, 'deg') * " + size
+                        + ") for the column");
     }
 
     private AngleScale deriveScale(SqlNode node) {
@@ -151,7 +150,7 @@ final class AngleChecker {
 
     /** Returns the facts of a field whose value is {@code node}, which include its origin. */
     AngleFacts deriveFieldFacts(SqlNode node) {
-        return deriveFacts(node).withOrigin(new OriginBinder(expressions).deriveOrigin(node));
+        return deriveFacts(node).withOrigin(new OriginBinder(expressions).deriveFieldOrigin(node));
     }
 
     private AngleFacts deriveFacts(SqlNode node) {

@@ -1,8 +1,12 @@
 package org.skyshard.planner.binding;
 
+import com.google.common.base.Splitter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
@@ -14,6 +18,7 @@ import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.Coordinate.Axis;
 import org.skyshard.common.schema.Coordinate.Evidence;
 import org.skyshard.common.sky.FrameName;
+import org.skyshard.common.sky.SkyFrame;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.geometry.GeometryColumns;
 import org.skyshard.planner.scalar.Column;
@@ -23,6 +28,7 @@ import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.typing.CoordinateSystem;
 import org.skyshard.planner.typing.Coordinates;
+import org.skyshard.planner.typing.ValueOrigin;
 
 /** Derives the coordinate attribute of a bound expression from those of the columns that it reads. */
 final class CoordinateBinder {
@@ -41,7 +47,9 @@ final class CoordinateBinder {
         ValueType type = Types.isArray(value.type()) ? Types.getElementType(value.type()) : value.type();
         if (type == ValueType.VARCHAR) {
             Coordinate text = deriveTextCoordinate(node);
-            return text.hasFrame() ? Field.create("", new Column(value.type())).withCoordinate(text) : null;
+            return text.equals(Coordinate.NONE)
+                    ? null
+                    : Field.create("", new Column(value.type())).withCoordinate(text);
         }
         Coordinate coordinate = Types.isNumeric(type) ? deriveCoordinate(node) : Coordinate.NONE;
         return coordinate.equals(Coordinate.NONE)
@@ -49,7 +57,7 @@ final class CoordinateBinder {
                 : Field.create("", new Column(value.type())).withComputedCoordinate(coordinate);
     }
 
-    /** Returns the frame of the geometries whose text the bound {@code node} is computed from. */
+    /** Returns the frame and unit of the geometries and numbers whose text the bound {@code node} is computed from. */
     Coordinate deriveTextCoordinate(SqlNode node) {
         Scope scope = expressions.getScope();
         if (node instanceof SqlIdentifier identifier) {
@@ -74,6 +82,9 @@ final class CoordinateBinder {
         }
         List<SqlNode> alternatives = ValueOperands.findOperands(scope, call);
         return scope.bindInOperands(call, () -> {
+            if (call.getKind() == SqlKind.CAST || isConcatenation(call)) {
+                return deriveConcatenationCoordinate(call);
+            }
             List<Coordinate> coordinates = (alternatives.isEmpty() ? call.getOperandList() : alternatives)
                     .stream()
                             .filter(operand -> operand != null && !SqlUtil.isNullLiteral(operand, true))
@@ -83,16 +94,76 @@ final class CoordinateBinder {
         });
     }
 
-    /** Returns the attribute of a text that is one of {@code alternatives}. Text without a frame is ICRS, and adopts no other. */
-    static Coordinate mergeTexts(List<Coordinate> alternatives) {
-        return alternatives.stream().noneMatch(Coordinate::hasFrame)
-                ? Coordinate.NONE
-                : Coordinates.mergeAlternatives(alternatives.stream()
-                        .map(text -> text.hasFrame() ? text : GeometryColumns.ICRS.toTextCoordinate())
-                        .toList());
+    /** Numbers keep their frame and unit as text. A frame that the text names overrides theirs, as in a constructor. */
+    private Coordinate deriveConcatenationCoordinate(SqlCall call) {
+        List<Coordinate> parts = new ArrayList<>();
+        boolean namesFrame = false;
+        Deque<SqlNode> pending = new ArrayDeque<>(
+                call.getKind() == SqlKind.CAST ? List.of(call.<SqlNode>operand(0)) : call.getOperandList());
+        while (!pending.isEmpty()) {
+            SqlNode node = pending.pop();
+            if (isConcatenation(node)) {
+                pending.addAll(((SqlCall) node).getOperandList());
+            } else if (node instanceof SqlCharStringLiteral) {
+                namesFrame |= expressions.bind(node) instanceof Constant(var _, String text) && containsFrameName(text);
+            } else {
+                parts.add(isText(node) ? deriveTextCoordinate(node) : deriveNumberText(node));
+            }
+        }
+        Coordinate merged = Coordinates.mergeAlternatives(parts);
+        return namesFrame ? Coordinate.NONE.withUnit(merged.unit()) : merged;
     }
 
-    private Coordinate deriveCoordinate(SqlNode node) {
+    private Coordinate deriveNumberText(SqlNode node) {
+        Coordinate coordinate = deriveCoordinate(node).withAxis(Axis.UNKNOWN);
+        return new OriginBinder(expressions).deriveOrigin(node).scale().isUnconvertedAngle()
+                ? coordinate.withUnit(AngleUnit.UNKNOWN)
+                : coordinate;
+    }
+
+    private boolean isText(SqlNode node) {
+        Scope scope = expressions.getScope();
+        Field field = scope.scalarSubqueries.get(node);
+        if (node instanceof SqlIdentifier identifier) {
+            Boolean isAliasedText = expressions.mapAlias(identifier, this::isText);
+            if (isAliasedText != null) {
+                return isAliasedText;
+            }
+            field = expressions.findField(identifier);
+        }
+        Scalar value = field != null ? field.column() : scope.boundCalls.get(node);
+        return value == null || value.type() == ValueType.VARCHAR || value.type() == ValueType.VARCHAR_ARRAY;
+    }
+
+    private boolean isConcatenation(SqlNode node) {
+        Scalar value = expressions.getScope().boundCalls.get(node);
+        return node instanceof SqlCall call
+                && (value == null || value.type() == ValueType.VARCHAR)
+                && (call.getOperator().getName().equals("||")
+                        || ExpressionBinder.getFunctionName(call).equals("CONCAT"));
+    }
+
+    private static boolean containsFrameName(String text) {
+        return Splitter.onPattern("[\\s(]+")
+                .splitToStream(text)
+                .anyMatch(word -> SkyFrame.findFrame(FrameName.create(word, "", "")) != null);
+    }
+
+    /** Returns the attribute of a text that is one of {@code alternatives}. Text without a frame is ICRS, and adopts no other. */
+    static Coordinate mergeTexts(List<Coordinate> alternatives) {
+        return Coordinates.mergeAlternatives(
+                alternatives.stream().noneMatch(Coordinate::hasFrame)
+                        ? alternatives
+                        : alternatives.stream()
+                                .map(text -> text.hasFrame()
+                                        ? text
+                                        : GeometryColumns.ICRS
+                                                .toTextCoordinate()
+                                                .withUnit(text.unit()))
+                                .toList());
+    }
+
+    Coordinate deriveCoordinate(SqlNode node) {
         if (node instanceof SqlIdentifier identifier) {
             Coordinate aliased = expressions.mapAlias(identifier, this::deriveCoordinate);
             return aliased != null ? aliased : findCoordinate(expressions.findField(identifier));
@@ -114,6 +185,10 @@ final class CoordinateBinder {
                     AngleUnit.DEGREE,
                     Evidence.DECLARED);
         }
+        ValueOrigin.Element element = ValueOperands.findFieldElement(expressions, call);
+        if (element != null) {
+            return element.coordinate();
+        }
         List<SqlNode> alternatives = ValueOperands.findOperands(expressions.getScope(), call);
         if (!alternatives.isEmpty()) {
             return Coordinates.mergeAlternatives(deriveCoordinates(alternatives));
@@ -132,7 +207,20 @@ final class CoordinateBinder {
                 deriveCoordinate(call.operand(0))
                         .withUnit(AngleUnit.parse(new UnitBinder(expressions).getTargetUnit(call)));
             // These can restore a coordinate, as in a circular mean. ACOS usually gives a distance.
-            case "SIN", "COS", "TAN", "ASIN", "ATAN", "ATAN2" ->
+            case "SIN",
+                    "COS",
+                    "TAN",
+                    "ASIN",
+                    "ATAN",
+                    "ATAN2",
+                    "SQRT",
+                    "POWER",
+                    "POW",
+                    "EXP",
+                    "LN",
+                    "LOG",
+                    "LOG10",
+                    "LOG2" ->
                 Coordinates.markUncertain(Coordinates.combineOperands(deriveCoordinates(call.getOperandList())))
                         .withUnit(AngleUnit.DEGREE);
             default -> deriveArithmeticCoordinate(call);

@@ -1,9 +1,11 @@
 package org.skyshard.planner.binding;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.schema.AngleUnit;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.Coordinate;
 import org.skyshard.plan.PlanTypes;
@@ -32,7 +34,8 @@ public record Field(
         @Nullable Geometry geometry,
         boolean qualifiedOnly,
         AngleFacts angleFacts) {
-    private static final Pattern PARALLAX = Pattern.compile("(?i)parallax|plx");
+    private static final Pattern PARALLAX = Pattern.compile("(?i)parallax|plx|varpi|^(pi|para?x?)\\b");
+    private static final Pattern UNCERTAINTY = Pattern.compile("(?i)err|sig|unc|std|^e_?p");
 
     static Field create(String name, Column column) {
         return new Field(List.of(), new ColumnSchema(name, getDataType(column)), column, null, false, AngleFacts.NONE);
@@ -63,11 +66,37 @@ public record Field(
     ValueOrigin getOrigin() {
         ValueOrigin origin = angleFacts.origin();
         boolean usesUnit = origin.columns().isEmpty() && origin.scale().equals(AngleScale.NONE);
-        AngleScale scale = usesUnit ? AngleScale.fromUnit(schema.unit()) : AngleScale.NONE;
-        ValueOrigin merged = origin.mergeWith(new ValueOrigin(scale, List.of(schema)));
-        boolean isParallax = merged.scale().hasOtherUnit()
-                && PARALLAX.matcher(schema.name() + " " + schema.ucd()).find();
-        return isParallax ? merged.withScale(merged.scale().markParallax()) : merged;
+        ValueOrigin merged =
+                origin.mergeWith(new ValueOrigin(usesUnit ? getDeclaredScale() : AngleScale.NONE, List.of(schema)));
+        return (merged.scale().hasOtherUnit() && isParallax()
+                        ? merged.withScale(merged.scale().markParallax())
+                        : merged)
+                .withElements(origin.elements());
+    }
+
+    private AngleScale getDeclaredScale() {
+        if (schema.unit().isEmpty()) {
+            return AngleScale.fromDescription(schema.description());
+        }
+        Coordinate coordinate = schema.getCoordinate();
+        if (coordinate.hasFrame() && coordinate.unit() == AngleUnit.HOUR) {
+            return AngleScale.fromUnit("hourangle");
+        }
+        // A table's position columns are in degrees, whatever their annotations say.
+        AngleScale scale = AngleScale.fromUnit(schema.unit());
+        return scale.hasOtherUnit()
+                        && schema.coordinate() != null
+                        && coordinate.isDeclared()
+                        && coordinate.unit() == AngleUnit.DEGREE
+                ? AngleScale.fromUnit("deg")
+                : scale;
+    }
+
+    private boolean isParallax() {
+        String annotations = schema.name() + " " + schema.ucd();
+        return (PARALLAX.matcher(annotations).find()
+                        || schema.description().toLowerCase(Locale.ROOT).startsWith("parallax"))
+                && !UNCERTAINTY.matcher(annotations).find();
     }
 
     Field withOrigin(ValueOrigin origin) {
@@ -81,7 +110,9 @@ public record Field(
         }
         Coordinate coordinate = schema.getCoordinate();
         boolean isText = column.type() == ValueType.VARCHAR || column.type() == ValueType.VARCHAR_ARRAY;
-        return isText && coordinate.hasFrame() && coordinate.axis() == Coordinate.Axis.UNKNOWN
+        return isText
+                        && (coordinate.hasFrame() || schema.coordinate() != null)
+                        && coordinate.axis() == Coordinate.Axis.UNKNOWN
                 ? coordinate
                 : Coordinate.NONE;
     }
@@ -106,9 +137,31 @@ public record Field(
                     .withFrameInUcd();
         }
         Coordinate coordinate = schema.coordinate();
-        return schema.withGeometryType(null)
+        // A stored or uploaded result keeps the unit of a computed coordinate, and the scale of any other angle.
+        String unit = schema.unit().isEmpty() ? getCoordinateUnit() : schema.unit();
+        String description = unit.isEmpty() && schema.description().isEmpty()
+                ? angleFacts.origin().scale().formatDescription()
+                : schema.description();
+        return schema.withAnnotations(unit, schema.ucd(), description)
+                .withGeometryType(null)
                 .withCoordinate(coordinate == null ? null : coordinate.limitEvidence(Coordinate.Evidence.DECLARED))
                 .withFrameInUcd();
+    }
+
+    /** Returns the unit from which a position converts this numeric field; empty for degrees. */
+    private String getCoordinateUnit() {
+        Coordinate coordinate = schema.getCoordinate();
+        ValueType type = Types.isArray(column.type()) ? Types.getElementType(column.type()) : column.type();
+        return !coordinate.hasFrame() || !Types.isNumeric(type)
+                ? ""
+                : switch (coordinate.unit()) {
+                    case RADIAN -> "rad";
+                    case HOUR -> "15deg";
+                    case ARCMINUTE -> "arcmin";
+                    case ARCSECOND -> "arcsec";
+                    case MILLIARCSECOND -> "mas";
+                    case DEGREE, UNKNOWN -> "";
+                };
     }
 
     public Field withName(String name) {

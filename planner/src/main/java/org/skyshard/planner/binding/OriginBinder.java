@@ -34,8 +34,26 @@ final class OriginBinder {
                 ? expressions.getScope().bindInOperands(call, () -> deriveCallOrigin(call))
                 : ValueOrigin.NONE;
         Scalar constant = origin.scale().hasAngle() ? null : expressions.findConstant(node);
-        return constant != null && Types.isNumeric(constant.type())
-                ? origin.withScale(AngleScale.fromConstant(constant))
+        if (constant == null || !Types.isNumeric(constant.type())) {
+            return origin;
+        }
+        // One of the factors in (30 / 3600.0) is a conversion. An integer quotient is not the product of its factors.
+        boolean keepsFactors = node.getKind() == SqlKind.TIMES
+                || (node.getKind() == SqlKind.DIVIDE && !Types.isInteger(constant.type()));
+        return keepsFactors ? origin : origin.withScale(AngleScale.fromConstant(constant));
+    }
+
+    /** As {@link #deriveOrigin}, and with the elements of an array constructor. */
+    ValueOrigin deriveFieldOrigin(SqlNode node) {
+        ValueOrigin origin = deriveOrigin(node);
+        return ValueOperands.isArrayConstructor(node)
+                ? origin.withElements(((SqlCall) node)
+                        .getOperandList().stream()
+                                .map(element -> new ValueOrigin.Element(
+                                        deriveOrigin(element),
+                                        new CoordinateBinder(expressions).deriveCoordinate(element),
+                                        new UnitBinder(expressions).deriveUnit(element)))
+                                .toList())
                 : origin;
     }
 
@@ -43,17 +61,20 @@ final class OriginBinder {
         if (call.getKind() == SqlKind.TIMES || call.getKind() == SqlKind.DIVIDE) {
             ValueOrigin left = deriveOrigin(call.operand(0));
             ValueOrigin right = deriveOrigin(call.operand(1));
+            AngleScale leftScale = deriveFactor(call.operand(0), left.scale(), right.scale());
+            AngleScale rightScale = deriveFactor(call.operand(1), right.scale(), left.scale());
             return call.getKind() == SqlKind.TIMES
-                    ? left.mergeWith(right).withScale(left.scale().multiply(right.scale()))
-                    : left.withScale(left.scale().divide(right.scale()));
+                    ? left.mergeWith(right).withScale(leftScale.multiply(rightScale))
+                    : left.withScale(leftScale.divide(rightScale));
+        }
+        ValueOrigin.Element element = ValueOperands.findFieldElement(expressions, call);
+        if (element != null) {
+            return element.origin();
         }
         String name = ExpressionBinder.getFunctionName(call);
-        if (name.equals("SQRT") || name.equals("POWER") || name.equals("POW")) {
-            Scalar power = name.equals("SQRT") ? Constant.of(0.5) : expressions.findConstant(call.operand(1));
-            return power == null
-                    ? ValueOrigin.NONE
-                    : ValueOrigin.NONE.withScale(
-                            deriveOrigin(call.operand(0)).scale().raiseToPower(power));
+        AngleScale scale = deriveNonlinearScale(name, call);
+        if (scale != null) {
+            return ValueOrigin.NONE.withScale(scale);
         }
         List<SqlNode> operands = ValueOperands.findOperands(expressions.getScope(), call);
         operands = operands.isEmpty() ? ValueOperands.findArithmeticOperands(call) : operands;
@@ -66,6 +87,55 @@ final class OriginBinder {
             case "RADIANS" -> origin.withScale(origin.scale().divide(DEGREES_PER_RADIAN));
             default -> origin;
         };
+    }
+
+    /** A column with one value in all rows scales an angle as a constant does. */
+    private AngleScale deriveFactor(SqlNode node, AngleScale scale, AngleScale otherScale) {
+        Field field = otherScale.hasAngle() && scale.equals(AngleScale.NONE) && node instanceof SqlIdentifier identifier
+                ? expressions.findField(identifier)
+                : null;
+        Scalar constant =
+                field == null ? null : expressions.getQueries().getTables().findOnlyValue(field.column());
+        return constant == null ? scale : AngleScale.fromConstant(constant);
+    }
+
+    /** Returns the scale of a power, or of a statistic that is no value of its operand; null for any other call. */
+    private @Nullable AngleScale deriveNonlinearScale(String name, SqlCall call) {
+        return switch (name) {
+            case "SQRT" -> deriveScale(call, 0).raiseToPower(Constant.of(0.5));
+            case "POWER", "POW" -> {
+                Scalar power = expressions.findConstant(call.operand(1));
+                yield power == null
+                        ? deriveAntilogarithmScale(call.operand(1))
+                        : deriveScale(call, 0).raiseToPower(power);
+            }
+            case "EXP" -> deriveAntilogarithmScale(call.operand(0));
+            case "STDDEV", "STDDEV_POP", "STDDEV_SAMP", "MAD" -> deriveScale(call, 0);
+            case "VARIANCE", "VAR_POP", "VAR_SAMP", "REGR_SYY" ->
+                deriveScale(call, 0).raiseToPower(Constant.of(2.0));
+            case "REGR_SXX" -> deriveScale(call, 1).raiseToPower(Constant.of(2.0));
+            case "COVAR_POP", "COVAR_SAMP", "REGR_SXY" -> deriveScale(call, 0).multiply(deriveScale(call, 1));
+            case "REGR_SLOPE" -> deriveScale(call, 0).divide(deriveScale(call, 1));
+            default -> null;
+        };
+    }
+
+    /** Returns the scale of x in a power whose {@code exponent} is LN(x) or an average of it, as in a geometric mean. */
+    private AngleScale deriveAntilogarithmScale(SqlNode exponent) {
+        if (!(exponent instanceof SqlCall call) || exponent.isA(SqlKind.QUERY)) {
+            return AngleScale.NONE;
+        }
+        return expressions.getScope().bindInOperands(call, () -> switch (ExpressionBinder.getFunctionName(call)) {
+            case "LN", "LOG", "LOG10", "LOG2" -> deriveScale(call, call.operandCount() - 1);
+            default ->
+                ValueOperands.findOperands(expressions.getScope(), call).stream()
+                        .map(this::deriveAntilogarithmScale)
+                        .reduce(AngleScale.NONE, AngleScale::mergeWith);
+        });
+    }
+
+    private AngleScale deriveScale(SqlCall call, int operandIndex) {
+        return deriveOrigin(call.operand(operandIndex)).scale();
     }
 
     private static ValueOrigin getOrigin(@Nullable Field field) {

@@ -1,8 +1,10 @@
 package org.skyshard.planner.binding;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AngleUnit;
@@ -19,6 +21,7 @@ import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.CoordinateSystem;
 import org.skyshard.planner.typing.Coordinates;
@@ -68,14 +71,45 @@ final class PositionBinder {
     private List<Scalar> bindAngles(String name, List<SqlNode> nodes) {
         List<Scalar> angles = expressions.bindAll(nodes);
         AngleChecker checker = new AngleChecker(expressions);
+        int positionCount = SciSqlGeometry.countCoordinates(name, nodes.size());
+        Set<FrameName> frames = new LinkedHashSet<>();
         for (int index = 0; index < nodes.size(); index++) {
-            checker.checkAngle(nodes.get(index));
-            boolean isSemiAxis = name.equals(SciSqlGeometry.ELLIPSE_TEST) && (index == 4 || index == 5);
-            if (!isSemiAxis) {
-                checker.checkDegrees(nodes.get(index));
+            SqlNode node = nodes.get(index);
+            checker.checkAngle(node);
+            if (name.equals(SciSqlGeometry.ELLIPSE_TEST) && (index == 4 || index == 5)) {
+                checkArcseconds(name, node);
+            } else {
+                checker.checkDegrees(node);
+            }
+            if (index < positionCount) {
+                Coordinate coordinate = findCoordinate(expressions.findSource(node, angles.get(index)), null);
+                if (coordinate.hasFrame() && coordinate.unit() != AngleUnit.DEGREE) {
+                    throw SqlErrors.create(
+                            node,
+                            "this coordinate must be in degrees; convert it with IN_UNIT(column, 'deg')"
+                                    + " or by multiplying it by its unit in degrees");
+                }
+                if (coordinate.isCertain()) {
+                    frames.add(coordinate.frame());
+                }
             }
         }
+        if (frames.size() > 1) {
+            throw new InvalidCallException(name + " does not convert between the coordinate systems " + frames
+                    + " of its arguments; use DISTANCE or CONTAINS");
+        }
         return angles;
+    }
+
+    private void checkArcseconds(String name, SqlNode semiAxis) {
+        String unit = new UnitBinder(expressions).deriveUnit(semiAxis);
+        if (AngleUnit.isSpecified(unit)
+                && !Set.of(AngleUnit.ARCSECOND, AngleUnit.UNKNOWN).contains(AngleUnit.parse(unit))) {
+            throw SqlErrors.create(
+                    semiAxis,
+                    "this semi-axis has the unit " + unit + ", but " + name
+                            + " takes arcseconds; write IN_UNIT(column, 'deg') * 3600");
+        }
     }
 
     /** Returns the point of the first two {@code nodes}. */
@@ -88,6 +122,14 @@ final class PositionBinder {
         new AngleChecker(expressions).checkAngle(node);
         Field source = expressions.findSource(node, value);
         ValueOrigin origin = new OriginBinder(expressions).deriveOrigin(node);
+        Coordinate coordinate = findCoordinate(source, null);
+        // Other values can be the axes of a diagram, such as a size or a proper motion.
+        boolean isPosition = coordinate.hasFrame() || origin.scale().unit().isRadian();
+        if (isPosition
+                && coordinate.unit() == AngleUnit.DEGREE
+                && origin.scale().isUnconvertedAngle()) {
+            throw AngleChecker.createUnitError(node, origin.scale());
+        }
         return new Operand(
                 value,
                 origin.columns().isEmpty()

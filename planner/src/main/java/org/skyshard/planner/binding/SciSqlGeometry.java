@@ -42,6 +42,11 @@ final class SciSqlGeometry {
         return name.startsWith("SCISQL_S2PTIN") || (name.equals(SEPARATION) && argumentCount == 4);
     }
 
+    /** Returns how many of the leading arguments of a function that {@link #takesAngles} are coordinates. */
+    static int countCoordinates(String name, int argumentCount) {
+        return name.equals(ELLIPSE_TEST) || name.equals("SCISQL_S2PTINCIRCLE") ? 4 : argumentCount;
+    }
+
     /** Takes two positions or two Cartesian vectors. */
     static Scalar computeSeparation(List<Scalar> arguments) {
         if (arguments.size() == 4) {

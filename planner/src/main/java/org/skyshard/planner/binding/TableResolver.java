@@ -42,7 +42,9 @@ import org.skyshard.planner.geometry.GeometryColumns;
 import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.logical.ValueRange;
 import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.AngleFacts;
@@ -69,6 +71,7 @@ final class TableResolver {
     private final SqlNode statement;
     private final ChunkMaps chunkMaps = new ChunkMaps();
     private final Map<String, String> schemaNamesByTable = new HashMap<>();
+    private final List<Relation.Scan> scans = new ArrayList<>();
     private @Nullable ReleaseSchema release;
 
     TableResolver(PlanningContext context, SqlNode statement) {
@@ -257,9 +260,21 @@ final class TableResolver {
                             field.column(),
                             GeometryColumns.createStoredGeometry(table, bounds, List.copyOf(indexes.keySet()))));
         }
-        return new BoundQuery(
-                new Relation.Scan(table, indexes, batches),
-                fields.subList(0, BoundsColumns.countVisibleColumns(table)));
+        Relation.Scan scan = new Relation.Scan(table, indexes, batches);
+        scans.add(scan);
+        return new BoundQuery(scan, fields.subList(0, BoundsColumns.countVisibleColumns(table)));
+    }
+
+    /** Returns the value that a table's numeric {@code column} has in all rows where it is not NULL, or null if that is not known. */
+    @Nullable
+    Scalar findOnlyValue(Column column) {
+        return scans.stream()
+                .filter(scan -> scan.indexes().containsKey(column))
+                .map(scan -> ValueRange.derive(scan, column))
+                .filter(range -> range.getWidth() == 0)
+                .map(range -> Constant.of(range.minimum()))
+                .findFirst()
+                .orElse(null);
     }
 
     private void addStoredPosition(TableSchema table, List<Field> fields) {

@@ -16,6 +16,7 @@ import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.InvalidCallException;
 import org.skyshard.planner.typing.Literals;
 import org.skyshard.planner.typing.Unit;
+import org.skyshard.planner.typing.ValueOrigin;
 
 /** Binds ADQL's IN_UNIT, for which it derives the unit of an expression from the units of its columns. */
 final class UnitBinder {
@@ -98,6 +99,10 @@ final class UnitBinder {
     }
 
     private String deriveCallUnit(SqlCall call) {
+        ValueOrigin.Element element = ValueOperands.findFieldElement(expressions, call);
+        if (element != null) {
+            return element.unit();
+        }
         String resultUnit = getResultUnit(call);
         if (!resultUnit.isEmpty()) {
             return resultUnit;

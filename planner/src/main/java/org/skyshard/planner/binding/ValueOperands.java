@@ -1,16 +1,25 @@
 package org.skyshard.planner.binding;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlCase;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.plan.Function;
 import org.skyshard.planner.logical.Relations;
+import org.skyshard.planner.scalar.Call;
+import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.ArraySyntax;
+import org.skyshard.planner.typing.ValueOrigin;
 
 /** Finds the operands whose values a call selects or averages, and whose unit and coordinate system it therefore has. */
 final class ValueOperands {
@@ -30,7 +39,8 @@ final class ValueOperands {
             return operands;
         }
         return switch (call.getKind()) {
-            case ITEM, OVER, FILTER, IGNORE_NULLS, RESPECT_NULLS -> operands.subList(0, 1);
+            case ITEM -> List.of(findConstructorElement(scope, call));
+            case OVER, FILTER, IGNORE_NULLS, RESPECT_NULLS -> operands.subList(0, 1);
             case WITHIN_GROUP ->
                 ExpressionBinder.getFunctionName(call.operand(0)).equals(ArrayAggregates.NAME)
                         ? operands.subList(0, 1)
@@ -62,6 +72,7 @@ final class ValueOperands {
                             "PERCENTILE_CONT",
                             "PERCENTILE_DISC",
                             "REGR_AVGY",
+                            "REGR_INTERCEPT",
                             "QUANTILE_CONT",
                             "QUANTILE_DISC",
                             "ARG_MIN",
@@ -74,6 +85,37 @@ final class ValueOperands {
                     default -> List.of();
                 };
         };
+    }
+
+    /** Returns the element that {@code subscript} selects from an array constructor, and otherwise the whole array. */
+    private static SqlNode findConstructorElement(Scope scope, SqlCall subscript) {
+        SqlNode array = subscript.operand(0);
+        int index = isArrayConstructor(array) ? findElementIndex(scope, subscript) : -1;
+        return index >= 0 && index < ((SqlCall) array).operandCount() ? ((SqlCall) array).operand(index) : array;
+    }
+
+    static boolean isArrayConstructor(SqlNode node) {
+        return ExpressionBinder.getFunctionName(node).equals(ArraySyntax.CONSTRUCTOR_NAME);
+    }
+
+    /** Returns the attributes of the element that {@code call} selects from a subquery's constructed array; null for any other call. */
+    static ValueOrigin.@Nullable Element findFieldElement(ExpressionBinder expressions, SqlCall call) {
+        Field field = call.getKind() == SqlKind.ITEM && call.operand(0) instanceof SqlIdentifier identifier
+                ? expressions.findField(identifier)
+                : null;
+        List<ValueOrigin.Element> elements =
+                field == null ? List.of() : field.angleFacts().origin().elements();
+        int index = elements.isEmpty() ? -1 : findElementIndex(expressions.getScope(), call);
+        return index >= 0 && index < elements.size() ? elements.get(index) : null;
+    }
+
+    /** Returns the zero-based index of a constant subscript, or -1. */
+    private static int findElementIndex(Scope scope, SqlCall subscript) {
+        return scope.boundCalls.get(subscript) instanceof Call element
+                        && element.function() == Function.ARRAY_ELEMENT
+                        && Simplifier.simplify(element.getArgument(1)) instanceof Constant(var _, Long position)
+                ? Ints.saturatedCast(position - 1)
+                : -1;
     }
 
     /** Returns the operands that a call adds, scales, rounds or parses; empty for any other call. */

@@ -119,6 +119,11 @@ public record CoordinateSystem(SkyFrame frame, Origin origin) {
 
     /** Returns the system of geometry text that has the attribute {@code coordinate}. */
     public static CoordinateSystem fromTextCoordinate(Coordinate coordinate) {
+        if (coordinate.unit() != AngleUnit.DEGREE) {
+            throw new InvalidCallException(
+                    "the text of a geometry must be in degrees, but is built from angles in another unit;"
+                            + " convert each column first, with IN_UNIT(column, 'deg') or by multiplying it by its unit in degrees");
+        }
         if (!coordinate.hasFrame()) {
             return DEFAULT;
         }

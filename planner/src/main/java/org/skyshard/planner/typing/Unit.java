@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.skyshard.common.schema.AngleUnit;
 
 /**
  * A unit in VOUnits syntax, as a multiple of a product of powers of base units. The factor is decimal, so that a
@@ -51,6 +52,11 @@ public record Unit(BigDecimal factor, Map<String, Integer> exponents) {
     public static double getConversionFactor(String source, String target) {
         if (source.equals(target)) {
             return 1;
+        }
+        // Files have spellings such as "arcseconds" or "hourangle", for which error messages recommend IN_UNIT(column,
+        // 'deg').
+        if (target.equals("deg") && AngleUnit.isSpecified(source) && AngleUnit.parse(source) != AngleUnit.UNKNOWN) {
+            return AngleUnit.parse(source).getDegrees();
         }
         Unit ratio = parse(source).multiply(parse(target), -1);
         if (!ratio.exponents.isEmpty()) {
