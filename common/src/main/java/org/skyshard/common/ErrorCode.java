@@ -25,6 +25,9 @@ public enum ErrorCode {
     /** Memory or disk is exhausted now; another node or a later attempt may succeed. */
     RESOURCE_EXHAUSTED(true);
 
+    /** An error for which {@link #mayBeLocal} is true counts as the request's own once this many nodes have reported it. */
+    public static final int MAXIMUM_LOCAL_ERROR_COUNT = 3;
+
     private final boolean retryable;
 
     ErrorCode(boolean retryable) {
@@ -33,5 +36,13 @@ public enum ErrorCode {
 
     public boolean isRetryable() {
         return retryable;
+    }
+
+    /**
+     * Returns true if a worker's error is not retryable there, but another worker may succeed: the process may lack a library, or be
+     * of a version that cannot read a stored format.
+     */
+    public boolean mayBeLocal() {
+        return this == INTERNAL || this == INVALID_INPUT;
     }
 }

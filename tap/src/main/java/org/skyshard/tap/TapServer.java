@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.setting.NodeSettings;
@@ -60,6 +61,7 @@ public final class TapServer implements AutoCloseable {
     private final ResultStreamer streamer;
     private final LookupWarmUp warmUp;
     private final String url;
+    private volatile BooleanSupplier isWarmingUp = () -> false;
 
     /** Starts listening. */
     public TapServer(TapOptions options, TapBackend backend, CoordinatorMemory memory, List<Routes> additionalRoutes) {
@@ -118,9 +120,14 @@ public final class TapServer implements AutoCloseable {
                         new ProgressRoutes(coordinator.getRunningQueryService()),
                         new ReleaseRoutes(coordinator.getReleaseService(), coordinator.getLoadStatusRouter())));
         if (node.settings().findValue(NodeSettings.QUERY_WARM_UP).orElse(!node.isLocal())) {
-            server.warmUp.start();
+            server.startWarmUp();
         }
         return server;
+    }
+
+    void startWarmUp() {
+        isWarmingUp = warmUp::defersToPeer;
+        warmUp.start();
     }
 
     private Router createRouter(
@@ -183,7 +190,7 @@ public final class TapServer implements AutoCloseable {
                                 backend,
                                 new CapabilitiesDocument(listSecurityMethods(authenticator), maxUploadBytes),
                                 authenticator.allowsAnonymous()),
-                        new MonitoringRoutes(backend, registry),
+                        new MonitoringRoutes(backend, registry, () -> isWarmingUp.getAsBoolean()),
                         new ConsoleRoutes(backend))
                 .forEach(routes -> routes.addRoutes(router));
         return router;

@@ -75,6 +75,8 @@ final class FakeBackend implements TapBackend, QueryService {
     /** Every job's result on a peer; null unless this coordinator is cut off. */
     volatile QueryResult peerResult;
 
+    volatile List<NodeInfo> nodes = List.of();
+    volatile boolean blocksAllQueries;
     volatile QueryRequest lastRequest;
     volatile List<String> readinessProblems = List.of();
 
@@ -104,7 +106,7 @@ final class FakeBackend implements TapBackend, QueryService {
         if (queued != null) {
             return queued;
         }
-        if (request.sql().equals("block")) {
+        if (blocksAllQueries || request.sql().equals("block")) {
             blockedCount.incrementAndGet();
             try {
                 unblockLatch.await();
@@ -169,7 +171,7 @@ final class FakeBackend implements TapBackend, QueryService {
 
     @Override
     public List<NodeInfo> listNodes() {
-        return List.of();
+        return nodes;
     }
 
     @Override

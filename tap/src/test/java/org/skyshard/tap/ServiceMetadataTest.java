@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.coordinator.tapschema.PublishedSchema;
 import org.skyshard.coordinator.tapschema.TapSchemaTables;
@@ -51,6 +53,21 @@ class ServiceMetadataTest extends ServerFixture {
     void derivesExamplesFromTheSchema() throws Exception {
         assertThat(evaluateXPath(sendGet("/tap/examples").body(), "//div[@id='cone']/pre"))
                 .contains("FROM dr1.star", "t.RAJ2000, t.DEJ2000", "CIRCLE('ICRS', 315.000, -41.810");
+    }
+
+    @Test
+    void isNotReadyDuringItsWarmUpWhileAnEarlierCoordinatorRuns() throws Exception {
+        List<NodeInfo> peers = List.of(new NodeInfo("peer", NodeRole.COORDINATOR, 1, "127.0.0.1", 1, "rack", 1, 1, ""));
+        backend.nodes = peers;
+        backend.blocksAllQueries = true;
+        server.startWarmUp();
+        assertThat(sendGet("/health/ready").body()).contains("warming up");
+        backend.nodes = List.of();
+        assertThat(sendGet("/health/ready").statusCode()).isEqualTo(200);
+        backend.nodes = peers;
+        backend.blocksAllQueries = false;
+        backend.unblockLatch.countDown();
+        await().until(() -> sendGet("/health/ready").statusCode() == 200);
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.skyshard.cli.terminal.LogConfigurator;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
+import org.skyshard.ingest.reader.page.NativeCodecs;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,9 @@ final class NodeProcess {
         Thread.setDefaultUncaughtExceptionHandler(new FatalErrorHandler(Runtime.getRuntime()::halt));
         if (options.readyFile != null) {
             Files.deleteIfExists(options.readyFile);
+        }
+        if (role != NodeRole.METADATA) {
+            NativeCodecs.loadLibraries(options.directory);
         }
         Deque<AutoCloseable> components = new ConcurrentLinkedDeque<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {

@@ -2,7 +2,6 @@ package org.skyshard.cluster.membership;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -33,14 +32,12 @@ public final class FormatLevel {
                 "");
     }
 
-    /** As {@link #checkNodes} for the current level, but also counts a node that has recently left without a planned shutdown, since it may only be paused. */
-    public static void checkRecentNodes(Membership membership, Predicate<NodeInfo> wasStopped, String operation) {
-        checkNodes(membership, CURRENT, operation);
+    /** As {@link #checkNodes}, but also counts a node that has recently left without a planned shutdown, since it may only be paused. */
+    public static void checkRecentNodes(Membership membership, int level, String operation) {
+        checkNodes(membership, level, operation);
         refuseOperation(
-                membership.listRecentNodesBelow(CURRENT).stream()
-                        .filter(wasStopped.negate())
-                        .toList(),
-                CURRENT,
+                membership.listUnstoppedNodesBelow(level),
+                level,
                 operation,
                 "; a node that left without a planned shutdown counts for " + OUTDATED_NODE_RETENTION.toMinutes()
                         + " minutes");

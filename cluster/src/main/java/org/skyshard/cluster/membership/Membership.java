@@ -40,6 +40,11 @@ public interface Membership {
                 .toList();
     }
 
+    /** As {@link #listRecentNodesBelow}, without those that left in a planned shutdown. May block if a node has left. */
+    default List<NodeInfo> listUnstoppedNodesBelow(int level) {
+        return listRecentNodesBelow(level);
+    }
+
     /** Returns whether this node is connected to a metadata quorum now. */
     boolean isConnected();
 

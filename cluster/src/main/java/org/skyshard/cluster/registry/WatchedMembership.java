@@ -72,6 +72,14 @@ public final class WatchedMembership implements Membership, AutoCloseable {
     }
 
     @Override
+    public List<NodeInfo> listUnstoppedNodesBelow(int level) {
+        return listRecentNodesBelow(level).stream()
+                .filter(node -> node.equals(view.nodes().get(node.id()))
+                        || !new PlannedShutdowns(store).wasStopped(node.getProcessName()))
+                .toList();
+    }
+
+    @Override
     public boolean isConnected() {
         return store.isConnected();
     }

@@ -155,6 +155,13 @@ public final class SocketPool implements ClientInterceptor {
         }
     }
 
+    /** A firewall that has lost its state resets each socket only at its next use, so every retry would fail on another one. */
+    private void closeIdleSockets() {
+        for (Connection idle = idleConnections.pollFirst(); idle != null; idle = idleConnections.pollFirst()) {
+            idle.socket.close();
+        }
+    }
+
     void closeSockets() {
         closed = true;
         connections.forEach(connection -> connection.socket.close());
@@ -202,6 +209,9 @@ public final class SocketPool implements ClientInterceptor {
             idleConnections.remove(this);
             SocketClientCall<?, ?> failedCall = call;
             if (failedCall != null) {
+                if (!failedCall.isExpired()) {
+                    closeIdleSockets();
+                }
                 failedCall.failCall(cause);
             }
         }

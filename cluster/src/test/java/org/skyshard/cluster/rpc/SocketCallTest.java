@@ -37,7 +37,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.InlineWork;
 import org.skyshard.cluster.security.CredentialsGenerator;
@@ -246,7 +245,6 @@ class SocketCallTest {
 
     /** A query counts each failed call as the loss of a node, and fails at the eighth. */
     @Test
-    @ExpectedToFail(value = "FAIL41", withExceptions = AssertionError.class)
     void discardsAllIdleSocketsAfterAReset() throws Exception {
         ResettingProxy firewall =
                 closer.register(new ResettingProxy(startServer(null).getPort()));

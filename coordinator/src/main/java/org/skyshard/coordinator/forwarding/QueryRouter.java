@@ -19,6 +19,7 @@ import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.RedirectException;
 import org.skyshard.coordinator.node.NodeHealth;
 import org.skyshard.coordinator.query.TableChanges;
+import org.skyshard.coordinator.schedule.UnreachableOwnerException;
 import org.skyshard.exchange.memory.MemoryPool;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,6 +131,9 @@ public final class QueryRouter implements QueryService, AutoCloseable {
                     selected = interruptingRoute instanceof Route.Local && isAvailabilityError(failure)
                             ? route
                             : interruptingRoute;
+                    if (selected instanceof Route.Local && failure instanceof UnreachableOwnerException) {
+                        selected = selector.findPeerRoute();
+                    }
                     if (!isUsable(selected, redirectable)) {
                         throw failure;
                     }

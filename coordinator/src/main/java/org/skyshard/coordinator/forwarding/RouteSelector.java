@@ -71,6 +71,16 @@ final class RouteSelector {
         return route;
     }
 
+    /** Returns a route to any peer that answers, for a query that cannot run here. Thread-safe. */
+    Route findPeerRoute() {
+        return shuffleNodes(membership.getCoordinators()).stream()
+                .filter(node -> !node.id().equals(localNode.id())
+                        && health.findReachableNode(node.id()).isPresent())
+                .findFirst()
+                .<Route>map(Route.Forward::new)
+                .orElse(Route.LOCAL);
+    }
+
     private Duration getSilenceTimeout() {
         return System.nanoTime() - cutOffNanos < FLAPPING_PERIOD.toNanos()
                 ? SILENCE_TIMEOUT.dividedBy(2)

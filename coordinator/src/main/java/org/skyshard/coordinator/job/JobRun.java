@@ -23,6 +23,7 @@ import org.skyshard.coordinator.protocol.ProgressReport;
 import org.skyshard.coordinator.query.PreparedQuery;
 import org.skyshard.coordinator.query.QueryMemory;
 import org.skyshard.coordinator.query.QueryRegistry;
+import org.skyshard.coordinator.schedule.UnreachableOwnerException;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -161,7 +162,8 @@ final class JobRun implements Runnable {
             }
             if (failure.getCode() == ErrorCode.UNAVAILABLE
                     && storage.membership().isConnected()
-                    && execution.runner().hasSilentWorkers()
+                    && (failure instanceof UnreachableOwnerException
+                            || execution.runner().hasSilentWorkers())
                     && tryHandOver()) {
                 return;
             }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -72,8 +73,8 @@ final class ResultWriter implements AutoCloseable {
 
     private record StoredPart(FileReference reference, FrameIndex index) {}
 
-    /** {@code packedPartials} is empty unless a worker packs the part. */
-    private record PendingPart(CompletableFuture<StoredPart> file, List<Partial> packedPartials) {}
+    /** {@code partials} are those that a worker stores in the part, and empty if the coordinator does. */
+    private record PendingPart(CompletableFuture<StoredPart> file, List<Partial> partials, boolean isLarge) {}
 
     /** {@code workers} were registered and not draining when the write began. */
     private record LargePart(CompletableFuture<StoredPart> file, List<NodeInfo> workers, boolean repaired) {}
@@ -89,6 +90,9 @@ final class ResultWriter implements AutoCloseable {
     private final ExecutorService threads;
 
     private final Map<String, LargePart> partsByPartialName = new HashMap<>();
+
+    /** The holders from which a copy has failed, since each further one would wait for a timeout. {@link #writeParts} tries them again. */
+    private final Set<String> uncopyableHolderIds = ConcurrentHashMap.newKeySet();
 
     private Subscription pendingWrite = () -> {};
 
@@ -135,6 +139,7 @@ final class ResultWriter implements AutoCloseable {
             partials.sort(
                     Comparator.comparing(partial -> Partials.getDecodedByteCount(partial) < MINIMUM_UNPACKED_BYTES));
         }
+        uncopyableHolderIds.clear();
         pendingWrite.close();
         pendingWrite = files.getPendingWrites().registerWrite(catalog.getDrainingWorkerIds());
         Set<NodeInfo> workers = Set.copyOf(catalog.getPlacementWorkers());
@@ -173,7 +178,7 @@ final class ResultWriter implements AutoCloseable {
             } else {
                 parts.addAll(startPacking(smallPartials, 0, stage));
                 smallPartials.clear();
-                parts.add(new PendingPart(largePart, List.of()));
+                parts.add(new PendingPart(largePart, List.of(partial), true));
             }
         }
         parts.addAll(startPacking(smallPartials, excessRowCount, stage));
@@ -185,15 +190,21 @@ final class ResultWriter implements AutoCloseable {
             StoredPart stored = part.file().get();
             result.addParts(stored.reference().toMessage()).addPartIndexes(stored.index());
         } catch (ExecutionException e) {
-            if (part.packedPartials().isEmpty()) {
-                throw SkyshardException.classify(e);
+            SkyshardException failure = SkyshardException.classify(e);
+            if (part.partials().isEmpty() || (part.isLarge() && !isCopyFailure(failure))) {
+                throw failure;
             }
             // The coordinator's own read shows whether a partial is lost.
-            LOG.info("a worker cannot pack partials of job {}: {}", key.getId(), e.getMessage());
-            for (PendingPart repeated : packPartials(part.packedPartials(), 0)) {
+            LOG.info("a worker cannot store partials of job {}: {}", key.getId(), e.getMessage());
+            for (PendingPart repeated : packPartials(part.partials(), 0)) {
                 addPart(repeated, result);
             }
         }
+    }
+
+    /** Returns true if other workers could not copy a large partial, whose holder the coordinator may still reach. */
+    private static boolean isCopyFailure(SkyshardException failure) {
+        return failure.getCode() == ErrorCode.UNAVAILABLE && !(failure instanceof UnreadablePartialException);
     }
 
     private List<PendingPart> startPacking(List<Partial> partials, long excessRowCount, @Nullable Stage stage)
@@ -206,7 +217,7 @@ final class ResultWriter implements AutoCloseable {
         }
         List<PendingPart> parts = new ArrayList<>();
         for (List<Partial> group : excessRowCount > 0 ? groups.subList(0, groups.size() - 1) : groups) {
-            parts.add(new PendingPart(startPart(threads, name -> packOnWorker(group, stage, name)), group));
+            parts.add(new PendingPart(startPart(threads, name -> packOnWorker(group, stage, name)), group, false));
         }
         if (excessRowCount > 0) {
             parts.addAll(packPartials(groups.getLast(), excessRowCount));
@@ -306,7 +317,7 @@ final class ResultWriter implements AutoCloseable {
                         },
                         this::startPackedPart)
                 .stream()
-                .map(file -> new PendingPart(file, List.of()))
+                .map(file -> new PendingPart(file, List.of(), false))
                 .toList();
     }
 
@@ -333,13 +344,22 @@ final class ResultWriter implements AutoCloseable {
     }
 
     private StoredPart replicatePartial(Partial partial, NodeInfo holder, String name) {
+        if (uncopyableHolderIds.contains(holder.id())) {
+            throw new SkyshardException(ErrorCode.UNAVAILABLE, "an earlier copy from " + holder.id() + " has failed");
+        }
         PersistPartialResponse response = persistPartial(partial, holder, name);
-
-        return new StoredPart(
-                replicateFile(name, response, holder),
-                response.getIndex().toBuilder()
-                        .setDecodedByteCount(partial.getDecodedByteCount())
-                        .build());
+        try {
+            return new StoredPart(
+                    replicateFile(name, response, holder),
+                    response.getIndex().toBuilder()
+                            .setDecodedByteCount(partial.getDecodedByteCount())
+                            .build());
+        } catch (SkyshardException e) {
+            if (isCopyFailure(e)) {
+                uncopyableHolderIds.add(holder.id());
+            }
+            throw e;
+        }
     }
 
     private PersistPartialResponse persistPartial(Partial partial, NodeInfo holder, String name) {

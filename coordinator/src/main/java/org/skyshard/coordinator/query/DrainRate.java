@@ -16,7 +16,8 @@ final class DrainRate {
     void recordArrival(long nanos, boolean isQueueEmpty) {
         if (isQueueEmpty || nanos - windowStartNanos >= WINDOW_NANOS) {
             secondLastCount = lastCount;
-            lastCount = isQueueEmpty ? UNKNOWN_COUNT : currentCount;
+            // A window without a departure shows a stall, and not the rate after it.
+            lastCount = isQueueEmpty || currentCount == 0 ? UNKNOWN_COUNT : currentCount;
             currentCount = 0;
             windowStartNanos = nanos;
         }

@@ -106,6 +106,7 @@ final class IdLocator {
         private final Map<Integer, Long> outageNanosByShard = new HashMap<>();
 
         private final HedgeDelay hedgeDelay;
+        private int localErrorCount;
         private String lastError = "";
         private long locationCount;
 
@@ -222,7 +223,9 @@ final class IdLocator {
             awaitedShardsByWorker.get(reply.worker()).removeAll(reply.shards());
             SkyshardException failure = reply.failure();
             if (failure != null) {
-                if (!failure.getCode().isRetryable()) {
+                if (!failure.getCode().isRetryable()
+                        && (!failure.getCode().mayBeLocal()
+                                || ++localErrorCount >= ErrorCode.MAXIMUM_LOCAL_ERROR_COUNT)) {
                     throw failure;
                 }
                 if (failure.getCode() == ErrorCode.UNAVAILABLE) {

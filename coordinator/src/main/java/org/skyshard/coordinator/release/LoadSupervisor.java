@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
@@ -166,7 +167,7 @@ final class LoadSupervisor implements AutoCloseable {
         if (record == null) {
             store.deleteEntry(entry);
         } else if (!areWorkersStarting(record)
-                && membership.listOutdatedNodes().isEmpty()
+                && membership.listUnstoppedNodesBelow(FormatLevel.CURRENT).isEmpty()
                 && store.takeOverLoad(entry, owner, !shutdowns.wasStopped(load.getOwner()))
                 && !running) {
             try {

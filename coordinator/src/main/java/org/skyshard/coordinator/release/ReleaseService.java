@@ -12,7 +12,6 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
-import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.release.DropCondition;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseState;
@@ -31,7 +30,6 @@ public final class ReleaseService implements AutoCloseable {
     private final RpcChannels channels;
     private final ReplicatedFiles replicatedFiles;
     private final ReleaseCatalog catalog;
-    private final PlannedShutdowns shutdowns;
     private final LoadDirectoryGuard directoryGuard;
     private final LoadSupervisor loads;
 
@@ -48,7 +46,6 @@ public final class ReleaseService implements AutoCloseable {
         this.channels = channels;
         this.replicatedFiles = replicatedFiles;
         this.catalog = catalog;
-        shutdowns = new PlannedShutdowns(metadataStore);
         directoryGuard = new LoadDirectoryGuard(metadataStore, replicatedFiles, catalog);
         loads = new LoadSupervisor(
                 configuration, localNode, counters, membership, channels, metadataStore, catalog, directoryGuard);
@@ -138,7 +135,7 @@ public final class ReleaseService implements AutoCloseable {
     }
 
     private void checkFormatLevel(String operation) {
-        FormatLevel.checkRecentNodes(membership, node -> shutdowns.wasStopped(node.getProcessName()), operation);
+        FormatLevel.checkRecentNodes(membership, FormatLevel.CURRENT, operation);
     }
 
     private static StoredLoad.Builder encodeOptions(@Nullable LoadOptions requested) {

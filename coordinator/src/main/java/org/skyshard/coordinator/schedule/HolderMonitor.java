@@ -127,6 +127,7 @@ record HolderMonitor(SchedulerContext context, MaintenanceTasks maintenance) {
                     && (held.checkNanos == null || readerStartNanos - held.checkNanos >= 0)) {
                 held.requiredCheck = cause == ErrorCode.CORRUPT_DATA ? Maintenance.Kind.VERIFY : Maintenance.Kind.CHECK;
                 if (context.query().interactive() || ++held.readFailureCount == MAXIMUM_READ_FAILURE_COUNT) {
+                    held.readFailureCount = 0;
                     held.listPartials().forEach(partial -> losePartial(stage, partial));
                 }
                 return true;
@@ -135,6 +136,19 @@ record HolderMonitor(SchedulerContext context, MaintenanceTasks maintenance) {
         return !stage.revoke(partial ->
                         partial.getHolderId().isEmpty() && partial.getName().equals(name))
                 .isEmpty();
+    }
+
+    /**
+     * Records the link of a failed read, unless the holder itself may have failed: a scan first waits for the holder's check. Call
+     * this before {@link #reportUnreadable}.
+     */
+    void recordFailedLink(StageExecution stage, HeldPartials held, Task reader) {
+        if (context.environment().isReachable(held.holder.id())
+                && !context.environment().isLost(held.holder.id(), held.holder.incarnation())
+                && (context.query().interactive()
+                        || held.checkNanos != null && !held.checkFailed && reader.startNanos - held.checkNanos >= 0)) {
+            stage.failedLinks.addLink(reader.getNodeId(), held.holder.id());
+        }
     }
 
     private void losePartial(StageExecution stage, Partial partial) {

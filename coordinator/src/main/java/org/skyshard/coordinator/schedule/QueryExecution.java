@@ -32,6 +32,9 @@ public final class QueryExecution {
 
     private static final int MAXIMUM_READ_FAILURE_COUNT = 30;
 
+    /** By then each replica of a chunk has tried to read from the coordinator. */
+    private static final int MAXIMUM_OWNER_READ_FAILURE_COUNT = 3;
+
     private final SchedulerContext context;
     private final QuerySpecification query;
     private final SchedulerSettings settings;
@@ -45,7 +48,10 @@ public final class QueryExecution {
     private final HolderMonitor holders;
     private final OutputReplicator replicator;
     private final FailureRounds heapErrors;
-    private final FailureRounds readFailures;
+
+    /** By the ID of the reading stage. */
+    private final List<FailureRounds> readFailures = new ArrayList<>();
+
     private final long startNanos;
     private long lossCount;
 
@@ -68,10 +74,15 @@ public final class QueryExecution {
         this.holders = new HolderMonitor(context, maintenance);
         this.replicator = new OutputReplicator(context, maintenance, holders);
         this.heapErrors = new FailureRounds(snapshot.getHeapErrorCount(), startNanos);
-        this.readFailures = new FailureRounds(0, startNanos);
+        FailedLinks failedLinks = new FailedLinks();
         for (Stage stage : query.plan().getStagesList()) {
             StageExecution execution = new StageExecution(
-                    stages.size(), stage, getPlannedUnits(stages.size(), stage), environment.getInlineBudget());
+                    stages.size(),
+                    stage,
+                    getPlannedUnits(stages.size(), stage),
+                    environment.getInlineBudget(),
+                    failedLinks);
+            readFailures.add(new FailureRounds(0, startNanos));
             for (int inputId : Stages.getInputStages(stage)) {
                 execution.inputs.add(stages.get(inputId));
                 stages.get(inputId).consumers.add(execution);
@@ -227,10 +238,14 @@ public final class QueryExecution {
     }
 
     private void failUnits(Task task, RoaringBitmap units, SkyshardException failure) {
-        if (!failure.getCode().isRetryable()) {
+        UnitFailures failures = task.stage.failures;
+        if (failure.getCode().isRetryable()) {
+            failures.exclude(task.getNodeId(), units, failure);
+        } else if (failure.getCode().mayBeLocal() && failures.tryRetryError(task.getNodeId())) {
+            failures.exclude(task.getNodeId(), task.stage.getLedger().getMissingUnits(), failure);
+        } else {
             throw failure;
         }
-        task.stage.failures.exclude(task.getNodeId(), units, failure);
     }
 
     private void failTask(Task task, TaskEvent event) {
@@ -260,13 +275,37 @@ public final class QueryExecution {
             task.stage.failures.avoid(task.getNodeId(), task.remainingUnits);
         }
         for (StageExecution input : task.stage.inputs) {
-            if (holders.reportUnreadable(input, event.getUnreadablePartial(), cause.getCode(), task.startNanos)
-                    && readFailures.countFailure(task, task.eventNanos) >= MAXIMUM_READ_FAILURE_COUNT) {
-                throw new SkyshardException(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        "query " + query.key().getId() + " could not read the output of stage " + input.id + " in "
-                                + MAXIMUM_READ_FAILURE_COUNT + " attempts: " + cause.getMessage());
+            boolean isOwnerUnreachable = false;
+            for (HeldPartials held : input.listHolders()) {
+                if (cause.getCode() != ErrorCode.CORRUPT_DATA
+                        && held.partialsByName.containsKey(event.getUnreadablePartial())) {
+                    isOwnerUnreachable = held.holder.id().equals(environment.getLocalNodeId());
+                    if (!isOwnerUnreachable) {
+                        holders.recordFailedLink(input, held, task);
+                    }
+                }
             }
+            if (holders.reportUnreadable(input, event.getUnreadablePartial(), cause.getCode(), task.startNanos)) {
+                countReadFailure(task, input, cause, isOwnerUnreachable);
+            }
+        }
+    }
+
+    private void countReadFailure(
+            Task task, StageExecution input, SkyshardException cause, boolean isOwnerUnreachable) {
+        int roundCount = readFailures.get(task.stage.id).countFailure(task, task.eventNanos);
+        // A job continues from its ledgers, whereas a synchronous query would start again.
+        boolean mayMove = query.key().getEpoch() > 0
+                || getElapsedNanos() > settings.unavailableGrace().toNanos();
+        if (isOwnerUnreachable
+                && roundCount >= (mayMove ? MAXIMUM_OWNER_READ_FAILURE_COUNT : MAXIMUM_READ_FAILURE_COUNT)) {
+            throw new UnreachableOwnerException(environment.getLocalNodeId(), input.id, cause);
+        }
+        if (roundCount >= MAXIMUM_READ_FAILURE_COUNT) {
+            throw new SkyshardException(
+                    ErrorCode.CHUNKS_UNAVAILABLE,
+                    "query " + query.key().getId() + " could not read the output of stage " + input.id + " in "
+                            + MAXIMUM_READ_FAILURE_COUNT + " attempts: " + cause.getMessage());
         }
     }
 

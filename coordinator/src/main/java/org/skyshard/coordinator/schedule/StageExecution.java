@@ -33,6 +33,9 @@ final class StageExecution {
     final List<StageExecution> consumers = new ArrayList<>();
     final Set<Task> tasks = new LinkedHashSet<>();
     final UnitFailures failures = new UnitFailures();
+
+    /** Shared by all stages of the query. */
+    final FailedLinks failedLinks;
     /** Units that were assigned at least once by this execution. */
     final RoaringBitmap startedUnits = new RoaringBitmap();
     /** Set while some missing units may have no task. */
@@ -83,7 +86,9 @@ final class StageExecution {
     private long inlineBytes;
     private long ledgerVersion;
 
-    StageExecution(int id, Stage stage, RoaringBitmap plannedUnits, InlineBudget inlineBudget) {
+    StageExecution(
+            int id, Stage stage, RoaringBitmap plannedUnits, InlineBudget inlineBudget, FailedLinks failedLinks) {
+        this.failedLinks = failedLinks;
         this.id = id;
         this.stage = stage;
         this.ledger = new ChunkLedger<>(plannedUnits);

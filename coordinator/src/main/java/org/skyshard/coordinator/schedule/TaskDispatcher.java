@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.schedule.UnitAssigner.Assignment;
 import org.skyshard.exchange.ChunkLedger;
 import org.skyshard.exchange.protocol.Partial;
@@ -77,6 +78,11 @@ final class TaskDispatcher {
         Assignment assignment = assigner.assign(stage, units, _ -> true);
         stage.formerWorkersByChunk = null;
         boolean blocked = !assignment.unassignedUnits().isEmpty();
+        SkyshardException cause = blocked ? stage.failures.findCause(assignment.unassignedUnits()) : null;
+        if (cause != null && !cause.getCode().isRetryable()) {
+            // No other node can show that the error was local.
+            throw cause;
+        }
         if (blocked && !stage.stage.hasRowLimit()) {
             // The stage cannot complete until more workers return, so a failover would only overload the first ones.
             assignment.removeDisplacedChunks();
@@ -241,7 +247,9 @@ final class TaskDispatcher {
         Assignment assignment = assigner.assign(
                 stage,
                 RoaringBitmap.and(task.remainingUnits, ledger.getMissingUnits()),
-                node -> environment.getWorkerLoads().estimateBacklogNanos(node, nanos) == 0 && !stage.hasTaskOn(node));
+                node -> environment.getWorkerLoads().estimateBacklogNanos(node, nanos) == 0
+                        && !stage.hasTaskOn(node)
+                        && !stage.failedLinks.isAvoided(node));
         if (assignment.unassignedUnits().isEmpty()) {
             task.hedged = true;
             counters.add("duplicated_chunks", task.remainingUnits.getCardinality());

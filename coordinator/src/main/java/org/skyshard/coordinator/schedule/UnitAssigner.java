@@ -91,8 +91,10 @@ final class UnitAssigner {
 
     /** Returns the chunks of the release of which the worker has a replica that has not failed this stage. */
     RoaringBitmap getUsableChunks(StageExecution stage, String workerId) {
-        return stage.failures.removeFailedUnits(
-                workerId, query.getSource(stage).replicas().getChunks(workerId));
+        return stage.failedLinks.isAvoided(workerId)
+                ? new RoaringBitmap()
+                : stage.failures.removeFailedUnits(
+                        workerId, query.getSource(stage).replicas().getChunks(workerId));
     }
 
     private List<String> getCandidates(StageExecution stage) {
@@ -158,10 +160,13 @@ final class UnitAssigner {
             String node = nodes.get(Math.floorMod((long) offset + i, nodes.size()));
             NodeState state = states.apply(node);
             if (state != NodeState.UNUSABLE && !stage.failures.isExcluded(node, unit)) {
-                if (state == NodeState.HEALTHY && !stage.failures.isAvoided(node, unit)) {
+                boolean hasLinks = !stage.failedLinks.isAvoided(node);
+                if (state == NodeState.HEALTHY && hasLinks && !stage.failures.isAvoided(node, unit)) {
                     return node;
                 }
-                lastChoice = lastChoice == null ? node : lastChoice;
+                if (lastChoice == null || hasLinks && stage.failedLinks.isAvoided(lastChoice)) {
+                    lastChoice = node;
+                }
             }
         }
         return lastChoice;

@@ -2,12 +2,15 @@ package org.skyshard.coordinator.schedule;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
 /** Where the units of one stage have failed, and how often. */
@@ -22,6 +25,8 @@ final class UnitFailures {
     private final Map<String, RoaringBitmap> avoidedUnits = new HashMap<>();
     private final List<RoaringBitmap> unitsByLossCount = new ArrayList<>();
     private final RoaringBitmap isolatedUnits = new RoaringBitmap();
+
+    private final Set<String> erroneousNodeIds = new HashSet<>();
 
     /** The latest exclusion is the last entry. */
     private final SequencedMap<String, SkyshardException> causesByNode = new LinkedHashMap<>();
@@ -40,6 +45,12 @@ final class UnitFailures {
     /** Makes the node the last choice for the units: it may be hung or partly cut off. */
     void avoid(String nodeId, RoaringBitmap units) {
         avoidedUnits.computeIfAbsent(nodeId, _ -> new RoaringBitmap()).or(units);
+    }
+
+    /** Records an error that may be the node's own. Returns false once enough nodes have reported one. */
+    boolean tryRetryError(String nodeId) {
+        erroneousNodeIds.add(nodeId);
+        return erroneousNodeIds.size() < ErrorCode.MAXIMUM_LOCAL_ERROR_COUNT;
     }
 
     boolean isAvoided(String nodeId, int unit) {

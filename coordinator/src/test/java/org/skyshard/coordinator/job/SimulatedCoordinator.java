@@ -219,7 +219,7 @@ final class SimulatedCoordinator implements SchedulerEnvironment {
     @Override
     public boolean isLost(String nodeId, long incarnation) {
         SimulatedWorker worker = simulation.workers.get(nodeId);
-        return isLost(nodeId) || worker.alive && worker.incarnation != incarnation;
+        return isLost(nodeId) || worker != null && worker.alive && worker.incarnation != incarnation;
     }
 
     @Override

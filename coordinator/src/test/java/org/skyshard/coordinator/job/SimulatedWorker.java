@@ -109,6 +109,10 @@ final class SimulatedWorker {
             progressCount++;
             if (request.hasMaintenance()) {
                 maintainPartials();
+            } else if (simulation.errorsByWorker.containsKey(id)) {
+                finish(TaskEvent.newBuilder()
+                        .setFailure(Failure.newBuilder()
+                                .setCode(simulation.errorsByWorker.get(id).name())));
             } else if (pendingUnits.isEmpty()) {
                 finish(TaskEvent.newBuilder().setRequestsChunks(true).setBacklogNanos(0));
             } else if (request.getInputsCount() == 0) {
@@ -235,7 +239,7 @@ final class SimulatedWorker {
                                                     .sum()
                                             : 0),
                     rows,
-                    simulation.random.nextBoolean() && !id.startsWith("coordinator"));
+                    simulation.random.nextBoolean() && !id.startsWith("coordinator") || simulation.hasUnreachableOwner);
             for (int copy = simulation.random.nextInt(20) == 0 ? 2 : 1; copy > 0; copy--) {
                 send(TaskEvent.newBuilder().setPartial(partial));
             }

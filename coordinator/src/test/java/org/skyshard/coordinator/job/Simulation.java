@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.coordinator.job.store.JobLease;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
@@ -66,12 +67,18 @@ final class Simulation {
     /** Whether tasks share streams where they can, instead of each having its own call. */
     boolean usesStreams;
 
+    /** The error with which each worker fails all of its tasks. */
+    final Map<String, ErrorCode> errorsByWorker = new HashMap<>();
+
+    /** Whether no worker can connect to a coordinator, whose own tasks then produce the first stage's files. */
+    boolean hasUnreachableOwner;
+
     /** The worker that has no link to the other workers, or empty. */
     private String isolatedWorkerId = "";
 
     private final List<List<String>> replicas = new ArrayList<>();
     private final Set<String> destroyedWorkers = new HashSet<>();
-    private final QueryPlan plan;
+    private QueryPlan plan;
     private final boolean interactive;
     private SimulatedCoordinator owner;
 
@@ -118,6 +125,30 @@ final class Simulation {
             plan.addStagesBuilder().setKind(Stage.Kind.SINGLE).setRoot(root);
         }
         return plan.build();
+    }
+
+    /** Replaces the plan with a scan that {@code exchangeCount} successive hash exchanges follow. */
+    void planExchanges(int exchangeCount) {
+        QueryPlan.Builder builder = createPlan(2).toBuilder().removeStages(2).removeStages(1);
+        for (int inputId = 0; inputId < exchangeCount; inputId++) {
+            builder.addStagesBuilder()
+                    .setKind(Stage.Kind.PARTITIONS)
+                    .setUnitCount(PARTITION_COUNT)
+                    .setOutput(StageOutput.newBuilder()
+                            .setKind(inputId + 1 < exchangeCount ? StageOutput.Kind.HASH : StageOutput.Kind.GATHER))
+                    .setRoot(createInput(inputId));
+        }
+        plan = builder.build();
+    }
+
+    /** Replaces the plan with a stage on the coordinator whose output workers read, and which no worker can connect to. */
+    JobRecord runWithUnreachableOwner() {
+        hasUnreachableOwner = true;
+        planExchanges(1);
+        QueryPlan.Builder builder = plan.toBuilder();
+        builder.getStagesBuilder(0).setKind(Stage.Kind.SINGLE);
+        plan = builder.build();
+        return runWithoutRandomFaults();
     }
 
     private static PlanNode createInput(int stage) {
@@ -182,6 +213,10 @@ final class Simulation {
     /** Runs a job whose only fault is that one worker and its peers cannot connect to each other. Returns the final record. */
     JobRecord runWithIsolatedWorker(String workerId) {
         isolatedWorkerId = workerId;
+        return runWithoutRandomFaults();
+    }
+
+    JobRecord runWithoutRandomFaults() {
         workers.values().forEach(worker -> worker.corruptChunks.clear());
         startJob();
         runUntilEnd();
@@ -265,6 +300,9 @@ final class Simulation {
 
     /** A coordinator reaches every worker. */
     boolean hasLink(String readerId, String holderId) {
+        if (hasUnreachableOwner && workers.containsKey(readerId) && holderId.startsWith("coordinator")) {
+            return false;
+        }
         return !workers.containsKey(readerId)
                 || !workers.containsKey(holderId)
                 || readerId.equals(isolatedWorkerId) == holderId.equals(isolatedWorkerId);

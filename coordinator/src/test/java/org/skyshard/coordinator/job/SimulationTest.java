@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.exchange.protocol.Failure;
 
 class SimulationTest {
     private static final int SCHEDULE_COUNT = Integer.getInteger("simulation.schedules", 10_000);
@@ -46,13 +48,48 @@ class SimulationTest {
 
     /** The other workers have two replicas of every chunk. */
     @Test
-    @ExpectedToFail(value = "FAIL44", withExceptions = AssertionError.class)
     void completesAJobWhileOneWorkerIsIsolatedFromItsPeers() {
         for (long seed = 0; seed < 100; seed++) {
             JobRecord record = new Simulation(seed).runWithIsolatedWorker("worker-0");
             assertThat(record.getPhase())
                     .as("seed %d: %s", seed, record.getError().getMessage())
                     .isEqualTo(JobRecord.Phase.COMPLETED);
+        }
+    }
+
+    @Test
+    void completesManySuccessiveExchangesWhileOneWorkerIsIsolatedFromItsPeers() {
+        for (long seed = 0; seed < 100; seed++) {
+            Simulation simulation = new Simulation(seed);
+            simulation.planExchanges(30);
+            JobRecord record = simulation.runWithIsolatedWorker("worker-0");
+            assertThat(record.getPhase())
+                    .as("seed %d: %s", seed, record.getError().getMessage())
+                    .isEqualTo(JobRecord.Phase.COMPLETED);
+        }
+    }
+
+    @Test
+    void reportsARetryableErrorIfNoWorkerCanReadFromTheOwner() {
+        for (long seed = 0; seed < 20; seed++) {
+            assertThat(new Simulation(seed).runWithUnreachableOwner().getError())
+                    .extracting(Failure::getCode, error -> error.getMessage().contains("workers cannot read"))
+                    .containsExactly("UNAVAILABLE", true);
+        }
+    }
+
+    /** A worker of an earlier version reports a newer format as INVALID_INPUT. */
+    @ParameterizedTest
+    @EnumSource(names = {"INTERNAL", "INVALID_INPUT"})
+    void failsAJobOnlyIfOtherWorkersRepeatAnError(ErrorCode code) {
+        for (long seed = 0; seed < 100; seed++) {
+            Simulation localError = new Simulation(seed);
+            localError.errorsByWorker.put("worker-0", code);
+            assertThat(localError.runWithoutRandomFaults().getPhase()).isEqualTo(JobRecord.Phase.COMPLETED);
+            Simulation commonError = new Simulation(seed);
+            commonError.workers.keySet().forEach(id -> commonError.errorsByWorker.put(id, code));
+            assertThat(commonError.runWithoutRandomFaults().getError().getCode())
+                    .isEqualTo(code.name());
         }
     }
 

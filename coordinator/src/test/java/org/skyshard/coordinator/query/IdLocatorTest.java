@@ -19,6 +19,8 @@ import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.node.FakeNodes;
 import org.skyshard.coordinator.schedule.SchedulerSettings;
 import org.skyshard.exchange.memory.CachePool;
@@ -36,6 +38,7 @@ class IdLocatorTest {
     private static final Duration GRACE_PERIOD = Duration.ofSeconds(3);
     private final FakeNodes nodes = new FakeNodes();
     private final AtomicInteger requestCount = new AtomicInteger();
+    private volatile int failureCount;
 
     private record IndexedRelease(ReleaseManifest manifest) implements PinnedRelease {
         @Override
@@ -67,8 +70,11 @@ class IdLocatorTest {
         nodes.startNode("worker", NodeRole.WORKER, new ChunkServiceGrpc.ChunkServiceImplBase() {
             @Override
             public void locateIds(LocateIdsRequest request, StreamObserver<ChunkRowsList> observer) {
-                requestCount.incrementAndGet();
-                if (answers) {
+                if (requestCount.incrementAndGet() <= failureCount) {
+                    RpcErrors.sendResponse(observer, () -> {
+                        throw new SkyshardException(ErrorCode.INVALID_INPUT, "release catalog has format version 2");
+                    });
+                } else if (answers) {
                     RpcErrors.sendResponse(
                             observer,
                             () -> ChunkRowsList.newBuilder()
@@ -126,6 +132,13 @@ class IdLocatorTest {
         startWorker(false);
         assertThatThrownBy(startLookup()::get)
                 .hasMessageContaining("is reachable, but did not answer for index chunks [0]");
+    }
+
+    @Test
+    void repeatsARequestAfterAnErrorThatMayBeLocalToTheWorker() throws Exception {
+        failureCount = 1;
+        startWorker(true);
+        assertThat(startLookup().get()).containsOnlyKeys(7);
     }
 
     @Test

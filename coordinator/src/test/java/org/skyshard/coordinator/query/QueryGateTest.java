@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cluster.concurrent.Concurrency;
 
 class QueryGateTest {
@@ -213,7 +212,6 @@ class QueryGateTest {
 
     /** Three workers serve 10,000 lookups per second, are offered 500, and stall for 1.2 s. */
     @Test
-    @ExpectedToFail(value = "FAIL40", withExceptions = AssertionError.class)
     void refusesNoLookupDuringAShortStallOfTheWorkers() {
         GateSimulation simulation = new GateSimulation(Duration.ofNanos(100_000), 3 * 64, refusalCount);
         simulation.stallWorkers(Duration.ofMillis(1200));

@@ -19,7 +19,8 @@ class OutputKeysTest {
                     id,
                     Stage.getDefaultInstance(),
                     RoaringBitmap.bitmapOf(0),
-                    new InlineBudget(MemoryPool.createStandalone(0))))
+                    new InlineBudget(MemoryPool.createStandalone(0)),
+                    new FailedLinks()))
             .toList();
 
     private ByteString computeKey(String jobId, long epoch, long resultLimit, int stageId) {

@@ -2,9 +2,11 @@ package org.skyshard.tap.monitoring;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.eclipse.jetty.http.HttpStatus;
 import org.skyshard.tap.backend.TapBackend;
 import org.skyshard.tap.http.Access;
@@ -13,7 +15,8 @@ import org.skyshard.tap.http.Router;
 import org.skyshard.tap.http.Routes;
 
 /** Health checks, Prometheus metrics, and the operator's view of counters and jobs. */
-public record MonitoringRoutes(TapBackend backend, PrometheusMeterRegistry registry) implements Routes {
+public record MonitoringRoutes(TapBackend backend, PrometheusMeterRegistry registry, BooleanSupplier isWarmingUp)
+        implements Routes {
     private static final String PROMETHEUS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
     @Override
@@ -38,7 +41,10 @@ public record MonitoringRoutes(TapBackend backend, PrometheusMeterRegistry regis
     }
 
     private void sendReadiness(HttpCall call) throws IOException {
-        List<String> problems = backend.findReadinessProblems();
+        List<String> problems = new ArrayList<>(backend.findReadinessProblems());
+        if (isWarmingUp.getAsBoolean()) {
+            problems.add("the coordinator is warming up, and another one is running");
+        }
         call.setStatus(problems.isEmpty() ? HttpStatus.OK_200 : HttpStatus.SERVICE_UNAVAILABLE_503);
         call.sendText((problems.isEmpty() ? "ready" : String.join("\n", problems)) + "\n");
     }

@@ -14,6 +14,8 @@ import java.util.Random;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableSchema;
@@ -63,14 +65,31 @@ public final class LookupWarmUp implements AutoCloseable {
         this.requester = requester;
     }
 
+    /** The coordinators that were running when the warm-up began; empty once it has ended. */
+    private volatile List<NodeInfo> earlierCoordinators = List.of();
+
+    private final Stopwatch sinceStart = Stopwatch.createStarted();
+
+    /** Call this before the node registers. */
     public void start() {
+        earlierCoordinators = backend.listNodes().stream()
+                .filter(node -> node.role() == NodeRole.COORDINATOR)
+                .toList();
         thread.start();
+    }
+
+    /** Returns true while the warm-up runs, and a coordinator that started earlier can take the clients' lookups instead. */
+    public boolean defersToPeer() {
+        return !earlierCoordinators.isEmpty()
+                && sinceStart.elapsed().compareTo(TIME_LIMIT) < 0
+                && !Collections.disjoint(earlierCoordinators, backend.listNodes());
     }
 
     private void runWarmUp() {
         try {
             PublishedReleases releases = backend.getReleases();
             for (; releases.currentName() == null; releases = backend.getReleases()) {
+                earlierCoordinators = List.of();
                 Concurrency.sleepFor(Duration.ofSeconds(1));
             }
             ReleaseSchema release = releases.findRelease(releases.currentName()).orElseThrow();
@@ -95,6 +114,8 @@ public final class LookupWarmUp implements AutoCloseable {
             LOG.info("the warm-up ran {} rounds of lookups in {}", roundCount, stopwatch);
         } catch (SkyshardException failure) {
             LOG.warn("the warm-up stopped, so the first lookups will be slower: {}", failure.getMessage());
+        } finally {
+            earlierCoordinators = List.of();
         }
     }
 

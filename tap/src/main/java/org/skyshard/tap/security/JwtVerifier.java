@@ -1,5 +1,6 @@
 package org.skyshard.tap.security;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
@@ -13,12 +14,14 @@ import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.Resource;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.MalformedURLException;
+import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.text.ParseException;
 import java.time.Duration;
@@ -27,6 +30,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
@@ -65,9 +73,7 @@ final class JwtVerifier implements AutoCloseable {
         Set<JWSAlgorithm> algorithms = new HashSet<>(JWSAlgorithm.Family.RSA);
         algorithms.addAll(JWSAlgorithm.Family.EC);
         try {
-            keySource = JWKSourceBuilder.create(
-                            settings.jwksUrl().toURL(),
-                            new DefaultResourceRetriever(fetchTimeoutMillis, fetchTimeoutMillis, MAX_KEY_SET_BYTES))
+            keySource = JWKSourceBuilder.create(settings.jwksUrl().toURL(), url -> fetchKeys(url, fetchTimeoutMillis))
                     .cache(keyLifetime.toMillis(), 2L * fetchTimeoutMillis)
                     .refreshAheadCache(keyLifetime.toMillis() / 2, true)
                     .rateLimited(MINIMUM_FETCH_INTERVAL.toMillis())
@@ -83,6 +89,28 @@ final class JwtVerifier implements AutoCloseable {
                 settings.audience(),
                 new JWTClaimsSet.Builder().issuer(settings.issuer()).build(),
                 Set.of("exp", userClaim)));
+    }
+
+    /**
+     * The library holds its cache's lock during a fetch, and its timeout limits only each read. The fetch must therefore end before
+     * the requests that wait for that lock time out, after twice {@code timeoutMillis}.
+     */
+    private static Resource fetchKeys(URL url, int timeoutMillis) throws IOException {
+        FutureTask<Resource> fetch = new FutureTask<>(() ->
+                new DefaultResourceRetriever(timeoutMillis, timeoutMillis, MAX_KEY_SET_BYTES).retrieveResource(url));
+        Thread.startVirtualThread(fetch);
+        long totalMillis = 3L * timeoutMillis / 2;
+        try {
+            return fetch.get(totalMillis, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw new IOException(Throwables.getRootCause(e).getMessage(), e);
+        } catch (TimeoutException e) {
+            throw new IOException("the fetch took over " + totalMillis + " ms", e);
+        } catch (InterruptedException e) {
+            throw Concurrency.restoreInterrupt(e);
+        } finally {
+            fetch.cancel(true);
+        }
     }
 
     Identity verifyToken(String token) {

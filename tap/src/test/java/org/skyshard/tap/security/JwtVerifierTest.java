@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("process")
 class JwtVerifierTest {
@@ -76,7 +75,6 @@ class JwtVerifierTest {
 
     /** The background fetch reads a named pipe that stays open and empty until the cached keys have expired. */
     @Test
-    @ExpectedToFail(value = "FAIL51", withExceptions = AssertionError.class)
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void acceptsATokenOfAKnownKeyDuringASlowFetch() throws Exception {
         Path pipe = createPipe();

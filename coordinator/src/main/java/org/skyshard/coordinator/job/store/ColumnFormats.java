@@ -19,7 +19,7 @@ public final class ColumnFormats {
 
     private ColumnFormats() {}
 
-    /** Throws CONFLICT if a registered node cannot read a result, upload or personal table with {@code columns}. */
+    /** Throws CONFLICT if a registered or paused node cannot read a result, upload or personal table with {@code columns}. */
     public static void checkColumns(Membership membership, List<ColumnSchema> columns) {
         checkStoredColumns(membership, StoredTables.encodeColumns(columns));
     }
@@ -28,7 +28,7 @@ public final class ColumnFormats {
         columns.stream()
                 .filter(column -> !hasBaseFormat(column))
                 .findFirst()
-                .ifPresent(column -> FormatLevel.checkNodes(
+                .ifPresent(column -> FormatLevel.checkRecentNodes(
                         membership, FormatLevel.VERSION_0_4_0, "store the type of column " + column.getName()));
     }
 

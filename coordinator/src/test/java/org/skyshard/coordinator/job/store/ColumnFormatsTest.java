@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.coordinator.node.FakeNodes;
 import org.skyshard.coordinator.protocol.StoredColumn;
 
@@ -18,7 +17,6 @@ class ColumnFormatsTest {
             .build();
 
     @Test
-    @ExpectedToFail(value = "FAIL43", withExceptions = AssertionError.class)
     void refusesANewTypeWhileAnOutdatedNodeIsPaused() {
         StoredColumn column = BASE_COLUMN.toBuilder().setType("DOUBLE_ARRAY").build();
         try (FakeNodes nodes = new FakeNodes()) {
