@@ -5,6 +5,6 @@ Scans then failed with "release catalog has format version 2" until both were up
 
 **Fix.** Loads and publications also count an outdated node for 10 minutes after it has left, unless it recorded a planned shutdown, as 0.3.0 does. Stopping the node therefore still unblocks them at once.
 
-**Limit.** After a longer pause, or on a coordinator that started during it, the node counts as down and must be [upgraded before it runs again](fail37-load-during-upgrade.md).
+**Limit.** After a longer pause, or on a coordinator that started during it, the node counts as down and must be [upgraded before it runs again](fail37-load-during-upgrade.md). If such a worker returns, [its tasks move to other replicas](fail43-error-of-one-node.md). Such a coordinator fails the queries that it receives.
 
 **Test.** `ReleaseLoadTest`, with a simulated registration.

@@ -11,6 +11,9 @@ and got its full share, until the hedging budget was spent. Further lookups then
 
 One of four workers was restarted on a single core under 1,000 queries per second. In one simultaneous run on a busy machine, the p99 of ID lists was 17 ms, against 46 ms on 0.3.0, which also lacks other changes.
 
-**Open.** A cold coordinator still serves what its clients send it.
+**Coordinators.** `/health/ready` succeeded before the lookup warm-up, so a rolling restart sent full load to a cold coordinator and stopped the warm one.
+It now fails during that warm-up, for at most 30 s, but only while a coordinator that started earlier is registered. One coordinator is therefore always ready.
 
-**Tests.** `LookupLoadsTest`.
+**Open.** A cold coordinator still serves the clients that ignore its readiness.
+
+**Tests.** `LookupLoadsTest`, `ServiceMetadataTest.isNotReadyDuringItsWarmUpWhileAnEarlierCoordinatorRuns`.

@@ -9,6 +9,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.skyshard.common.SkyshardException;
@@ -71,5 +74,19 @@ public final class Concurrency {
     public static SkyshardException restoreInterrupt(InterruptedException interruption) {
         Thread.currentThread().interrupt();
         return SkyshardException.classify(interruption);
+    }
+
+    /** Runs {@code action} on a virtual thread, which is interrupted if it has not ended within {@code timeout}. */
+    public static <T> T callWithTimeout(Callable<T> action, Duration timeout)
+            throws ExecutionException, TimeoutException {
+        FutureTask<T> task = new FutureTask<>(action);
+        Thread.startVirtualThread(task);
+        try {
+            return task.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException interruption) {
+            throw restoreInterrupt(interruption);
+        } finally {
+            task.cancel(true);
+        }
     }
 }

@@ -223,7 +223,8 @@ public final class GrpcRemoteFiles implements RemoteFiles {
         }
     }
 
-    static Duration computeTimeout(long sizeBytes) {
+    /** Returns the time after which a transfer of {@code sizeBytes} counts as stalled. */
+    public static Duration computeTimeout(long sizeBytes) {
         return STALL_TIMEOUT.plusSeconds(sizeBytes / MIN_BYTES_PER_SECOND);
     }
 

@@ -1,9 +1,11 @@
 package org.skyshard.coordinator.job;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -11,15 +13,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
@@ -33,6 +36,7 @@ import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.cluster.rpc.RpcChannels;
 import org.skyshard.cluster.rpc.RpcErrors;
+import org.skyshard.cluster.transfer.GrpcRemoteFiles;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -71,6 +75,8 @@ final class ResultWriter implements AutoCloseable {
     /** Afterwards the coordinator packs the partials itself, which avoids a slow disk. */
     private static final Duration PACKING_TIMEOUT = Duration.ofSeconds(4);
 
+    private static final Duration COPY_SUSPENSION = Duration.ofSeconds(10);
+
     private record StoredPart(FileReference reference, FrameIndex index) {}
 
     /** {@code partials} are those that a worker stores in the part, and empty if the coordinator does. */
@@ -91,8 +97,12 @@ final class ResultWriter implements AutoCloseable {
 
     private final Map<String, LargePart> partsByPartialName = new HashMap<>();
 
-    /** The holders from which a copy has failed, since each further one would wait for a timeout. {@link #writeParts} tries them again. */
-    private final Set<String> uncopyableHolderIds = ConcurrentHashMap.newKeySet();
+    /** The holders from which a copy has just failed. Their queued parts do not each wait for a timeout. */
+    private final Set<String> uncopyableHolderIds = Collections.newSetFromMap(Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterWrite(COPY_SUSPENSION)
+            .<String, Boolean>build()
+            .asMap());
 
     private Subscription pendingWrite = () -> {};
 
@@ -348,18 +358,27 @@ final class ResultWriter implements AutoCloseable {
             throw new SkyshardException(ErrorCode.UNAVAILABLE, "an earlier copy from " + holder.id() + " has failed");
         }
         PersistPartialResponse response = persistPartial(partial, holder, name);
+        SkyshardException failure;
         try {
+            // Each further target of the copy would wait as long again.
+            FileReference reference = Concurrency.callWithTimeout(
+                    () -> replicateFile(name, response, holder),
+                    GrpcRemoteFiles.computeTimeout(response.getSizeBytes()));
             return new StoredPart(
-                    replicateFile(name, response, holder),
+                    reference,
                     response.getIndex().toBuilder()
                             .setDecodedByteCount(partial.getDecodedByteCount())
                             .build());
-        } catch (SkyshardException e) {
-            if (isCopyFailure(e)) {
-                uncopyableHolderIds.add(holder.id());
-            }
-            throw e;
+        } catch (ExecutionException e) {
+            failure = SkyshardException.classify(e);
+        } catch (TimeoutException e) {
+            failure =
+                    new SkyshardException(ErrorCode.UNAVAILABLE, "the copies from " + holder.id() + " have stalled", e);
         }
+        if (isCopyFailure(failure)) {
+            uncopyableHolderIds.add(holder.id());
+        }
+        throw failure;
     }
 
     private PersistPartialResponse persistPartial(Partial partial, NodeInfo holder, String name) {

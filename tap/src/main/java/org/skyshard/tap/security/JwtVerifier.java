@@ -31,8 +31,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.ErrorCode;
@@ -96,20 +94,16 @@ final class JwtVerifier implements AutoCloseable {
      * the requests that wait for that lock time out, after twice {@code timeoutMillis}.
      */
     private static Resource fetchKeys(URL url, int timeoutMillis) throws IOException {
-        FutureTask<Resource> fetch = new FutureTask<>(() ->
-                new DefaultResourceRetriever(timeoutMillis, timeoutMillis, MAX_KEY_SET_BYTES).retrieveResource(url));
-        Thread.startVirtualThread(fetch);
         long totalMillis = 3L * timeoutMillis / 2;
         try {
-            return fetch.get(totalMillis, TimeUnit.MILLISECONDS);
+            return Concurrency.callWithTimeout(
+                    () -> new DefaultResourceRetriever(timeoutMillis, timeoutMillis, MAX_KEY_SET_BYTES)
+                            .retrieveResource(url),
+                    Duration.ofMillis(totalMillis));
         } catch (ExecutionException e) {
             throw new IOException(Throwables.getRootCause(e).getMessage(), e);
         } catch (TimeoutException e) {
             throw new IOException("the fetch took over " + totalMillis + " ms", e);
-        } catch (InterruptedException e) {
-            throw Concurrency.restoreInterrupt(e);
-        } finally {
-            fetch.cancel(true);
         }
     }
 
