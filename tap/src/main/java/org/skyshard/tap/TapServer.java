@@ -10,11 +10,13 @@ import java.net.InetAddress;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.setting.NodeSettings;
@@ -42,6 +44,7 @@ import org.skyshard.tap.monitoring.MonitoringRoutes;
 import org.skyshard.tap.monitoring.QueryLog;
 import org.skyshard.tap.monitoring.QueryRecorder;
 import org.skyshard.tap.protocol.CapabilitiesDocument;
+import org.skyshard.tap.protocol.DownloadRelay;
 import org.skyshard.tap.protocol.ErrorDocuments;
 import org.skyshard.tap.protocol.JobReadRoutes;
 import org.skyshard.tap.protocol.JobWriteRoutes;
@@ -184,7 +187,8 @@ public final class TapServer implements AutoCloseable {
                                 backend.getJobService(),
                                 new DocumentStreamer(
                                         new BufferBudget(memory.jobDocuments), configuration.getStallTimeout())),
-                        new ResultRoutes(backend, context),
+                        new ResultRoutes(
+                                backend, context, new DownloadRelay(backend, readCertificate(options, configuration))),
                         new JobWriteRoutes(backend.getJobService(), context, memory),
                         new VosiRoutes(
                                 backend,
@@ -194,6 +198,15 @@ public final class TapServer implements AutoCloseable {
                         new ConsoleRoutes(backend))
                 .forEach(routes -> routes.addRoutes(router));
         return router;
+    }
+
+    private static @Nullable Certificate readCertificate(TapOptions options, TapConfiguration configuration) {
+        return configuration.tls() == null || options.configurationFile() == null
+                ? null
+                : configuration
+                        .tls()
+                        .readCertificate(
+                                options.configurationFile().toAbsolutePath().resolveSibling(""));
     }
 
     private static List<String> listSecurityMethods(Authenticator authenticator) {

@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -32,7 +36,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -255,24 +260,54 @@ class ResultDownloadTest extends ServerFixture {
                 .containsExactly(409, 409, 409, 206, 409, 206, 409, 200);
     }
 
-    /**
-     * A coordinator of 0.4.0 continues a download with its own bytes. While one is registered, a file must therefore be refused or
-     * have those bytes. The checksum is the first one of {@link #changesItsBytesOnlyWithTheEntityTag} in that version.
-     */
+    /** A coordinator of 0.4.0 continues a download with its own bytes. While one may run, a file must have those or be refused. */
     @Test
-    @ExpectedToFail(value = "WRONG39", withExceptions = AssertionError.class)
     void sendsOnlyFilesThatAnOutdatedCoordinatorCanResume() throws Exception {
+        HttpServer peer = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        peer.createContext("/", exchange -> {
+            String range = exchange.getRequestHeaders().getFirst("Range");
+            byte[] body = ("old " + range + " " + exchange.getRequestURI()).getBytes(StandardCharsets.UTF_8);
+            boolean isTruncated = "bytes=2-".equals(range);
+            exchange.getResponseHeaders().set("ETag", "\"old\"");
+            exchange.getResponseHeaders()
+                    .set("Skyshard-Release", "" + exchange.getRequestHeaders().get("Authorization"));
+            exchange.sendResponseHeaders(range == null ? 200 : 206, body.length + (isTruncated ? 1 : 0));
+            exchange.getResponseBody().write(body);
+            exchange.getResponseBody().flush();
+            exchange.close();
+        });
+        peer.start();
+        String url = "http://127.0.0.1:" + peer.getAddress().getPort();
+        backend.nodes = List.of(new NodeInfo("old", NodeRole.COORDINATOR, 1, "127.0.0.1", 1, "rack", 1, 1, url, 1, ""));
+        backend.outdatedCoordinators = backend.nodes;
         ((FakeJobService) backend.getJobService()).spansUpgrade = true;
-        CRC32C checksum = new CRC32C();
-        boolean isRefused = false;
-        for (String format : List.of("votable", "votable/td", "csv", "tsv", "fits", "parquet")) {
-            HttpResponse<byte[]> response = fetchBytes(RESULTS + "/parts/part-00002-of-00004.csv?FORMAT=" + format);
-            isRefused |= response.statusCode() == 409;
-            checksum.update(response.body());
+        String path = RESULTS + "/parts/part-00002-of-00004.fits";
+        try {
+            for (String format : List.of("votable", "votable/td", "fits", "parquet", "arrow")) {
+                assertThat(sendGet(path + "?FORMAT=" + format).body())
+                        .startsWith("old null " + path + "?RESPONSEFORMAT=");
+            }
+            assertThat(sendGet(path, "Range", "bytes=1-").body()).startsWith("old bytes=1- ");
+            assertThatThrownBy(() -> sendGet(path, "Range", "bytes=2-")).isInstanceOf(IOException.class);
+            assertThat(List.of(
+                            sendGet(path, "Range", "bytes=1-"),
+                            sendGet(path, "If-Match", "\"old\""),
+                            sendGet(path, "If-Match", "\"other\"")))
+                    .extracting(HttpResponse::statusCode)
+                    .containsExactly(206, 200, 412);
+            assertThat(sendGet(path, "Authorization", "Bearer token").headers().firstValue("Skyshard-Release"))
+                    .hasValue("[Bearer token]");
+            assertThat(client.getPartListJson("job1", "fits")).doesNotContain("ENCODING");
+        } finally {
+            peer.stop(0);
         }
-        assertThat(isRefused || checksum.getValue() == 1696831184L)
-                .as("a file is refused, or checksum=%d is that of 0.4.0", checksum.getValue())
-                .isTrue();
+        assertThat(sendGet(path).statusCode()).isEqualTo(503);
+        backend.nodes = List.of();
+        assertThat(List.of(sendGet(path), sendGet(path + "?FORMAT=csv"), sendGet(path + "?ENCODING=8")))
+                .extracting(HttpResponse::statusCode)
+                .containsExactly(503, 200, 200);
+        backend.outdatedCoordinators = List.of();
+        assertThat(sendGet(path).body()).startsWith("SIMPLE");
     }
 
     @Test

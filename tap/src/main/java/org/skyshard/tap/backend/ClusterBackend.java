@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.release.PinnedRelease;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseState;
@@ -129,6 +131,13 @@ public final class ClusterBackend implements TapBackend {
                 .addAll(membership.getCoordinators())
                 .addAll(membership.getWorkers())
                 .build();
+    }
+
+    @Override
+    public List<NodeInfo> listOutdatedCoordinators() {
+        return membership.listUnstoppedNodesBelow(FormatLevel.CURRENT).stream()
+                .filter(node -> node.role() == NodeRole.COORDINATOR)
+                .toList();
     }
 
     @Override

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.eclipse.jetty.http.HttpStatus;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -39,8 +38,10 @@ public final class ResultRoutes implements Routes {
     private final TapBackend backend;
     private final ProtocolContext context;
     private final JobAccess jobs;
+    private final DownloadRelay relay;
 
-    public ResultRoutes(TapBackend backend, ProtocolContext context) {
+    public ResultRoutes(TapBackend backend, ProtocolContext context, DownloadRelay relay) {
+        this.relay = relay;
         this.backend = backend;
         this.context = context;
         jobs = new JobAccess(backend.getJobService());
@@ -85,13 +86,16 @@ public final class ResultRoutes implements Routes {
     }
 
     private void sendFile(HttpCall call, QueryEvent event, String baseName, ResultFile file) throws IOException {
-        if (!ResultIdentity.matchesIfMatch(call, file)) {
-            call.setStatus(HttpStatus.PRECONDITION_FAILED_412);
-            call.sendText(
-                    "If-Match does not name the file's ETag " + file.formatEntityTag() + "; restart the download\n");
+        if (!ResultIdentity.selectsOwnEncoding(call, file) && relay.isRequired(file.jobId(), file.format())) {
+            ResultIdentity.checkRequest(call, file, backend.getJobService(), true);
+            if (relay.tryRelay(call, file)) {
+                return;
+            }
+        }
+        if (!ResultIdentity.checkIfMatch(call, file.formatEntityTag())) {
             return;
         }
-        ResultIdentity.checkRequest(call, file, backend.getJobService());
+        ResultIdentity.checkRequest(call, file, backend.getJobService(), false);
         call.setHeader(
                 "Content-Disposition",
                 "attachment; filename=\"" + baseName + "." + file.format().getFileExtension() + "\"");
@@ -147,7 +151,7 @@ public final class ResultRoutes implements Routes {
     private void sendPartList(HttpCall call) throws IOException {
         JobStatus job = getCompletedJob(call);
         ResultFormat format = selectFormat(call, ResultFormat.PARQUET);
-        String query = "?" + ResultIdentity.formatParameters(getEndMillis(job))
+        String query = "?" + ResultIdentity.formatParameters(getEndMillis(job), relay.isRequired(job.id(), format))
                 + (ResultFormat.findByExtension(format.getFileExtension()).orElseThrow() == format
                         ? ""
                         : "&RESPONSEFORMAT=" + URLEncoder.encode(format.getMediaType(), StandardCharsets.UTF_8));

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.KeyStoreException;
+import java.security.cert.Certificate;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -16,6 +18,15 @@ public record TlsSettings(String certificateFile, String privateKeyFile) {
     public TlsSettings {
         if (certificateFile == null || privateKeyFile == null) {
             throw new SkyshardException(ErrorCode.INVALID_INPUT, "tls needs certificate_file and private_key_file");
+        }
+    }
+
+    /** Returns the first certificate of the chain. */
+    public Certificate readCertificate(Path baseDirectory) {
+        try {
+            return createContextFactory(baseDirectory).getKeyStore().getCertificate("server");
+        } catch (KeyStoreException e) {
+            throw SkyshardException.classify(e);
         }
     }
 

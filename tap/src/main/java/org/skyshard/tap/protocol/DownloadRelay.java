@@ -1,0 +1,169 @@
+package org.skyshard.tap.protocol;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.cert.Certificate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.apache.hc.core5.ssl.SSLContexts;
+import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.client.TapHeaders;
+import org.skyshard.tap.backend.TapBackend;
+import org.skyshard.tap.format.ResultFormat;
+import org.skyshard.tap.http.HttpCall;
+
+/**
+ * Sends a result file with the bytes of a coordinator of an earlier version. Such a coordinator continues any partial download
+ * with its own encoding, so while one may be running, no client may get the start of another. Thread-safe.
+ *
+ * @param ownCertificate the certificate of this server's TLS, which is also accepted from the peer under any host name
+ */
+public record DownloadRelay(TapBackend backend, @Nullable Certificate ownCertificate) {
+    /** Stops a loop if the peer's URL leads to an upgraded coordinator. */
+    private static final String RELAYED_HEADER = "Skyshard-Relayed";
+
+    private static final List<String> REQUEST_HEADERS = List.of("Authorization", "Range", "If-Range");
+    private static final List<String> RESPONSE_HEADERS = List.of(
+            "Content-Type",
+            "Content-Length",
+            "Content-Range",
+            "Content-Disposition",
+            "Accept-Ranges",
+            "ETag",
+            TapHeaders.RELEASE,
+            TapHeaders.ROW_COUNT,
+            TapHeaders.OVERFLOW,
+            TapHeaders.ERROR_CODE);
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
+    private static final int BUFFER_BYTES = 64 << 10;
+
+    /** Returns true if the job's files in {@code format} are those of an outdated coordinator. */
+    boolean isRequired(String jobId, ResultFormat format) {
+        return !ResultIdentity.isStable(format)
+                && !backend.listOutdatedCoordinators().isEmpty()
+                && backend.getJobService().mayHaveEarlierEncoding(jobId);
+    }
+
+    /** Returns false if no outdated coordinator remains. Throws UNAVAILABLE if none answers, since it may only be paused. */
+    boolean tryRelay(HttpCall call, ResultFile file) throws IOException {
+        String cause = "it is not registered, and left without a planned shutdown";
+        for (NodeInfo peer : backend.listOutdatedCoordinators()) {
+            if (call.getHeader(RELAYED_HEADER) != null) {
+                cause = "its URL leads to an upgraded coordinator";
+            } else if (backend.listNodes().contains(peer)) {
+                HttpURLConnection connection;
+                try {
+                    connection = sendRequest(call, file, peer);
+                } catch (IOException | GeneralSecurityException e) {
+                    cause = "the request to " + peer.url() + " failed: " + e.getMessage();
+                    continue;
+                }
+                try {
+                    copyResponse(connection, call);
+                    return true;
+                } finally {
+                    connection.disconnect();
+                }
+            }
+        }
+        List<NodeInfo> peers = backend.listOutdatedCoordinators();
+        if (peers.isEmpty()) {
+            return false;
+        }
+        throw new SkyshardException(
+                ErrorCode.UNAVAILABLE,
+                "during a rolling upgrade this file comes from "
+                        + peers.getFirst().id() + ", but " + cause
+                        + "; repeat the request once it is upgraded, use FORMAT=csv, or add "
+                        + ResultIdentity.formatParameters(file.endMillis(), false)
+                        + " to the URL and do not resume that download during the upgrade");
+    }
+
+    private HttpURLConnection sendRequest(HttpCall call, ResultFile file, NodeInfo peer)
+            throws IOException, GeneralSecurityException {
+        String url = peer.url().replaceFirst("/+$", "") + call.getPath() + "?RESPONSEFORMAT="
+                + URLEncoder.encode(file.format().getMediaType(), StandardCharsets.UTF_8)
+                + (call.getParameters().getValue("RESULT_ID") == null ? "" : "&RESULT_ID=" + file.endMillis());
+        HttpURLConnection connection =
+                (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+        if (connection instanceof HttpsURLConnection secured) {
+            secured.setSSLSocketFactory(SSLContexts.custom()
+                    .loadTrustMaterial((chain, _) -> chain[0].equals(ownCertificate))
+                    .build()
+                    .getSocketFactory());
+            // It is asked only if the certificate does not name the host.
+            secured.setHostnameVerifier((_, session) -> isOwnCertificate(session));
+        }
+        connection.setRequestMethod(call.getMethod());
+        connection.setInstanceFollowRedirects(false);
+        connection.setConnectTimeout((int) CONNECT_TIMEOUT.toMillis());
+        connection.setReadTimeout((int) READ_TIMEOUT.toMillis());
+        connection.setRequestProperty(RELAYED_HEADER, "true");
+        for (String name : REQUEST_HEADERS) {
+            Optional.ofNullable(call.getHeader(name)).ifPresent(value -> connection.setRequestProperty(name, value));
+        }
+        boolean needsLength = !call.supportsChunks() && call.getHeader("Range") == null;
+        if (needsLength) {
+            // An HTTP/1.0 client detects a truncated body only by its Content-Length, which a range has.
+            connection.setRequestProperty("Range", "bytes=0-");
+        }
+        var _ = connection.getResponseCode();
+        return connection;
+    }
+
+    private boolean isOwnCertificate(SSLSession session) {
+        try {
+            return session.getPeerCertificates()[0].equals(ownCertificate);
+        } catch (SSLPeerUnverifiedException _) {
+            return false;
+        }
+    }
+
+    private static void copyResponse(HttpURLConnection connection, HttpCall call) throws IOException {
+        int status = connection.getResponseCode();
+        String entityTag = connection.getHeaderField("ETag");
+        if (entityTag != null && !ResultIdentity.checkIfMatch(call, entityTag)) {
+            return;
+        }
+        boolean isWholeFile = status == HttpStatus.PARTIAL_CONTENT_206 && call.getHeader("Range") == null;
+        call.setStatus(isWholeFile ? HttpStatus.OK_200 : status);
+        for (String name : RESPONSE_HEADERS) {
+            Optional.ofNullable(connection.getHeaderField(name)).ifPresent(value -> call.setHeader(name, value));
+        }
+        if (isWholeFile) {
+            call.removeHeader("Content-Range");
+        }
+        long sentByteCount = 0;
+        try (InputStream body = status < HttpStatus.BAD_REQUEST_400
+                ? connection.getInputStream()
+                : Objects.requireNonNullElse(connection.getErrorStream(), InputStream.nullInputStream())) {
+            byte[] buffer = new byte[BUFFER_BYTES];
+            for (int length = body.read(buffer); length >= 0; length = body.read(buffer)) {
+                call.writeBody(ByteBuffer.wrap(buffer, 0, length), false);
+                sentByteCount += length;
+            }
+        }
+        if (!call.getMethod().equals("HEAD") && sentByteCount < connection.getContentLengthLong()) {
+            throw new IOException("the relayed file ended after " + sentByteCount + " of "
+                    + connection.getContentLengthLong() + " bytes");
+        }
+        call.writeBody(ByteBuffer.allocate(0), true);
+    }
+}
