@@ -153,16 +153,30 @@ class LoadDirectoryGuardTest {
         assertThat(hasTombstone(staged)).isFalse();
     }
 
-    /** The other workers are then like those that have missed the staging. Also ends the generation. */
+    /** The drop of a base deletes its manifest, and keeps the files that derived releases share. */
+    @Test
+    void dropKeepsStagedFilesWhoseManifestWasDeleted() throws IOException {
+        StoredRelease staged = loadAndRollBack("shared", createRequest("shared"));
+        keepManifestOnlyOnStoppedWorkers(staged, List.of());
+
+        assertThat(cluster.getReleases().dropRelease("shared")).isTrue();
+
+        assertThat(hasTombstone(staged)).isFalse();
+    }
+
+    /** If a worker is stopped, the others lose the whole directory, as if they had missed the load. Also ends the generation. */
     private static void keepManifestOnlyOnStoppedWorkers(StoredRelease staged, List<String> stoppedIds) {
         stoppedIds.forEach(cluster::shutDownWorker);
         await().until(() ->
                 cluster.getCoordinator().getMembership().getWorkers().size()
                         == LoadCluster.WORKER_IDS.size() - stoppedIds.size());
+        String releaseDirectory = staged.manifest().getDirectory();
         assertThat(cluster.getCoordinator()
                         .getReplicatedFiles()
-                        .deleteByPrefix(CatalogFiles.getManifestDirectory(
-                                staged.manifest().getDirectory())))
+                        .deleteByPrefix(
+                                stoppedIds.isEmpty()
+                                        ? CatalogFiles.getManifestDirectory(releaseDirectory)
+                                        : releaseDirectory))
                 .isTrue();
         endGeneration();
     }

@@ -1,5 +1,6 @@
 package org.skyshard.testing.fault;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
@@ -65,8 +66,8 @@ class JobFileCollectionTest {
         return cluster.getNode("worker-0").getDataDirectory().resolve("files/jobs/" + jobId);
     }
 
-    /** Returns once the worker has deleted an unlisted file of a deleted job, which takes a pass over its directories. */
-    private void awaitCollectionOfDeletedJob() throws IOException {
+    /** Returns the ID of a new job whose record and files are gone. */
+    private String deleteCompletedJob() throws IOException {
         String jobId = completeJob();
         try (TapClient client = new TapClient(cluster.getUrl(0));
                 ZooKeeperStore store =
@@ -77,6 +78,12 @@ class JobFileCollectionTest {
                     .until(() -> store.getValue(JobIds.getRecordPath(jobId)).isEmpty()
                             && Files.notExists(getJobDirectory(jobId)));
         }
+        return jobId;
+    }
+
+    /** Returns once the worker has deleted an unlisted file of a deleted job, which takes a pass over its directories. */
+    private void awaitCollectionOfDeletedJob() throws IOException {
+        String jobId = deleteCompletedJob();
         for (int passIndex = 0; passIndex < 2; passIndex++) {
             Path source = backupDirectory.resolve(jobId);
             Files.createFile(Files.createDirectories(source.resolve("upload")).resolve("hedged"));
@@ -235,6 +242,20 @@ class JobFileCollectionTest {
         }
         await().atMost(TIMEOUT).until(() -> Files.notExists(getJobDirectory(shortenedId)));
         assertThat(NodeDisks.listFiles(getJobDirectory(extendedId))).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N17", withExceptions = AssertionError.class)
+    void collectsUnlistedFileOfAJobThatWasDeletedBeforeARestartOfAllMembers() throws IOException {
+        cluster = ProcessCluster.startCluster(directory, 1, 1, 1, Map.of("repair.deletion_delay", "0s"));
+        String jobId = deleteCompletedJob();
+        cluster.killAllNodes();
+        Files.createFile(Files.createDirectories(getJobDirectory(jobId).resolve("upload")).resolve("hedged"));
+        runCommand("cluster", "start");
+
+        awaitCollectionOfDeletedJob();
+
+        assertThat(getJobDirectory(jobId)).doesNotExist();
     }
 
     /** Posts to {@code path} below the job list, and returns the ID of the job to which the response redirects. */

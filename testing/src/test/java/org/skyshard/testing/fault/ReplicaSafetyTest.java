@@ -1,5 +1,9 @@
 package org.skyshard.testing.fault;
 
+import org.skyshard.cluster.registry.NodeRegistration;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.MetadataStore;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -302,6 +306,84 @@ class ReplicaSafetyTest {
         drainWorker(holderIds.getFirst());
         assertThat(runClusterCommand("health", "--ignore-lost").getSuccessfulOutput())
                 .contains("1 lost");
+    }
+
+    @Test
+    void forgetsLostTableThatWasDeletedWhileItsCoordinatorHadNoSession() throws IOException {
+        startCluster(2, 2);
+        String jobId = completeJob("CREATE TABLE mydb.names AS " + SMALL_QUERY);
+        for (String holderId : listHolders(jobId)) {
+            LocalFileStore.deleteTree(getJobDirectory(holderId, jobId));
+        }
+        try (ClusterAdministration administration = new ClusterAdministration(cluster.getMetadataAddresses(), null)) {
+            await().atMost(TIMEOUT)
+                    .until(() -> runClusterCommand("health").errorOutput().contains("no replica is left")
+                            && runClusterCommand("health", "--ignore-lost").exitStatus() == 0);
+            MetadataStore metadata = administration.getMetadataStore();
+            cluster.pauseNode("coordinator-0");
+            await().atMost(TIMEOUT)
+                    .until(() ->
+                            NodeRegistration.readNode(metadata, "coordinator-0").isEmpty());
+            metadata.commit(new MetadataOperation.Delete(JobIds.getRecordPath(jobId), MetadataOperation.ANY_VERSION));
+            cluster.resumeNode("coordinator-0");
+        }
+
+        awaitHealth();
+    }
+
+    @Test
+    void namesReplicatedTableOfWhichNoCopyIsLeft() throws IOException {
+        cluster = ProcessCluster.startCluster(directory, 1, 1, 1, Map.of("query.unavailable_grace", "1s"));
+        client = new TapClient(cluster.getUrl(0));
+        publishRelease(100, 1);
+        cluster.stopNodes("worker-0");
+        for (Path file : NodeDisks.listFiles(
+                cluster.getNode("worker-0").getDataDirectory().resolve("files/releases"))) {
+            if (file.toString().contains("/visit")) {
+                Files.delete(file);
+            }
+        }
+        cluster.restartNodes("worker-0");
+
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThatThrownBy(() -> client.fetchRows("SELECT * FROM visit"))
+                        .hasMessageContaining("no reachable worker can read the replicated tables [visit]"));
+    }
+
+    /** Follows the manual's procedure for the files that a restored backup does not know. */
+    @Test
+    void freesUnknownFilesAfterARestoreByDrainingAndEmptyingEachWorker(@TempDir Path backupDirectory)
+            throws IOException {
+        startCluster(3, 2);
+        publishRelease(100, 2);
+        var _ = completeJob("CREATE TABLE mydb.kept AS SELECT object_id FROM object");
+        String sql = "SELECT o.object_id, o.ra FROM object AS o JOIN mydb.kept AS k USING (object_id) ORDER BY 1";
+        var expectedRows = client.fetchRows(sql);
+        String backup = backupDirectory.resolve("metadata.zip").toString();
+        var _ = ProcessCluster.runCommand("metadata", "backup", backup, "--dir=" + directory)
+                .getSuccessfulOutput();
+        String unknownId = completeJob(SMALL_QUERY);
+        cluster.killAllNodes();
+        cluster.wipeNode("metadata-0");
+        var _ = ProcessCluster.runCommand(
+                        "metadata",
+                        "restore",
+                        "--member-dir=" + cluster.getNode("metadata-0").getDataDirectory(),
+                        backup)
+                .getSuccessfulOutput();
+        cluster.restartNodes();
+        assertThat(listHolders(unknownId)).isNotEmpty();
+
+        for (String workerId : cluster.listNodeIds(NodeRole.WORKER)) {
+            drainWorker(workerId);
+            cluster.stopNodes(workerId);
+            cluster.wipeNode(workerId);
+            cluster.restartNodes(workerId);
+            var _ = runClusterCommand("undrain", workerId).getSuccessfulOutput();
+        }
+
+        assertThat(listHolders(unknownId)).isEmpty();
+        assertThat(client.fetchRows(sql)).isNotEmpty().isEqualTo(expectedRows);
     }
 
     @Test
