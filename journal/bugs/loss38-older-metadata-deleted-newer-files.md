@@ -28,6 +28,9 @@ a witness that has not returned to an older state with it. A user's own deletion
 | A resumed load overwrote the files of a worker that was absent at the start of its attempt. | See [the load's entry](loss-restored-load-overwrote-published-release.md). | | |
 | A member discarded its newer log once members from old copies had overtaken its epoch. | Such a start compares the logs of all members, and each voter stores which processes it has compared (`VoteHistories`). If the leader names one that never ran on the member's directory, the log is kept in `replaced/`. | One synced write for each start. A member that is killed between that comparison and its own start keeps a needless copy. | `MemberIdentityTest.keepsNewerLogWhoseEpochMembersFromOldCopiesHaveOvertaken` |
 
+An independent model-run test of the operator's tools reached the first case within seconds: the newer metadata had deleted the upload of a completed `CREATE TABLE`, so the older one
+deleted the job as lost. That deletion asks `ExpiryGuard` too.
+
 **Rejected,** by reasoning:
 - Never expire a job of an earlier generation. Each restart of a local cluster would keep all its results for ever.
 - Wait for every worker's receipt. A worker that has sent no report between the copy and the extension proves nothing.

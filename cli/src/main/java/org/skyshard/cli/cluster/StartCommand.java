@@ -123,12 +123,16 @@ final class StartCommand implements Callable<Integer> {
         }
         Optional<ClusterLayout> stored = ClusterLayout.findLayout(directory);
         stored.ifPresent(this::checkCompatibility);
+        int firstHttpPort = requireNonNullElse(httpPort, 8080);
+        int httpPortCount = requireNonNullElse(coordinatorCount, 2);
         ClusterLayout base = stored.orElseGet(() -> new ClusterLayout(
                 ClusterLayout.FORMAT_VERSION,
-                MemberAddress.allocateLocalAddresses(requireNonNullElse(metadataCount, 3)),
-                2,
+                MemberAddress.allocateLocalAddresses(
+                        requireNonNullElse(metadataCount, 3),
+                        port -> port >= firstHttpPort && port < firstHttpPort + httpPortCount),
+                httpPortCount,
                 3,
-                8080,
+                firstHttpPort,
                 0,
                 0,
                 0,

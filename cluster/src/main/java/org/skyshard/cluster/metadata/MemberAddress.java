@@ -3,6 +3,7 @@ package org.skyshard.cluster.metadata;
 import com.google.common.net.HostAndPort;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.node.Ports;
@@ -32,7 +33,12 @@ public record MemberAddress(int index, String host, int clientPort) {
 
     /** Returns {@code memberCount} loopback addresses whose ports are free now. */
     public static String allocateLocalAddresses(int memberCount) {
-        int firstPort = Ports.findFreeRange(memberCount * PORT_COUNT);
+        return allocateLocalAddresses(memberCount, _ -> false);
+    }
+
+    /** See {@link Ports#findFreeRange(int, IntPredicate)}. */
+    public static String allocateLocalAddresses(int memberCount, IntPredicate isExcludedPort) {
+        int firstPort = Ports.findFreeRange(memberCount * PORT_COUNT, isExcludedPort);
         return IntStream.range(0, memberCount)
                 .mapToObj(index -> "127.0.0.1:" + (firstPort + index * PORT_COUNT))
                 .collect(Collectors.joining(","));

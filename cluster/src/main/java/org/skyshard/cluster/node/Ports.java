@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,16 +31,22 @@ public final class Ports {
     private Ports() {}
 
     /** Returns the first of {@code portCount} consecutive ports that are free now. */
-    public static synchronized int findFreeRange(int portCount) {
+    public static int findFreeRange(int portCount) {
+        return findFreeRange(portCount, _ -> false);
+    }
+
+    /** Neither returns nor binds a port that {@code isExcluded} accepts, such as one that the caller has yet to bind. */
+    public static synchronized int findFreeRange(int portCount, IntPredicate isExcluded) {
         if (reservation == null) {
-            reservation = reserveBlock(Ports::chooseBlockStart, BLOCK_PORT_COUNT);
+            reservation = reserveBlock(() -> chooseBlockStart(isExcluded), BLOCK_PORT_COUNT);
             nextOffset = ThreadLocalRandom.current().nextInt(1, BLOCK_PORT_COUNT);
         }
         int blockStart = reservation.getLocalPort();
         for (int step = 0; step < BLOCK_PORT_COUNT; step++) {
             int offset = (nextOffset + step) % BLOCK_PORT_COUNT;
             if (offset + portCount <= BLOCK_PORT_COUNT
-                    && IntStream.range(offset, offset + portCount).allMatch(index -> isFree(blockStart + index))) {
+                    && IntStream.range(blockStart + offset, blockStart + offset + portCount)
+                            .allMatch(isExcluded.negate().and(Ports::isFree))) {
                 nextOffset = offset + portCount;
                 return blockStart + offset;
             }
@@ -83,9 +90,18 @@ public final class Ports {
                         + " are reserved by other processes");
     }
 
-    private static int chooseBlockStart() {
-        return MIN_PORT
-                + BLOCK_PORT_COUNT * ThreadLocalRandom.current().nextInt((MAX_PORT - MIN_PORT) / BLOCK_PORT_COUNT);
+    /** Returns the first port of a random block without an excluded port. */
+    static int chooseBlockStart(IntPredicate isExcluded) {
+        return ThreadLocalRandom.current()
+                .ints(MAX_ATTEMPT_COUNT, 0, (MAX_PORT - MIN_PORT) / BLOCK_PORT_COUNT)
+                .map(index -> MIN_PORT + BLOCK_PORT_COUNT * index)
+                .filter(start ->
+                        IntStream.range(start, start + BLOCK_PORT_COUNT).noneMatch(isExcluded))
+                .findFirst()
+                .orElseThrow(() -> new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        "no " + BLOCK_PORT_COUNT + " consecutive ports between " + MIN_PORT + " and " + MAX_PORT
+                                + " are left for the metadata members"));
     }
 
     private static ServerSocket bindPort(int port) throws IOException {

@@ -46,7 +46,8 @@ record ExpiryGuard(JobStorage storage) {
                 .searchDirectory(
                         JobFiles.getDirectory(record.getId()),
                         storage.membership().getWorkers());
-        List<String> names = result.names().stream()
+        List<String> names = result.namesByWorker().stream()
+                .flatMap(List::stream)
                 .filter(name -> JobFiles.findJobId(name).isPresent())
                 .toList();
         if (names.stream().anyMatch(name -> JobFiles.parseKind(name).startsWith(JobFiles.RESULT_DIRECTORY_PREFIX))

@@ -217,6 +217,8 @@ final class JobSweeper {
         if (changesMissed.getAndSet(false) || !share.equals(listedShare)) {
             listedShare = null;
             index.removeJobs(id -> !share.containsJob(id));
+            // No sweep selects a lost job, and the listing does not show that its record is gone.
+            changedIds.addAll(index.listLostJobs());
             unloadedDirectories.clear();
             for (String userPath : storage.store().listPaths(JobIds.ROOT)) {
                 storage.store().listPaths(userPath).stream()

@@ -96,6 +96,10 @@ final class MaintenanceIndex {
         return listJobs(entry -> entry.holderIds.contains(holderId));
     }
 
+    List<String> listLostJobs() {
+        return listJobs(entry -> entry.hasLostFiles);
+    }
+
     private synchronized List<String> listJobs(Predicate<Entry> filter) {
         return entries.values().stream().filter(filter).map(entry -> entry.id).toList();
     }
@@ -197,7 +201,7 @@ final class MaintenanceIndex {
 
     /** Returns the state of all jobs, without the coordinator count. */
     synchronized JobReplication.Builder describeReplication() {
-        List<String> lostIds = listJobs(entry -> entry.hasLostFiles);
+        List<String> lostIds = listLostJobs();
         Set<String> ineligibleIds = new TreeSet<>();
         JobReplication.Builder report = JobReplication.newBuilder();
         for (Entry entry : entries.values()) {

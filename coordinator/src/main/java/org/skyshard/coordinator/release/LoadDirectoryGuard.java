@@ -62,7 +62,7 @@ final class LoadDirectoryGuard {
         String directory = found.get().directory();
         LoadSettings settings = LoadJob.parseSettings(found.get());
         if (settings.getStoreGeneration().equals(generation.fetchCurrentToken())
-                || !mayHaveManifest(directory, workers, affectsAllWorkers)) {
+                || !mayBeStaged(directory, workers, affectsAllWorkers)) {
             return found;
         }
         LOG.warn(
@@ -75,8 +75,18 @@ final class LoadDirectoryGuard {
         return catalog.findLoad(name);
     }
 
-    private boolean mayHaveManifest(String directory, List<NodeInfo> workers, boolean affectsAllWorkers) {
-        DirectorySearch.Result result = search.searchDirectory(CatalogFiles.getManifestDirectory(directory), workers);
-        return !result.names().isEmpty() || !result.hasAllAnswers() || (affectsAllWorkers && !result.isComplete());
+    private boolean mayBeStaged(String directory, List<NodeInfo> workers, boolean affectsAllWorkers) {
+        DirectorySearch.Result result = search.searchDirectory(directory, workers);
+        return result.namesByWorker().stream().anyMatch(names -> hasStagedFiles(directory, names))
+                || !result.hasAllAnswers()
+                || (affectsAllWorkers && !result.isComplete());
+    }
+
+    /** The staging deletes the load's marker. A later drop deletes the manifest, and keeps the files that derived releases share. */
+    private static boolean hasStagedFiles(String directory, List<String> names) {
+        String manifestDirectory = CatalogFiles.getManifestDirectory(directory);
+        return names.contains(directory + WorkerReleases.LOAD_MARKER)
+                ? names.stream().anyMatch(name -> name.startsWith(manifestDirectory))
+                : !names.isEmpty();
     }
 }

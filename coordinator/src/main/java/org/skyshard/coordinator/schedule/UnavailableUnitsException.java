@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.schedule;
 
+import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -32,6 +33,16 @@ public final class UnavailableUnitsException extends SkyshardException {
                             + suffix);
         }
         if (!stage.isChunkStage()) {
+            List<String> replicatedTables = Stages.streamScans(stage.stage)
+                    .filter(scan -> scan.getSource() == Scan.Source.REPLICATED)
+                    .map(Scan::getTable)
+                    .distinct()
+                    .toList();
+            if (cause != null && !replicatedTables.isEmpty()) {
+                return new UnavailableUnitsException(
+                        ErrorCode.UNAVAILABLE,
+                        "no reachable worker can read the replicated tables " + replicatedTables + suffix);
+            }
             return new UnavailableUnitsException(
                     ErrorCode.UNAVAILABLE, "no worker is reachable to run stage " + stage.id + suffix);
         }

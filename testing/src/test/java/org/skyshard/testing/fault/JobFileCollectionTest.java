@@ -1,6 +1,5 @@
 package org.skyshard.testing.fault;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
@@ -22,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.client.TapClient;
@@ -250,7 +250,8 @@ class JobFileCollectionTest {
         cluster = ProcessCluster.startCluster(directory, 1, 1, 1, Map.of("repair.deletion_delay", "0s"));
         String jobId = deleteCompletedJob();
         cluster.killAllNodes();
-        Files.createFile(Files.createDirectories(getJobDirectory(jobId).resolve("upload")).resolve("hedged"));
+        Files.createFile(Files.createDirectories(getJobDirectory(jobId).resolve("upload"))
+                .resolve("hedged"));
         runCommand("cluster", "start");
 
         awaitCollectionOfDeletedJob();

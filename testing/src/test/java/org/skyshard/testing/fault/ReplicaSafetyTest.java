@@ -1,10 +1,7 @@
 package org.skyshard.testing.fault;
 
-import org.skyshard.cluster.registry.NodeRegistration;
-import org.skyshard.cluster.metadata.MetadataOperation;
-import org.skyshard.cluster.metadata.MetadataStore;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
@@ -32,10 +29,13 @@ import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.FileReference;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.proto.JobReplication;
+import org.skyshard.cluster.registry.NodeRegistration;
 import org.skyshard.cluster.rpc.GrpcChannels;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.client.TapClient;

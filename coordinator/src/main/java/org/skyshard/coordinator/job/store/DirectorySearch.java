@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job.store;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -16,21 +17,22 @@ import org.skyshard.common.SkyshardException;
 /** Searches the workers for replicated files that only newer metadata, which a recovery has replaced, may list. Thread-safe. */
 public record DirectorySearch(MetadataStore metadata, ReplicatedFiles files, ReleaseCatalog catalog) {
     /**
+     * @param namesByWorker the files of each worker that has answered
      * @param hasAllAnswers whether there was a worker to ask, and each has answered
-     * @param isComplete whether {@code names} has every file that was written to two failure domains, or to the only one
+     * @param isComplete whether the lists have every file that was written to two failure domains, or to the only one
      */
-    public record Result(Set<String> names, boolean hasAllAnswers, boolean isComplete) {}
+    public record Result(List<List<String>> namesByWorker, boolean hasAllAnswers, boolean isComplete) {}
 
     /** Lists {@code directory} on {@code workers}. Every other known worker that is not draining counts as absent. */
     public Result searchDirectory(String directory, List<NodeInfo> workers) {
         List<Optional<FileListing>> listings =
                 Concurrency.mapInParallel(workers, worker -> fetchListing(worker, directory));
-        Set<String> names = new HashSet<>();
+        List<List<String>> namesByWorker = new ArrayList<>();
         Set<String> listedDomains = new HashSet<>();
         Set<String> unlistedDomains = new HashSet<>();
         for (int index = 0; index < workers.size(); index++) {
             Optional<FileListing> listing = listings.get(index);
-            listing.ifPresent(present -> names.addAll(present.getNamesList()));
+            listing.ifPresent(present -> namesByWorker.add(present.getNamesList()));
             (listing.map(FileListing::getHasFailedDisk).orElse(true) ? unlistedDomains : listedDomains)
                     .add(workers.get(index).failureDomain());
         }
@@ -40,7 +42,7 @@ public record DirectorySearch(MetadataStore metadata, ReplicatedFiles files, Rel
             }
         });
         return new Result(
-                names,
+                namesByWorker,
                 !workers.isEmpty() && listings.stream().allMatch(Optional::isPresent),
                 unlistedDomains.size() < 2 && !unlistedDomains.containsAll(listedDomains));
     }
