@@ -4,7 +4,6 @@ Independent model-run tests found these. The causes are from reading the code, a
 
 | ID | cause | test that is expected to fail |
 | --- | --- | --- |
-| CRASH24, remainder | Each computed array vector may take an eighth of the heap without a reservation. Eight queries with four `ARRAY_SLICE` calls on a joined array exhausted workers of 1 GB. | none |
 | FAIL45 | An export puts the tables' directories beside its manifest. | `KnownIssuesTest` |
 | FAIL46 | astropy compares a whole column of variable-length arrays with `TNULL`. | `test_arrays.py` |
 | FAIL52 | A stored column keeps its `uploaded` flag, so results and table metadata declare different types. | `TapClientsTest` |

@@ -168,8 +168,8 @@ final class LargeValueQueries {
             try {
                 var _ = PlanRunner.execute(queries.release, queries.planQuery(sql), 1, MEMORY_BYTES);
             } catch (SkyshardException failure) {
-                // Only a result that differs by row may exceed the limit of one batch.
-                if (failure.getCode() != ErrorCode.LIMIT_EXCEEDED || !sql.contains(", n")) {
+                // Only a text that differs by row may exceed the limit of one batch.
+                if (failure.getCode() != ErrorCode.LIMIT_EXCEEDED || !sql.contains("(text, n")) {
                     throw failure;
                 }
                 System.out.println(failure.getMessage());
@@ -182,6 +182,12 @@ final class LargeValueQueries {
                 .formatted(REPETITION_COUNT);
         List<String> queries = new ArrayList<>();
         EXPRESSIONS.forEach(expression -> queries.add("SELECT COUNT(%s) FROM %s".formatted(expression, repeatedRows)));
+        queries.add("SELECT %s FROM %s"
+                .formatted(
+                        IntStream.range(0, 8)
+                                .mapToObj("SUM(ARRAY_MAX(ARRAY_SLICE(numbers, n + %d, n + 2000)))"::formatted)
+                                .collect(Collectors.joining(", ")),
+                        repeatedRows));
         TEXT_CALLS.forEach(call -> queries.add(
                 "SELECT COUNT(v) FROM (SELECT %s AS v FROM %s GROUP BY n) AS t".formatted(call, repeatedRows)));
         for (String call : List.of("MODE(text)", "MAX(text)", "ARG_MAX(numbers, x)", "COUNT(DISTINCT text)")) {

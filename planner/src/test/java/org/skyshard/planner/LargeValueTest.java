@@ -80,6 +80,21 @@ class LargeValueTest {
                 .isZero();
     }
 
+    /** Each row must reach the sum exactly once, through a projection, a join condition and a filter. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT SUM(CARDINALITY(ARRAY_SLICE(numbers, n + 1, 8192))) FROM measurement JOIN large ON MOD(n, 2) = id",
+                "SELECT SUM(8192 - n) FROM measurement JOIN large ON MOD(n, 2) = id AND CARDINALITY(ARRAY_SLICE(numbers, n + 1, 8192)) + n = 8192",
+                "SELECT SUM(CARDINALITY(CAST(CAST(ARRAY_SLICE(numbers, n + 1, n + 150) AS VARCHAR) AS DOUBLE[])) + 8042 - n) FROM measurement JOIN large ON MOD(n, 2) = id",
+                "SELECT SUM(8192 - n) FROM measurement JOIN large ON MOD(n, 2) = id WHERE CHAR_LENGTH(CAST(ARRAY_SLICE(numbers, n + 1, n + 150) AS VARCHAR)) > 1000"
+            })
+    void splitsABatchWhoseComputedArraysAreLarge(String sql) {
+        List<List<Object>> rows = PlanRunner.execute(QUERIES.getRelease(), QUERIES.planQuery(sql), 1, 1L << 30);
+
+        assertThat(rows.getFirst().getFirst()).hasToString(Long.toString(8000L * 8192 - 8000L * 7999 / 2));
+    }
+
     static List<String> listExpressions() {
         return LargeValueQueries.EXPRESSIONS;
     }

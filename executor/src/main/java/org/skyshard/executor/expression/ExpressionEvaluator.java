@@ -3,11 +3,13 @@ package org.skyshard.executor.expression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.vector.Bitmaps;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.expression.graph.ExpressionGraph;
 import org.skyshard.executor.expression.graph.Node;
 import org.skyshard.executor.kernel.BufferPool;
 import org.skyshard.executor.operator.RowBatch;
+import org.skyshard.executor.operator.RowSelection;
 import org.skyshard.executor.operator.Selection;
 import org.skyshard.plan.Expression;
 
@@ -20,6 +22,7 @@ public final class ExpressionEvaluator {
     private final Expression expression;
     private @Nullable RowView valueView;
     private @Nullable RowView conditionView;
+    private @Nullable BatchSplitter splitter;
 
     public ExpressionEvaluator(Expression expression) {
         this.expression = expression;
@@ -39,9 +42,23 @@ public final class ExpressionEvaluator {
     public Selection filter(RowBatch batch) {
         if (conditionView == null) {
             conditionView = new RowView(new ExpressionCompiler(graph).compileCondition(expression), List.of());
+            splitter = BatchSplitter.createSplitter(List.of(expression));
         }
+        RowView view = conditionView;
+        if (splitter == null) {
+            return selectRows(view, batch);
+        }
+        long[] bitmap = Bitmaps.allocate(batch.getRowCount());
+        splitter.visitParts(batch, part -> {
+            Bitmaps.orRange(selectRows(view, part).getBitmap(), 0, bitmap, 0, batch.getRowCount());
+            return true;
+        });
+        return new RowSelection().setBitmap(bitmap, batch.getRowCount());
+    }
+
+    private Selection selectRows(RowView view, RowBatch batch) {
         graph.beginBatch(batch);
-        conditionView.selectRows();
-        return conditionView.getSelection();
+        view.selectRows();
+        return view.getSelection();
     }
 }

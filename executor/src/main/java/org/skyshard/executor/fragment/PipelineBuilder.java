@@ -61,7 +61,9 @@ final class PipelineBuilder {
             boolean runsEarly = isBuild && source.getScan().getTable().equals(fragment.getSliceTable());
             return addPipeline(source, node, downstream, runsEarly ? firstPass : Math.max(firstPass, MAIN_PASS));
         }
-        Operator next = source != node || source.hasScan() ? new ViewOperator(views, node, downstream) : downstream;
+        Operator next = source != node || source.hasScan()
+                ? new ViewOperator(views, compiler -> compiler.compileView(node), downstream)
+                : downstream;
         return switch (source.getKindCase()) {
             case SCAN, STAGE_INPUT, VALUES, SERIES -> addPipeline(source, source, next, firstPass);
             case JOIN, NEIGHBOR_JOIN -> addJoin(source, next, firstPass, isBuild);
@@ -101,6 +103,11 @@ final class PipelineBuilder {
 
     private Operator createOperator(PlanNode node, Operator downstream) {
         return switch (node.getKindCase()) {
+            case FILTER, PROJECT ->
+                new SplittingOperator(
+                        views.getSplitter(node),
+                        context,
+                        new ViewOperator(views, compiler -> compiler.compileSingleNode(node), downstream));
             case AGGREGATE -> AggregateOperators.create(node, context, downstream);
             case WINDOW -> WindowOperators.create(node, context, downstream);
             case SORT -> new SortOperator(node, fragment.isLastOperator(node) ? topNBound : null, context, downstream);

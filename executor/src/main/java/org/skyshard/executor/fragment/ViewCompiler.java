@@ -45,6 +45,17 @@ final class ViewCompiler {
         return new RowView(Conditions.createAnd(graph, conjuncts), columns);
     }
 
+    /** Compiles one Filter or Project. The graph's input has the output of the node's input. */
+    RowView compileSingleNode(PlanNode node) {
+        List<Node> inputs = new ArrayList<>();
+        for (DataType type : PlanTypes.getOutputTypes(node.getInputs(0))) {
+            inputs.add(graph.getInputNode(inputs.size(), type));
+        }
+        List<Node> conjuncts = new ArrayList<>();
+        List<Node> columns = compileStep(node, inputs, conjuncts);
+        return new RowView(Conditions.createAnd(graph, conjuncts), columns);
+    }
+
     private static List<Node> getInputNodes(PlanNode source, ExpressionGraph inputGraph) {
         List<Node> columns = new ArrayList<>(source.getOutputTypesCount());
         for (int column = 0; column < source.getOutputTypesCount(); column++) {
@@ -61,11 +72,14 @@ final class ViewCompiler {
 
     /** Returns the node's columns, and adds the conditions for its rows to {@code conjuncts}. */
     private List<Node> compileNode(PlanNode node, List<Node> sourceColumns, List<Node> conjuncts) {
+        return plan.isInView(node)
+                ? compileStep(node, compileNode(node.getInputs(0), sourceColumns, conjuncts), conjuncts)
+                : sourceColumns;
+    }
+
+    /** As {@link #compileNode}, given the columns of the node's first input. */
+    private List<Node> compileStep(PlanNode node, List<Node> inputs, List<Node> conjuncts) {
         ViewJoin join = plan.findJoin(node);
-        if (join == null && !node.hasFilter() && !node.hasProject()) {
-            return sourceColumns;
-        }
-        List<Node> inputs = compileNode(node.getInputs(0), sourceColumns, conjuncts);
         if (join != null) {
             return compileJoin(node, join, inputs, conjuncts);
         }

@@ -1,6 +1,7 @@
 package org.skyshard.executor.fragment;
 
 import java.util.List;
+import java.util.function.Function;
 import org.skyshard.executor.expression.AdaptiveView;
 import org.skyshard.executor.expression.ReleaseSchedule;
 import org.skyshard.executor.expression.RowView;
@@ -9,7 +10,6 @@ import org.skyshard.executor.kernel.BufferPool;
 import org.skyshard.executor.operator.ForwardingOperator;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
-import org.skyshard.plan.PlanNode;
 
 /** A view whose source is not a slice, in an expression graph of its own. */
 final class ViewOperator extends ForwardingOperator {
@@ -17,10 +17,10 @@ final class ViewOperator extends ForwardingOperator {
     private final AdaptiveView view;
     private final ReleaseSchedule schedule;
 
-    ViewOperator(ViewPlan plan, PlanNode node, Operator downstream) {
+    ViewOperator(ViewPlan plan, Function<ViewCompiler, RowView> compilation, Operator downstream) {
         super(downstream);
         graph = new ExpressionGraph(BufferPool.CURRENT_THREAD);
-        RowView compiled = new ViewCompiler(plan, graph, null).compileView(node);
+        RowView compiled = compilation.apply(new ViewCompiler(plan, graph, null));
         view = new AdaptiveView(compiled);
         schedule = new ReleaseSchedule(List.of(compiled));
     }

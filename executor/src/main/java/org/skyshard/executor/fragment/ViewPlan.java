@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
@@ -16,6 +17,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.api.DimensionCache;
 import org.skyshard.executor.api.FragmentContext;
+import org.skyshard.executor.expression.BatchSplitter;
 import org.skyshard.executor.expression.PrecomputedColumns;
 import org.skyshard.executor.expression.RowView;
 import org.skyshard.executor.expression.graph.ExpressionGraph;
@@ -50,6 +52,7 @@ final class ViewPlan {
     private long broadcastBytes;
     private final PrecomputedColumns precomputedColumns = new PrecomputedColumns();
     private final IdentityHashMap<PlanNode, ViewJoin> joins = new IdentityHashMap<>(2);
+    private final IdentityHashMap<PlanNode, BatchSplitter> splitters = new IdentityHashMap<>(2);
 
     @FunctionalInterface
     interface SubtreeReader {
@@ -75,10 +78,19 @@ final class ViewPlan {
     /** Returns the source of the longest view that ends at the node; the node itself if there is no such view. */
     PlanNode findSource(PlanNode node) {
         PlanNode source = node;
-        while (source.hasFilter() || source.hasProject() || joins.containsKey(source)) {
+        while (isInView(source)) {
             source = source.getInputs(0);
         }
         return source;
+    }
+
+    boolean isInView(PlanNode node) {
+        return ((node.hasFilter() || node.hasProject()) && !splitters.containsKey(node)) || joins.containsKey(node);
+    }
+
+    /** Returns the splitter of a Filter or Project that copies arrays. Such a node is in no view, since it needs batches of its own size. */
+    BatchSplitter getSplitter(PlanNode node) {
+        return Objects.requireNonNull(splitters.get(node), "splitter");
     }
 
     @Nullable
@@ -103,6 +115,14 @@ final class ViewPlan {
             analyzeTree(input, reader);
         }
         Join join = node.getJoin();
+        BatchSplitter splitter = BatchSplitter.createSplitter(listExpressions(node));
+        if (splitter != null) {
+            // A hash join splits the batches of its condition, and a neighbor join evaluates its right input by itself.
+            if (!node.hasJoin() && !isScan(findSource(node), Scan.Source.CHUNK_WITH_OVERLAP)) {
+                splitters.put(node, splitter);
+            }
+            return;
+        }
         if (!node.hasJoin() || join.getType() == JoinType.RIGHT || join.getType() == JoinType.FULL) {
             return;
         }
@@ -126,6 +146,15 @@ final class ViewPlan {
         if (!joins.containsKey(node) && scansChunks && !readsFewRows && join.getLeftKeysCount() == 1) {
             addBroadcast(node, reader);
         }
+    }
+
+    private static List<Expression> listExpressions(PlanNode node) {
+        return switch (node.getKindCase()) {
+            case FILTER -> List.of(node.getFilter().getCondition());
+            case PROJECT -> node.getProject().getExpressionsList();
+            case JOIN -> node.getJoin().hasCondition() ? List.of(node.getJoin().getCondition()) : List.of();
+            default -> List.of();
+        };
     }
 
     private void addBroadcast(PlanNode node, SubtreeReader reader) {

@@ -16,7 +16,7 @@ import org.skyshard.common.vector.Vectors;
  */
 public record DistinctRowKernel(Kernel function) implements Kernel {
     /** Finding the equal rows takes longer than copying shorter values. */
-    private static final int MINIMUM_MEAN_VALUE_BYTES = 256;
+    public static final int MINIMUM_MEAN_VALUE_BYTES = 256;
 
     public static Operation wrap(Operation operation) {
         return new Operation(
@@ -55,7 +55,8 @@ public record DistinctRowKernel(Kernel function) implements Kernel {
         return byteCount > (long) MINIMUM_MEAN_VALUE_BYTES * rowCount;
     }
 
-    private static List<@Nullable Object> createKey(ColumnVector[] arguments, int row) {
+    /** Returns a key that is equal for rows with the same values and dictionary codes. */
+    public static List<@Nullable Object> createKey(ColumnVector[] arguments, int row) {
         List<@Nullable Object> key = new ArrayList<>(arguments.length);
         for (ColumnVector argument : arguments) {
             key.add(argument instanceof BytesColumn column ? (Object) column.codes()[row] : argument.getObject(row));

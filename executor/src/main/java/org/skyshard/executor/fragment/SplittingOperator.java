@@ -1,0 +1,28 @@
+package org.skyshard.executor.fragment;
+
+import org.skyshard.executor.api.FragmentContext;
+import org.skyshard.executor.expression.BatchSplitter;
+import org.skyshard.executor.operator.ForwardingOperator;
+import org.skyshard.executor.operator.Operator;
+import org.skyshard.executor.operator.RowBatch;
+
+/** Passes each batch on in the parts of a {@link BatchSplitter}. */
+final class SplittingOperator extends ForwardingOperator {
+    private final BatchSplitter splitter;
+    private final FragmentContext context;
+
+    SplittingOperator(BatchSplitter splitter, FragmentContext context, Operator downstream) {
+        super(downstream);
+        this.splitter = splitter;
+        this.context = context;
+    }
+
+    @Override
+    public void consume(RowBatch batch) {
+        splitter.visitParts(batch, part -> {
+            context.checkCancelled();
+            downstream.consume(part);
+            return !downstream.isSatisfied();
+        });
+    }
+}
