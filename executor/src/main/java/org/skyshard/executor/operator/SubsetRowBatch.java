@@ -3,8 +3,16 @@ package org.skyshard.executor.operator;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.ColumnVector;
 
-/** A batch restricted to a subset of its selected rows. */
-public record SubsetRowBatch(RowBatch source, Selection selection) implements RowBatch {
+/**
+ * A batch restricted to a subset of its selected rows.
+ *
+ * @param keepsRuns false if the consumer also receives the other rows, since a run must not continue in another batch
+ */
+public record SubsetRowBatch(RowBatch source, Selection selection, boolean keepsRuns) implements RowBatch {
+    public SubsetRowBatch(RowBatch source, Selection selection) {
+        this(source, selection, true);
+    }
+
     @Override
     public int getRowCount() {
         return source.getRowCount();
@@ -27,6 +35,6 @@ public record SubsetRowBatch(RowBatch source, Selection selection) implements Ro
 
     @Override
     public @Nullable Runs getRuns(int index) {
-        return source.getRuns(index);
+        return keepsRuns ? source.getRuns(index) : null;
     }
 }
