@@ -6,5 +6,11 @@
 - **Fix:** `FunctionRegistry.canFail` names the other functions. A test compares it with the array, geometry, region and timestamp kernels.
 - **Cost:** Not measured. Conditions on `REGION(text)` or on polygons with variable vertices are no longer moved below a join that may exclude their rows.
 - **Regression:** A second model-run test found that a join on an `OR` with such a geometry became a nested loop: over 12 s instead of 0.2. That is worse than the fault, so the rewrites
-  of disjunctive joins and nearest matches ignore these functions again. There, an invalid geometry in a row that matches nothing can still fail the query.
+  of disjunctive joins and nearest matches ignore these functions again.
+- **Second fix:** `JoinKeyGuards` makes a fallible key or position NULL for the rows that an outer, anti or split join excludes by a condition on their own table. A nearest match first removes the
+  rows that match nothing. The kernels of arrays, geometries, regions and integers take `canFail` from the registry, which now includes `FAIL_IF`.
+- **Second regression:** An independent model-run test of clients found that `FROM footprints, object, detection` with `REGION(text)` in `WHERE` became a product. Such a condition is moved to
+  its join again if nothing else indexes that join.
+- **No fix:** In `ON a.id = b.id AND DISTANCE(...) < r`, or a product that a later join reduces, the position may be computed first. SQL gives conjuncts no order, and the alternative compares all pairs.
+- **Cost of the second fix:** A semi join for a nearest match on geometry text with a join condition; not measured.
 - **Tests:** `FallibleFunctionTest`, `FallibleKernelTest`.

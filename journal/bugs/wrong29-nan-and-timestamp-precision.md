@@ -13,6 +13,6 @@ which lost neighbors of Julian dates. Both keys are ordinary numbers again, and 
 
 A review found that the first fix refused `x = 'NaN' OR x IS NULL`, and `TIMESTAMP(0)` of whole seconds, which 202bcee answered rightly. Both are answered again.
 
-**Limit.** A DOUBLE holds an MJD to the microsecond only until 2038. Later timestamps can be 1 microsecond off in such a frame; `EXTRACT(EPOCH FROM t)` is an exact key for whole seconds.
+**Limit.** A DOUBLE holds an MJD to the microsecond only until 2038; [WRONG49](wrong49-boundary-values.md) removed that limit.
 
 **Tests.** `QueryErrorsTest`, and `windows.sql` and `expressions.sql` of `SqlSemanticsTest`.

@@ -8,5 +8,6 @@
 - **Second test:** An independent model-run test found that an unrelated `SUM(y) / COUNT(*)` also caused the switch. It no longer does.
 - **Limit:** In such a statement, every cast to `NUMERIC` is `DOUBLE`: it fails from 2^53, later products round, and its text is `1.0`.
   A cast of a text column also fails from 2^53. `DECIMAL` stays exact.
+- **`DECIMAL(p, s)`:** See [the verdicts](sql-leads-in-0.5.0.md).
 - **Cost:** Such a statement is bound twice.
 - **Tests:** `expressions.sql`, `QueryErrorsTest.failsACastToNumericThatWouldLoseDigits`.

@@ -7,5 +7,5 @@
   `20 + 30/60` and `90/60`. Rejecting every truncating constant division would break `id < 7/2`.
 - **Fix:** `AngleChecker` rejects a constant integer division with a remainder in an angular argument, and in a sum or comparison with an angle. The error shows the
   correction. `AngleFacts` carries the division, an integer constant, and whether a value is an angle through subqueries.
-- **Not covered:** A table's integer column as the dividend, and a comparison with `ANY` or `ALL`.
+- **Later fixes:** A column as the dividend, and `ANY` and `ALL`: see [the verdicts](sql-leads-in-0.5.0.md).
 - **Tests:** `AngleDivisionTest`.

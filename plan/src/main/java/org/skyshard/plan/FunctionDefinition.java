@@ -37,7 +37,9 @@ public record FunctionDefinition(
         /** A call with an integer result fails for some arguments. */
         OVERFLOWS,
         /** A call of any type fails for some arguments, also if its geometry text has been validated. */
-        FAILS
+        FAILS,
+        /** A call parses geometry text, and fails only if that has not been validated, which no plan permits. */
+        PARSES_GEOMETRY
     }
 
     /** The planner binds a call of any of the {@code sqlNames} by converting its arguments to the {@code parameterTypes}. */

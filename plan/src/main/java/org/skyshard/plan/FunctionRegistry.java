@@ -34,8 +34,8 @@ public final class FunctionRegistry {
                 Function.COALESCE,
                 Function.GREATEST,
                 Function.LEAST,
-                Function.RANDOM,
-                Function.FAIL_IF);
+                Function.RANDOM);
+        registerAll(Family.INTRINSIC, Set.of(Trait.ACCEPTS_NULL, Trait.FAILS), Function.FAIL_IF);
         registerAll(
                 Family.INTRINSIC,
                 Set.of(),
@@ -128,7 +128,7 @@ public final class FunctionRegistry {
 
         registerAll(
                 Family.REGION,
-                Set.of(),
+                Set.of(Trait.PARSES_GEOMETRY),
                 Function.REGION_CONTAINS,
                 Function.REGIONS_INTERSECT,
                 Function.REGION_WITHIN_REGION,

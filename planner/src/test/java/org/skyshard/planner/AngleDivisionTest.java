@@ -33,6 +33,7 @@ class AngleDivisionTest {
                 "SELECT DISTANCE(ra, dec, 10, 20) < CASE WHEN id > 1 THEN $n/3600 ELSE 0.1 END FROM $t",
                 "SELECT DISTANCE(ra, dec, 10, 20) < SQRT(POWER($n/3600, 2) + 1) FROM $t",
                 "SELECT DISTANCE(ra, dec, 10, 20) < (SELECT $n/3600) FROM $t",
+                "SELECT DISTANCE(ra, dec, 10, 20) < SOME (0.5, $n/3600) FROM $t",
                 "SELECT ABS(dec - 20) < $n/3600 FROM $t",
                 "SELECT COUNT(*) FROM $t HAVING MIN(DISTANCE(ra, dec, 10, 20)) < $n/3600",
                 "SELECT $n/3600 AS r, DISTANCE(ra, dec, 10, 20) AS d FROM $t WHERE d < r",

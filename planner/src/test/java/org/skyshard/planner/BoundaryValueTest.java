@@ -1,6 +1,7 @@
 package org.skyshard.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.skyshard.planner.FunctionDomainTest.executeQuery;
 
 import java.util.List;
@@ -52,9 +53,24 @@ class BoundaryValueTest {
         assertThat(countCompleteFrames(year, "GROUP BY t")).isEqualTo(199L);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1600, 2030, 2040, 2250, 9000})
+    void ordersAFrameByAGroupedDuration(int year) {
+        assertThat(countCompleteFrames(year, "GROUP BY TIMESTAMP_TO_MJD(t)")).isEqualTo(199L);
+    }
+
     @Test
-    void ordersAFrameByAGroupedDuration() {
-        assertThat(countCompleteFrames(2030, "GROUP BY TIMESTAMP_TO_MJD(t)")).isEqualTo(199L);
+    void keepsTheDigitsOfAnIdThatIsCastToADecimalWithAScale() {
+        assertThat(executeQuery("SELECT COUNT(*) FROM object WHERE CAST(object_id AS DECIMAL(25, 2)) = "
+                        + TestCatalog.FIRST_ID))
+                .containsExactly(List.of(1L));
+        assertThat(executeQuery(
+                        "SELECT CAST(COUNT(*) AS DECIMAL(25, 2)) / 160, CAST(COUNT(*) AS DECIMAL(9, 2)) FROM object"))
+                .containsExactly(List.of(2.5, 400.0));
+        for (String value : List.of("CAST(object_id AS DECIMAL(25, 2)) / 2", "CAST(object_id AS DECIMAL(9, 2))")) {
+            assertThatThrownBy(() -> executeQuery("SELECT " + value + " FROM object"))
+                    .hasMessageContaining("use DECIMAL to keep its digits");
+        }
     }
 
     private static Object countCompleteFrames(int year, String grouping) {

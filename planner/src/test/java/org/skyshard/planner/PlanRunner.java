@@ -116,6 +116,17 @@ public class PlanRunner implements FragmentContext {
         return (partition, batch) -> partitions.get(partition).add(Batches.copy(batch));
     }
 
+    /** Returns the rows that the stages with CHUNK output have written, copies included. */
+    long countRoutedRows() {
+        return IntStream.range(0, outputs.size())
+                .filter(stageId -> Stages.hasChunkOutput(plan.getStages(stageId)))
+                .mapToObj(outputs::get)
+                .flatMap(List::stream)
+                .flatMap(List::stream)
+                .mapToLong(Batch::rowCount)
+                .sum();
+    }
+
     private boolean isRouted(Stage stage) {
         return Stages.getInputStages(stage).stream().anyMatch(input -> Stages.hasChunkOutput(plan.getStages(input)));
     }

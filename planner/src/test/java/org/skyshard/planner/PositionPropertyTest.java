@@ -173,6 +173,17 @@ class PositionPropertyTest {
     }
 
     @Test
+    void recommendsOnlyAFactorForAnUnconfirmedUnit() {
+        InMemoryRelease.Table table =
+                createTable(new AngleUnit("h?", 15), List.of("pos.eq.ra", "pos.eq.dec"), LONGITUDE, LATITUDE);
+        String test = "SELECT DISTANCE(x, y, 40, 25) < 1e-6 FROM $t";
+        assertThat(findError(table, "$v", List.of(), test))
+                .contains("column * 15")
+                .doesNotContain("IN_UNIT");
+        assertThat(findError(table, "$v * 15", List.of(), test)).isNull();
+    }
+
+    @Test
     void rejectsSeveralFramesInSciSql() {
         assertThatThrownBy(() -> executeQuery(
                         createGalacticTable(),

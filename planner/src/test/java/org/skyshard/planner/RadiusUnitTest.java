@@ -89,7 +89,8 @@ class RadiusUnitTest {
             assertThatThrownBy(() -> executeQuery(template.replace("$r", radius)), "%s", radius)
                     .hasMessageContaining("must be in degrees; convert it with IN_UNIT");
         }
-        for (String radius : List.of("n / 3600", "3 * n / (60 * 60)", "n / 7200", "n / (2 * 3600)")) {
+        for (String radius :
+                List.of("n / 3600", "3 * n / (60 * 60)", "n / 7200", "n / 1800", "n / 1000", "n / (2 * 3600)")) {
             assertThatThrownBy(() -> executeQuery(template.replace("$r", radius)), "%s", radius)
                     .hasMessageContaining("radius / 3600.0");
         }

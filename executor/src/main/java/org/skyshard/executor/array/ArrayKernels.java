@@ -28,6 +28,7 @@ import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.Function;
+import org.skyshard.plan.FunctionRegistry;
 import org.skyshard.plan.PlanTypes;
 
 /** The functions and casts of arrays. */
@@ -69,7 +70,7 @@ public final class ArrayKernels {
                 kernel,
                 resultType,
                 readsOneElement ? Operation.CALL_NANOS : ARRAY_NANOS,
-                function == Function.ARRAY_CONCAT || sourceType == DataType.DECIMAL_ARRAY);
+                FunctionRegistry.canFail(function, PlanTypes.toValueType(sourceType)));
     }
 
     /** Returns a cast between two array types, or between one and VARCHAR. */

@@ -12,7 +12,6 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.AngleUnit;
-import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
@@ -21,6 +20,7 @@ import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.AngleFacts;
+import org.skyshard.planner.typing.AngleFacts.Division;
 import org.skyshard.planner.typing.AngleScale;
 import org.skyshard.planner.typing.ValueOrigin;
 
@@ -48,11 +48,19 @@ final class AngleChecker {
     /** Checks an argument that is an angle. */
     void checkAngle(SqlNode node) {
         if (expressions.getQueries().hasIntegerDivision()) {
-            checkDivisions(node, deriveFacts(node).withAngle(true));
+            checkDivisions(node, deriveFacts(node).withAngle(true), Division.CONVERSION);
         }
     }
 
-    /** Checks the unit of a radius, a side, or a value that is compared with a distance. */
+    /** Checks a radius, a side, or a value that is compared with a distance. */
+    void checkRadius(SqlNode node) {
+        checkDegrees(node);
+        if (expressions.getQueries().hasIntegerDivision()) {
+            checkDivisions(node, deriveFacts(node).withAngle(true), Division.LARGE);
+        }
+    }
+
+    /** Checks the unit of an angle that is not converted. */
     void checkDegrees(SqlNode node) {
         AngleScale scale = deriveScale(node);
         if (scale.isUnconvertedAngle()) {
@@ -63,14 +71,17 @@ final class AngleChecker {
     /** Checks an inequality with ANY or ALL, whose subquery has the column {@code field}. */
     void checkQuantifiedComparison(SqlCall call, Field field) {
         if (expressions.getQueries().hasDistance() || expressions.getQueries().hasIntegerDivision()) {
-            AngleFacts left = deriveFieldFacts(call.operand(0));
-            AngleFacts right = getFieldFacts(field).withOrigin(field.getOrigin());
-            checkScales(call, left, right);
-            AngleFacts facts = left.mergeWith(right);
-            checkFacts(call, facts);
-            if (left.isDistance() && left.origin().scale().equals(AngleScale.fromUnit("deg"))) {
-                checkDivisions(call, facts);
-            }
+            checkQuantifiedComparison(call, getFieldFacts(field).withOrigin(field.getOrigin()));
+        }
+    }
+
+    private void checkQuantifiedComparison(SqlCall call, AngleFacts right) {
+        AngleFacts left = deriveFieldFacts(call.operand(0));
+        checkScales(call, left, right);
+        AngleFacts facts = left.mergeWith(right);
+        checkFacts(call, facts);
+        if (left.isDistance() && left.origin().scale().equals(AngleScale.fromUnit("deg"))) {
+            checkDivisions(call, facts, Division.LARGE);
         }
     }
 
@@ -96,10 +107,7 @@ final class AngleChecker {
         if (distances.stream()
                 .anyMatch(operand ->
                         new UnitBinder(expressions).deriveUnit(operand).equals("deg"))) {
-            for (SqlNode operand : operands) {
-                checkDegrees(operand);
-                checkAngle(operand);
-            }
+            operands.forEach(this::checkRadius);
         }
         if (!distances.isEmpty()) {
             checkScales(call, operands);
@@ -135,7 +143,7 @@ final class AngleChecker {
                 checkScales(call, call.getOperandList());
             } else if ((call.getKind() == SqlKind.SOME || call.getKind() == SqlKind.ALL)
                     && call.operand(1) instanceof SqlNodeList list) {
-                checkScales(call, Relations.concatenate(List.<SqlNode>of(call.operand(0)), list));
+                list.forEach(element -> checkQuantifiedComparison(call, deriveFieldFacts(element)));
             }
         }
         if (!expressions.getQueries().hasIntegerDivision()) {
@@ -216,13 +224,18 @@ final class AngleChecker {
                 divisor,
                 (long) quotient);
         // A cast to an integer shows that the truncation is intended.
-        boolean isConversion = Double.isNaN(dividend)
-                && (divisor == 60
-                        || divisor % 3600 == 0
-                        || deriveScale(call.operand(0)).hasOtherUnit())
-                && call.operand(0).getKind() != SqlKind.CAST;
+        Division division = Division.NONE;
+        if (Double.isNaN(dividend) && call.operand(0).getKind() != SqlKind.CAST) {
+            if (divisor == 60
+                    || divisor % 3600 == 0
+                    || deriveScale(call.operand(0)).hasOtherUnit()) {
+                division = Division.CONVERSION;
+            } else if (divisor > 60) {
+                division = Division.LARGE;
+            }
+        }
         return new AngleFacts(
-                false, Math.abs(remainder) > 0 ? message : "", quotient, false, isConversion, ValueOrigin.NONE);
+                false, Math.abs(remainder) > 0 ? message : "", quotient, false, division, ValueOrigin.NONE);
     }
 
     private static double evaluateInteger(Scalar value) {
@@ -260,9 +273,9 @@ final class AngleChecker {
     }
 
     /** Outside of geometry, a variable's integer division may be intended, as for a bin number. */
-    private static void checkDivisions(SqlNode node, AngleFacts facts) {
+    private static void checkDivisions(SqlNode node, AngleFacts facts, Division leastRejected) {
         checkFacts(node, facts);
-        if (facts.hasIntegerConversion()) {
+        if (facts.division().compareTo(leastRejected) >= 0) {
             throw SqlErrors.create(
                     node,
                     "an integer division in this angle discards its remainder; give the divisor a decimal point, as in radius / 3600.0");

@@ -334,7 +334,7 @@ final class GeometryBinder {
         checkNumbers(name, numbers);
         int sizeCount = name.equals("POLYGON") ? 0 : numbers.size() - 2;
         operands.subList(operands.size() - sizeCount, operands.size())
-                .forEach(new AngleChecker(expressions)::checkDegrees);
+                .forEach(new AngleChecker(expressions)::checkRadius);
         List<Geometry> vertices = new ArrayList<>();
         for (int index = 0; index < (name.equals("POLYGON") ? numbers.size() : 2); index += 2) {
             Geometry point = points.get(index);

@@ -22,6 +22,7 @@ import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.typing.AngleScale;
 import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.CoordinateSystem;
 import org.skyshard.planner.typing.Coordinates;
@@ -78,6 +79,8 @@ final class PositionBinder {
             checker.checkAngle(node);
             if (name.equals(SciSqlGeometry.ELLIPSE_TEST) && (index == 4 || index == 5)) {
                 checkArcseconds(name, node);
+            } else if (index == positionCount) {
+                checker.checkRadius(node);
             } else {
                 checker.checkDegrees(node);
             }
@@ -204,12 +207,15 @@ final class PositionBinder {
         if (unit == AngleUnit.UNKNOWN) {
             String text =
                     operand.source() == null ? "" : operand.source().schema().unit();
-            throw new InvalidCallException(
-                    name + " cannot convert "
-                            + (operand.getName().isEmpty() ? "a coordinate" : "the coordinate " + operand.getName())
-                            + " to degrees: "
-                            + (text.isEmpty() ? "it is computed from values in other units" : "it has the unit " + text)
-                            + "; convert each column first, with IN_UNIT(column, 'deg') or by multiplying it by its unit in degrees");
+            // IN_UNIT refuses a unit that a reader could not confirm, such as h?.
+            String correction = text.isEmpty() || AngleScale.fromUnit(text).hasAngle()
+                    ? "convert each column first, with IN_UNIT(column, 'deg') or by multiplying it by its unit in degrees"
+                    : "multiply it by its unit in degrees, as in column * 15 for hours";
+            throw new InvalidCallException(name + " cannot convert "
+                    + (operand.getName().isEmpty() ? "a coordinate" : "the coordinate " + operand.getName())
+                    + " to degrees: "
+                    + (text.isEmpty() ? "it is computed from values in other units" : "it has the unit " + text)
+                    + "; " + correction);
         }
         return switch (unit) {
             case DEGREE -> value;

@@ -34,6 +34,12 @@ final class BoundingRadii {
         if (text instanceof Call call && call.function() == Function.NORMALIZE_GEOMETRY) {
             return findColumnMaximum(ColumnOrigin.find(relation, call.getArgument(0)));
         }
+        if (text instanceof Call call
+                && call.function() == Function.CASE
+                && call.arguments().size() == 3
+                && call.getArgument(2).equals(Constant.createNull(call.type()))) {
+            return findMaximum(relation, call.getArgument(1));
+        }
         // Outside NORMALIZE_GEOMETRY, a concatenation only names the frame.
         return text instanceof Call call
                         && call.function() == Function.CONCAT

@@ -4,6 +4,7 @@ import org.skyshard.plan.Function;
 import org.skyshard.plan.FunctionRegistry;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Call;
+import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 
@@ -43,7 +44,24 @@ public final class Failures {
                                 canFail(node instanceof Relation.Unary unary ? unary.input() : node, value)));
     }
 
+    private static boolean isNeverTrue(Relation relation, Scalar condition) {
+        if (!(condition instanceof Call call)) {
+            return condition.equals(Constant.FALSE);
+        }
+        return switch (call.function()) {
+            case OR -> call.arguments().stream().allMatch(term -> isNeverTrue(relation, term));
+            case IS_NULL -> Nullability.isNeverNull(relation, call.getArgument(0));
+            case GREATER_OR_EQUAL ->
+                ValueRange.derive(relation, call.getArgument(0)).maximum()
+                        < ValueRange.derive(relation, call.getArgument(1)).minimum();
+            default -> false;
+        };
+    }
+
     private static boolean isSafe(Relation relation, Call call) {
+        if (call.function() == Function.FAIL_IF) {
+            return isNeverTrue(relation, call.getArgument(0));
+        }
         if (FunctionRegistry.canFail(call.function(), call.getArgument(0).type())) {
             return false;
         }

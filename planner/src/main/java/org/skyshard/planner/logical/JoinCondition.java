@@ -47,6 +47,11 @@ public record JoinCondition(
         return new JoinCondition(conjuncts, keys, distance, distanceConjunct);
     }
 
+    /** Returns true if the join must compare all pairs of rows. */
+    public boolean isProduct() {
+        return distance == null && keys.isEmpty();
+    }
+
     /** Returns an upper bound of the distance between joined rows; 180 without a distance condition. */
     public double getMaximumRadius(Relation.Join join) {
         return distance == null ? 180 : getRadius(join, distance);

@@ -1,5 +1,6 @@
 package org.skyshard.planner.physical;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,11 +17,16 @@ import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.DistanceCondition;
 import org.skyshard.planner.logical.Estimator;
 import org.skyshard.planner.logical.JoinCondition;
+import org.skyshard.planner.logical.KnownRows;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.logical.SentinelIds;
+import org.skyshard.planner.logical.ValueRange;
 import org.skyshard.planner.scalar.Column;
+import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
+import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.scalar.Types;
 
 /**
  * Replaces the broadcast of a join's build side by sending each row only to the chunks in which it can have a match. The
@@ -45,6 +51,9 @@ final class JoinRouting {
 
     /** A longer list of keys takes longer to locate through one coordinator than a shared scan does. */
     private static final int MAXIMUM_KEY_ROWS = 200_000;
+
+    /** Bounds the copies of routed rows by a multiple of the rows that the index locates. */
+    private static final int MAXIMUM_ROUTED_ROWS_PER_KEY = 8;
 
     /** {@code values} of the build side are a key of {@code index}, an ID of {@code table}, or the center of a circle of {@code radius} degrees. */
     private record Target(TableSchema table, List<Scalar> values, double radius, IndexKeys.@Nullable Index index) {
@@ -100,14 +109,72 @@ final class JoinRouting {
         }
         Map<Scalar, Column> computed = new HashMap<>();
         Fragment input = moveToCoordinator(build);
-        // A row is copied for each chunk of its key, and a frequent key or a sentinel ID is in most chunks.
         boolean routesByKey = target.values().size() == 1 || target.index() != null;
+        boolean hasDistinctKeys = false;
         if (routesByKey && ignoresDuplicates() && !build.columns().isEmpty()) {
             input = input.removeDuplicates();
+            hasDistinctKeys = Lists.transform(target.values(), Scalars::removeWideningCasts)
+                    .containsAll(build.columns());
+        }
+        if (routesByKey && !hasDistinctKeys && mayRepeatFrequentKey(target)) {
+            return routeDistinctKeys(stages.materialize(input), target);
         }
         Fragment rows = input.compute(target.values(), computed);
         ChunkRouting routing = target.createRouting(rows, computed);
         return createResult(stages.partitionByChunk(rows, routing), build.columns(), routing, target);
+    }
+
+    /** A row is copied for each chunk of its key, and a frequent index key or a sentinel ID is in most chunks. */
+    private boolean mayRepeatFrequentKey(Target target) {
+        Relation rows = inputs.join().right();
+        if (target.index() == null) {
+            Scalar id = target.values().getFirst();
+            if (SentinelIds.excludesAll(rows, id, target.table())) {
+                return false;
+            }
+            ValueRange range = ValueRange.derive(rows, id);
+            return !Types.isNumeric(id.type())
+                    || target.table().sentinelIds().stream()
+                            .mapToDouble(Double::parseDouble)
+                            .anyMatch(sentinel -> sentinel >= range.minimum() && sentinel <= range.maximum());
+        }
+        return Relations.contains(rows, node -> node instanceof Relation.Join || node instanceof Relation.Unnest)
+                || KnownRows.find(rows, target.values(), MAXIMUM_KEY_ROWS)
+                        .map(keys -> HashMultiset.create(keys).entrySet().stream()
+                                .anyMatch(entry -> entry.getCount() > MAXIMUM_ROUTED_ROWS_PER_KEY))
+                        .orElse(true);
+    }
+
+    /**
+     * Broadcasts the rows whose key may be in many chunks, and routes the others. One placeholder for each broadcast key is routed too,
+     * so that its chunks are read.
+     */
+    private Result routeDistinctKeys(Fragment input, Target target) {
+        Map<Scalar, Column> computed = new HashMap<>();
+        Fragment rows = input.compute(target.values(), computed);
+        List<Column> keys =
+                Lists.transform(target.values(), value -> rows.columns().get(rows.getIndex(value, computed)));
+        Scalar isFrequent =
+                target.index() == null ? SentinelIds.createTest(keys.getFirst(), target.table()) : Constant.TRUE;
+        Scalar isRouted = target.index() == null ? Scalars.negate(isFrequent) : Constant.FALSE;
+        Fragment frequentRows = target.index() == null ? rows.filter(isFrequent) : rows;
+        Map<Column, Scalar> placeholder = Relations.createIdentity(rows.columns());
+        placeholder.replaceAll((column, value) -> keys.contains(column) ? value : Constant.createNull(column.type()));
+        Fragment placeholders = frequentRows
+                .select(keys.stream().distinct().toList())
+                .removeDuplicates()
+                .project(placeholder);
+
+        ChunkRouting routing = target.createRouting(rows, computed);
+        Fragment routed = stages.partitionByChunk(
+                StageGraph.unite(List.of(rows.filter(isRouted), placeholders), rows.distribution()), routing);
+        Result result = createResult(routed, rows.columns(), routing, target);
+        Fragment broadcast = target.index() == null ? stages.materialize(frequentRows.select(input.columns())) : input;
+        return new Result(
+                StageGraph.unite(
+                        List.of(result.build().filter(isRouted).select(input.columns()), broadcast),
+                        Distribution.UNPLACED),
+                result.constraints());
     }
 
     /**

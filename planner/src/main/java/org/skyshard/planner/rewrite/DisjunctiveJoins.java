@@ -66,8 +66,7 @@ final class DisjunctiveJoins {
     }
 
     private static boolean isIndexed(Relation.Join join) {
-        JoinCondition condition = JoinCondition.analyze(join);
-        return !condition.keys().isEmpty() || condition.distance() != null;
+        return !JoinCondition.analyze(join).isProduct();
     }
 
     /** Returns mutually exclusive conditions whose disjunction is the join's. */

@@ -113,9 +113,9 @@ final class JoinOrdering {
     /** Returns true if {@code conjunct} can fail, and {@code join} finds its pairs by another one. */
     private static boolean isFallibleResidual(Relation.Join join, Scalar conjunct) {
         return join.getInputs().stream().anyMatch(input -> canFailForInput(join, conjunct, input))
-                && isProduct(
-                        JoinCondition.analyze(new Relation.Join(JoinType.INNER, join.left(), join.right(), conjunct)))
-                && !isProduct(JoinCondition.analyze(join));
+                && JoinCondition.analyze(new Relation.Join(JoinType.INNER, join.left(), join.right(), conjunct))
+                        .isProduct()
+                && !JoinCondition.analyze(join).isProduct();
     }
 
     /** Returns true if {@code input} is an inner join, and {@code conjunct} can fail for its columns. */
@@ -133,12 +133,8 @@ final class JoinOrdering {
     private static boolean containsProduct(Relation relation) {
         return relation instanceof Relation.Join join
                 && join.type() == JoinType.INNER
-                && (isProduct(JoinCondition.analyze(join))
+                && (JoinCondition.analyze(join).isProduct()
                         || join.getInputs().stream().anyMatch(JoinOrdering::containsProduct));
-    }
-
-    private static boolean isProduct(JoinCondition condition) {
-        return condition.distance() == null && condition.keys().isEmpty();
     }
 
     private Relation.Join chooseJoin(List<Relation> components, List<Scalar> conjuncts) {
@@ -164,7 +160,7 @@ final class JoinOrdering {
         if (ChunkLocality.isOverlapJoin(join, condition, chunkMaps)) {
             return Locality.OVERLAP;
         }
-        if (isProduct(condition)) {
+        if (condition.isProduct()) {
             return Locality.PRODUCT;
         }
         return ChunkLocality.isParentKeyJoin(join, condition)

@@ -120,10 +120,12 @@ final class NearestMatch {
                 List<Double> bounds = chooseRadii(probe.right(), unit.second(), matchCount).stream()
                         .map(radius -> radius / Constant.getNumber(unit.radius()))
                         .toList();
+                Relation left = Determinism.makeRepeatable(probe.left());
+                Relation right = Determinism.makeRepeatable(probe.right());
                 Relation.Join oriented = new Relation.Join(
                         JoinType.INNER,
-                        Determinism.makeRepeatable(probe.left()),
-                        Determinism.makeRepeatable(probe.right()),
+                        removeUnmatchedRows(left, unit.first(), right, join.condition()),
+                        removeUnmatchedRows(right, unit.second(), left, join.condition()),
                         join.condition());
                 return bounds.isEmpty()
                         ? root
@@ -134,6 +136,15 @@ final class NearestMatch {
             }
         }
         return root;
+    }
+
+    /** The rings compute {@code position} for all rows of {@code input}, which must not fail for a row that the join drops. */
+    private static Relation removeUnmatchedRows(
+            Relation input, DistanceCondition.Position position, Relation other, Scalar condition) {
+        return !condition.equals(Constant.TRUE)
+                        && (Failures.canFail(input, position.ra()) || Failures.canFail(input, position.dec()))
+                ? new Relation.Shared(Relations.join(JoinType.SEMI, input, other, condition), new Relation.SharedKey(1))
+                : input;
     }
 
     private boolean isLargeNestedLoop(Relation.Join join, Scalar distance) {

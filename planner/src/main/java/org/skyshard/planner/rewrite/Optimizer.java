@@ -35,8 +35,8 @@ public final class Optimizer {
         relation = ColumnPruning.prune(NullKeySplitting.rewrite(LimitPushdown.rewrite(relation)), required);
         Relation reduced = reduceExchanges(relation);
         relation = addedOperators ? ColumnPruning.prune(reduced, required) : relation;
-        Relation numbered =
-                JoinKeyProjection.rewrite(new DimensionGrouping(estimator, options, workerCount).rewrite(relation));
+        Relation numbered = JoinKeyProjection.rewrite(
+                JoinKeyGuards.rewrite(new DimensionGrouping(estimator, options, workerCount).rewrite(relation)));
         return Relations.select(numbered == relation ? relation : ColumnPruning.prune(numbered, required), columns);
     }
 

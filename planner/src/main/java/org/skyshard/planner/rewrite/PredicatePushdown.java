@@ -13,6 +13,7 @@ import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.planner.logical.ColumnOrigin;
 import org.skyshard.planner.logical.Failures;
+import org.skyshard.planner.logical.JoinCondition;
 import org.skyshard.planner.logical.Nullability;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
@@ -105,6 +106,8 @@ final class PredicatePushdown {
         if (type == JoinType.INNER) {
             condition.addAll(above);
             above.clear();
+            left.addAll(removeProductConditions(join, join.left(), condition));
+            right.addAll(removeProductConditions(join, join.right(), condition));
             // In the join's condition, join ordering could move these before a join that drops their rows.
             condition.removeIf(conjunct ->
                     (Scalars.referencesOnly(conjunct, leftColumns) || Scalars.referencesOnly(conjunct, rightColumns))
@@ -116,6 +119,7 @@ final class PredicatePushdown {
             left.addAll(inferFilters(join, join.left(), condition));
         }
         if (type != JoinType.FULL) {
+            left.addAll(removeProductConditions(join, join.left(), above));
             left.addAll(removeOver(join, above, leftColumns));
             right.addAll(removeOver(join, condition, rightColumns));
             right.addAll(inferFilters(join, join.right(), condition));
@@ -193,6 +197,42 @@ final class PredicatePushdown {
             }
         }
         return equalities;
+    }
+
+    /**
+     * Removes and returns the conjuncts that can fail for an invalid geometry, but without which a join inside {@code input} would
+     * compare all pairs of rows.
+     */
+    private static List<Scalar> removeProductConditions(Relation.Join join, Relation input, List<Scalar> conjuncts) {
+        List<Scalar> fallible = conjuncts.stream()
+                .filter(conjunct -> Failures.canFail(join, conjunct))
+                .toList();
+        if (fallible.isEmpty()) {
+            return List.of();
+        }
+        List<Scalar> others = new ArrayList<>(conjuncts);
+        others.removeAll(fallible);
+        List<Scalar> removed = fallible.stream()
+                .filter(conjunct -> Scalars.referencesOnly(conjunct, input.getColumns())
+                        && !Failures.canFailInArithmetic(join, conjunct)
+                        && Relations.contains(
+                                input,
+                                node -> node instanceof Relation.Join product
+                                        && product.type() == JoinType.INNER
+                                        && isIndexed(product, List.of(conjunct))
+                                        && !isIndexed(product, others)))
+                .toList();
+        conjuncts.removeAll(removed);
+        return removed;
+    }
+
+    private static boolean isIndexed(Relation.Join join, List<Scalar> addedConjuncts) {
+        return !JoinCondition.analyze(new Relation.Join(
+                        join.type(),
+                        join.left(),
+                        join.right(),
+                        Scalars.conjoin(Relations.concatenate(List.of(join.condition()), addedConjuncts))))
+                .isProduct();
     }
 
     /** Removes and returns the conjuncts that reference only the columns and cannot fail. */

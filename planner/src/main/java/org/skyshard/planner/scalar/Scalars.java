@@ -175,6 +175,9 @@ public final class Scalars {
     private static List<Scalar> getValidatedArguments(Call call) {
         List<Scalar> arguments = call.arguments();
         return switch (call.function()) {
+            // A scalar subquery's row count is compared only for the rows that reach the subquery.
+            case FAIL_IF ->
+                matchCall(arguments.getFirst(), Function.GREATER) != null ? List.of() : arguments.subList(0, 1);
             case HEALPIX_INDEX -> arguments.subList(0, 1);
             case POLYGON_CONTAINS, POLYGON_EDGE_DISTANCE -> arguments.subList(2, arguments.size());
             default -> arguments;

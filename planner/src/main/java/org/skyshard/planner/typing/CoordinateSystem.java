@@ -128,8 +128,9 @@ public record CoordinateSystem(SkyFrame frame, Origin origin) {
             return DEFAULT;
         }
         if (coordinate.isMixed()) {
-            throw new InvalidCallException("the text combines geometries of different coordinate systems;"
-                    + " apply the geometry function to each before they are combined");
+            throw new InvalidCallException(
+                    "the text combines geometries of different coordinate systems;"
+                            + " apply the geometry function to each before they are combined, or name the system in concatenated text");
         }
         SkyFrame frame = SkyFrame.findFrame(coordinate.getEffectiveFrame());
         if (frame == null) {

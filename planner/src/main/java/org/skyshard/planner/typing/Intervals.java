@@ -85,13 +85,20 @@ public final class Intervals {
     /** Returns a DOUBLE number of days as BIGINT microseconds. The whole days are converted apart, so that their product rounds nothing. */
     public static Scalar roundToMicros(Scalar days) {
         Scalar wholeDays = Scalars.apply(Function.FLOOR, days);
-        return Scalars.apply(
+        Scalar micros = Scalars.apply(
                 Function.ADD,
                 Scalars.apply(
                         Function.MULTIPLY,
                         Scalars.cast(wholeDays, ValueType.BIGINT),
                         Constant.of(CalendarUnit.DAY.micros)),
                 toMicros(Scalars.apply(Function.SUBTRACT, days, wholeDays), CalendarUnit.DAY));
+        // From 2038 on, neighboring microseconds have the same DOUBLE. A whole millisecond among them is the likely
+        // source.
+        Scalar wholeMillis = Scalars.apply(Function.ROUND, micros, Constant.of(-3L));
+        return Scalars.createCase(
+                Scalars.createPredicate(Function.EQUAL, new Interval(ZERO, wholeMillis).toDays(), days),
+                wholeMillis,
+                micros);
     }
 
     /**

@@ -29,13 +29,18 @@ public final class NumericCasts {
             candidateCount++;
             return Coercions.castExplicitly(value, ValueType.DECIMAL);
         }
+        return castToExactDouble(value);
+    }
+
+    /** Returns a cast that fails for an integer or text of 2^53 or more. */
+    static Scalar castToExactDouble(Scalar value) {
         Scalar number = Coercions.castExplicitly(value, ValueType.DOUBLE);
         return Types.isFloatingPoint(value.type()) || Coercions.isNanLiteral(value)
                 ? number
                 : Scalars.createFailure(
                         Scalars.createPredicate(
                                 Function.GREATER_OR_EQUAL, Scalars.apply(Function.ABS, number), Constant.of(0x1p53)),
-                        "CAST to NUMERIC would round an integer of 2^53 or more; use DECIMAL to keep its digits, or DOUBLE",
+                        "CAST to NUMERIC or DECIMAL(p, s) would round an integer of 2^53 or more; use DECIMAL to keep its digits, or DOUBLE",
                         number);
     }
 

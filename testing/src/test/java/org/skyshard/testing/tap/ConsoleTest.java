@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.Alert;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
@@ -641,15 +640,14 @@ class ConsoleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "UI23", withExceptions = AssertionError.class)
     void givesAdviceThatWorksForAnUnconfirmedUnit() throws Exception {
         String query = "SELECT COUNT(*) FROM TAP_UPLOAD.upload AS u JOIN dr1.object AS o"
                 + " ON DISTANCE(%s, u.dec, o.ra, o.dec) < 0.001";
         Path file = Files.writeString(directory.resolve("hours.csv"), "id,RA (h),dec\n1,2.5,0.5\n");
         browser.findElement("#upload-file").sendKeys(file.toString());
         runQuery(query.formatted("u.\"RA (h)\""));
-        browser.waitForText("#error", "IN_UNIT(column, 'deg')");
-        runQuery(query.formatted("IN_UNIT(u.\"RA (h)\", 'deg')"));
+        browser.waitForText("#error", "column * 15");
+        runQuery(query.formatted("u.\"RA (h)\" * 15"));
         browser.waitForText("#run", "Run");
         assertThat(browser.findElement("#error").getText()).isEmpty();
     }

@@ -22,6 +22,8 @@ import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.kernel.RowKernels;
 import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.plan.Function;
+import org.skyshard.plan.FunctionRegistry;
+import org.skyshard.plan.ValueType;
 
 /** Functions of sky positions, in degrees. */
 public final class GeometryKernels {
@@ -29,26 +31,30 @@ public final class GeometryKernels {
 
     /** Returns the function for arguments that may all vary by row. */
     public static Operation create(Function function) {
+        return createKernel(function).withCanFail(FunctionRegistry.canFail(function, ValueType.DOUBLE));
+    }
+
+    private static Operation createKernel(Function function) {
         return switch (function) {
             case DISTANCE -> new Operation(GeometryKernels::computeDistances, DataType.DOUBLE, CALL_NANOS / 4);
-            case HEALPIX_INDEX -> new Operation(GeometryKernels::computeCells, DataType.BIGINT, CALL_NANOS / 2, true);
+            case HEALPIX_INDEX -> new Operation(GeometryKernels::computeCells, DataType.BIGINT, CALL_NANOS / 2);
 
             case POLYGON_CONTAINS ->
-                createPolygonFunction(
+                RowKernels.createFunction(
                         DataType.BOOLEAN,
                         values -> createPolygon(values, 2, values.length)
                                 .contains((Double) values[0], (Double) values[1]));
             case POLYGON_EDGE_DISTANCE ->
-                createPolygonFunction(
+                RowKernels.createFunction(
                         DataType.DOUBLE,
                         values -> createPolygon(values, 2, values.length)
                                 .getEdgeDistance((Double) values[0], (Double) values[1]));
             case POLYGON_AREA ->
-                createPolygonFunction(
+                RowKernels.createFunction(
                         DataType.DOUBLE,
                         values -> createPolygon(values, 0, values.length).getArea());
             case POLYGONS_INTERSECT, POLYGON_WITHIN_POLYGON ->
-                createPolygonFunction(DataType.BOOLEAN, values -> {
+                RowKernels.createFunction(DataType.BOOLEAN, values -> {
                     int boundary = 1 + 2 * ((Number) values[0]).intValue();
                     SkyPolygon first = createPolygon(values, 1, boundary);
                     SkyPolygon second = createPolygon(values, boundary, values.length);
@@ -106,10 +112,6 @@ public final class GeometryKernels {
 
     private static double getDouble(ColumnVector column, int row) {
         return ((DoubleColumn) column).values()[row];
-    }
-
-    private static Operation createPolygonFunction(DataType type, RowKernels.ObjectFunction function) {
-        return RowKernels.createFunction(type, function).withCanFail(true);
     }
 
     private static SkyPolygon createPolygon(Object[] values, int firstIndex, int endIndex) {

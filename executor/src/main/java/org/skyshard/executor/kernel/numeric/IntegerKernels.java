@@ -19,6 +19,8 @@ import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.kernel.RowKernels;
 import org.skyshard.executor.kernel.VectorBuffer;
 import org.skyshard.plan.Function;
+import org.skyshard.plan.FunctionDefinition.Trait;
+import org.skyshard.plan.FunctionRegistry;
 
 /** Arithmetic of BIGINT and DECIMAL values. Overflow is an error, and division by zero is NULL. */
 public final class IntegerKernels {
@@ -35,6 +37,10 @@ public final class IntegerKernels {
 
     /** Returns a function of one or two arguments of the type, which is BIGINT or DECIMAL. */
     public static Operation create(Function function, DataType type) {
+        return createKernel(function, type).withCanFail(FunctionRegistry.hasTrait(function, Trait.OVERFLOWS));
+    }
+
+    private static Operation createKernel(Function function, DataType type) {
         Operation exact = createExact(function, type);
         if (type == DataType.DECIMAL) {
             return exact;
@@ -46,17 +52,14 @@ public final class IntegerKernels {
             case ABS -> createLong(SCALAR_NANOS, exact, IntegerKernels::computeAbsolute);
             case BIT_AND, BIT_OR, BIT_XOR ->
                 createLong(
-                                SIMD_NANOS,
-                                exact,
-                                (left, right, rowCount, results) ->
-                                        combineBits(function, left, right, rowCount, results))
-                        .withCanFail(false);
+                        SIMD_NANOS,
+                        exact,
+                        (left, right, rowCount, results) -> combineBits(function, left, right, rowCount, results));
             case DIVIDE, MOD ->
                 new Operation(
                         (arguments, rowCount, output) -> divide(function, arguments, rowCount, output),
                         type,
-                        4 * SCALAR_NANOS,
-                        function == Function.DIVIDE);
+                        4 * SCALAR_NANOS);
             default -> exact;
         };
     }
@@ -104,18 +107,17 @@ public final class IntegerKernels {
 
     private static Operation createExact(Function function, DataType type) {
         return RowKernels.createFunction(type, values -> {
-                    BigInteger left = Casts.toBigInteger(values[0]);
-                    BigInteger right = Casts.toBigInteger(values[values.length - 1]);
-                    BigInteger result = computeExact(function, left, right);
-                    if (result == null) {
-                        return null;
-                    }
-                    if (!Casts.isInRange(result, type)) {
-                        throw createOverflowError(function, type, values.length == 1 ? left : left + " and " + right);
-                    }
-                    return type == DataType.DECIMAL ? result : (Object) result.longValue();
-                })
-                .withCanFail(true);
+            BigInteger left = Casts.toBigInteger(values[0]);
+            BigInteger right = Casts.toBigInteger(values[values.length - 1]);
+            BigInteger result = computeExact(function, left, right);
+            if (result == null) {
+                return null;
+            }
+            if (!Casts.isInRange(result, type)) {
+                throw createOverflowError(function, type, values.length == 1 ? left : left + " and " + right);
+            }
+            return type == DataType.DECIMAL ? result : (Object) result.longValue();
+        });
     }
 
     private static @Nullable BigInteger computeExact(Function function, BigInteger left, BigInteger right) {
@@ -155,7 +157,7 @@ public final class IntegerKernels {
             }
             return new LongColumn(results, Nulls.unite(left.nulls(), right.nulls(), rowCount));
         };
-        return new Operation(kernel, DataType.BIGINT, nanosPerRow, true);
+        return new Operation(kernel, DataType.BIGINT, nanosPerRow);
     }
 
     private static boolean add(long[] left, long[] right, int rowCount, long[] results) {

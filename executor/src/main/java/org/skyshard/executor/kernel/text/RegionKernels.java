@@ -23,6 +23,9 @@ import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.executor.kernel.Kernel;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.plan.Function;
+import org.skyshard.plan.FunctionDefinition.Trait;
+import org.skyshard.plan.FunctionRegistry;
+import org.skyshard.plan.ValueType;
 
 /** Functions of geometries as text. Only NORMALIZE_GEOMETRY gets text that has not been validated. */
 public final class RegionKernels {
@@ -50,7 +53,7 @@ public final class RegionKernels {
             SkyFrame frame = SkyFrame.valueOf(Objects.requireNonNull(constantTexts.get(2)));
             return createRowOperation(
                             DataType.VARCHAR, arguments -> createNormalizer((BytesColumn) arguments[0], type, frame))
-                    .withCanFail(true);
+                    .withCanFail(FunctionRegistry.canFail(function, ValueType.VARCHAR));
         }
         Map<Integer, Shape> constants = Map.copyOf(Maps.transformValues(constantTexts, ShapeReader::loadShape));
         Operation operation = switch (function) {
@@ -70,7 +73,9 @@ public final class RegionKernels {
             default -> throw new IllegalArgumentException("function " + function + " is not a region function");
         };
         // Parsing a column can fail. That also keeps the kernel from parsing a whole dictionary for a few rows.
-        return operation.withCanFail(function != Function.REGION_CONTAINS || constants.isEmpty());
+        boolean parsesColumn = FunctionRegistry.hasTrait(function, Trait.PARSES_GEOMETRY)
+                && (function != Function.REGION_CONTAINS || constants.isEmpty());
+        return operation.withCanFail(parsesColumn || FunctionRegistry.canFail(function, ValueType.VARCHAR));
     }
 
     private static RowFunction createNormalizer(BytesColumn texts, GeometryType type, SkyFrame frame) {
