@@ -230,6 +230,17 @@ class PositionPropertyTest {
         }
     }
 
+    @Test
+    void rejectsAFactorFromAColumnThatIsNoConversion() {
+        InMemoryRelease.Table table = createTable(
+                List.of(
+                        new ColumnSchema("fwhm", DataType.DOUBLE, "arcsec", "", ""),
+                        new ColumnSchema("snr", DataType.DOUBLE)),
+                List.of(List.of(1.0, 730.0)));
+        assertThatThrownBy(() -> executeQuery(table, "SELECT CIRCLE(0, 0, fwhm / snr) FROM $t"))
+                .hasMessageContaining("must be in degrees");
+    }
+
     private static <T> T choose(Random random, List<T> values) {
         return values.get(random.nextInt(values.size()));
     }

@@ -89,14 +89,15 @@ final class OriginBinder {
         };
     }
 
-    /** A column with one value in all rows scales an angle as a constant does. */
+    /** A column that has one conversion factor in all rows converts an angle as a constant does. */
     private AngleScale deriveFactor(SqlNode node, AngleScale scale, AngleScale otherScale) {
         Field field = otherScale.hasAngle() && scale.equals(AngleScale.NONE) && node instanceof SqlIdentifier identifier
                 ? expressions.findField(identifier)
                 : null;
-        Scalar constant =
-                field == null ? null : expressions.getQueries().getTables().findOnlyValue(field.column());
-        return constant == null ? scale : AngleScale.fromConstant(constant);
+        double value = field == null
+                ? Double.NaN
+                : expressions.getQueries().getTables().findOnlyValue(field.column());
+        return AngleScale.isConversionFactor(value) ? AngleScale.fromConstant(Constant.of(value)) : scale;
     }
 
     /** Returns the scale of a power, or of a statistic that is no value of its operand; null for any other call. */

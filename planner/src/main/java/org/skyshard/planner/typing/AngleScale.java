@@ -122,6 +122,14 @@ public record AngleScale(
                 : "";
     }
 
+    /** Returns true if {@code number} is the ratio of two angle units. */
+    public static boolean isConversionFactor(double number) {
+        return Arrays.stream(AngleUnit.values())
+                .anyMatch(source -> Arrays.stream(AngleUnit.values())
+                        .anyMatch(target -> source != target
+                                && isNear(number, source.getDegrees() / target.getDegrees(), FACTOR_TOLERANCE)));
+    }
+
     public static AngleScale fromConstant(Scalar value) {
         return new AngleScale(Symbol.DEGREE, 0, 0, List.of(Scalars.cast(value, ValueType.DOUBLE)));
     }
