@@ -226,7 +226,8 @@ final class AppendedFileChecker {
     private boolean changesText(DataType narrowestType, ColumnSchema column) {
         return switch (narrowestType) {
             case VARCHAR -> ColumnTypes.isNumeric(column.type());
-            case BIGINT, DECIMAL -> column.type() == DataType.REAL;
+            case DOUBLE_ARRAY -> column.type() == DataType.REAL_ARRAY;
+ case BIGINT, DECIMAL -> column.type() == DataType.REAL;
             case REAL, DOUBLE ->
                 narrowestType == DataType.DOUBLE && column.type() == DataType.REAL
                         || column.type() == DataType.VARCHAR

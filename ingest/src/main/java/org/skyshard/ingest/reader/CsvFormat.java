@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader;
 
+import org.skyshard.ingest.reader.column.ListText;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -74,13 +75,8 @@ final class CsvFormat implements TableFormat {
                                     rowCount,
                                     TextValues.normalizeText(row.fields().get(column)),
                                     row.quoted().get(column));
-                    if (isAppended
-                            && !roundedColumns.get(column)
-                            && TextValues.losesDigitsAsReal(
-                                    TextValues.normalizeText(row.fields().get(column))
-                                            .replace(',', '.'))) {
-                        roundedColumns.set(column);
-                    }
+                    if (isAppended && !roundedColumns.get(column) && ListText.losesDigitsAsReal(TextValues.normalizeText(row.fields().get(column)))) {
+ roundedColumns.set(column); }
                 }
             }
             boolean decimalComma = TypeInference.usesDecimalComma(inferences);
@@ -106,8 +102,8 @@ final class CsvFormat implements TableFormat {
                     untypedColumns.add(column);
                 }
                 if (isAppended && inference.hasText()) {
-                    // Any type but text fails for that value, with its row, so no conversion can change it silently.
-                    type = DataType.SMALLINT;
+                    // Any type but text fails for that value, with its row. Only the elements of a list can be rounded silently.
+ type = roundedColumns.get(column) ? DataType.DOUBLE_ARRAY : DataType.SMALLINT;
                 } else if (isAppended && !roundedColumns.get(column)) {
                     type = type == null || type == DataType.BIGINT
                             ? DataType.SMALLINT

@@ -187,6 +187,10 @@ class DerivedSchemaTest {
             REAL | 1e-50 | false
             REAL | 1e-5 | true
             REAL | None | true
+            REAL_ARRAY | [60000.123456] | false
+            REAL_ARRAY | "[1.5, 16777217]" | false
+            REAL_ARRAY | "[1.5, null, 12.345678]" | true
+            DOUBLE_ARRAY | [60000.123456] | true
             BIGINT | 007 | false
             BIGINT | 123456789.0 | true
             VARCHAR | 61.0 | false

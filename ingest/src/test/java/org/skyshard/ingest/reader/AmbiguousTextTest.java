@@ -82,7 +82,7 @@ class AmbiguousTextTest {
     }
 
     @Test
-    @ExpectedToFail(value = "INPUT31", withExceptions = AssertionError.class)
+    
     void refusesALaterCommentedHeaderWithOnlyOtherNames() {
         assertThatThrownBy(() -> readTable("t.txt", "# x y~1 2~# time flux~3 4"))
                 .hasMessageContaining("second table");

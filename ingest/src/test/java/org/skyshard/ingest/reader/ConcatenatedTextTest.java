@@ -1,5 +1,7 @@
 package org.skyshard.ingest.reader;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,6 +40,49 @@ class ConcatenatedTextTest {
             """)
     void refusesAFirstTableOfOneRow(String text, String expected) {
         assertThatThrownBy(() -> countRows(text)).hasMessageContaining(expected);
+    }
+
+        @ParameterizedTest
+    @ValueSource(strings = {
+        "mjd,mag~-22.6,301.7~x,time,star~6.5,-56.4,Vega~",
+        "kind,host~r,M31~r,M31~id,g mag~72250,57.1~58431,11.5~84094,173.7~56337,-4.3~",
+        "count~981~4~parallax,kind~-27.8,qso~-89.1,g~161.1,A0V~",
+        "# x y~1.5 2.5~# a b c~1 2 3~4 5 6~",
+        "# dec~24.3~358.9~# time~92488~95900~",
+        "x,y~1,2~# time,flux~3,4~",
+        "x,y~1,2~ccd,visit~3,4~",
+        "name~Deneb~name~Vega~",
+        ",x~0,84.2~1,-81.5~,star~0,3C 273~",
+        "\"\",\"flag\"~\"1\",4~\"2\",7~\"\",\"flux\"~\"1\",-52.8~\"2\",350.9~",
+        "\"star\",\"n\"~\"Vega\",4~\"Mira\",7~\"host\",\"count\"~\"M31\",5~",
+        "kind~----~ A0V~star~host~----~Vega~",
+        "period\tg mag~1\t33.5\t239.2~2\t85.8\t147.4~period\tg mag~1\t228.4\t-18.5~2\t-13.2\t-39.2~3\t9.5\t26.5~"
+    })
+    void refusesTablesThatMayDiffer(String text) {
+        assertThatThrownBy(() -> countRows(text)).hasMessageMatching("t.txt: .*(is ambiguous|second table|fields).*");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
+            nobs~8~3~nobs~78340~ => 3
+            `"z"~2.5~"z"~-6.5~3.5~` => 3
+            `mjd,mag~1.5,2.5~# bad mag~3.5,4.5~` => 2
+            `"id","kind"~"123","star"~"Vega","qso"~` => 2
+            a,b~123,456~NGC 224,M31~ => 2
+            name,survey~1,3C 273,qso~2,M31,galaxy~ => 2
+            `# 0 good~# 1 saturated~| band |~|  qso |~| star |~` => 2
+            """)
+    void readsRowsThatResembleAHeader(String text, int expected) {
+        assertThat(countRows(text)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"A B C~x y z~B A C~", "A B C~x y z~# bad B value~u v w~"})
+    void readsAPossibleHeaderWithTheSuggestedOptions(String text) {
+        assertThatThrownBy(() -> countRows(text + "p q r")).hasMessageContaining("header=false");
+        TableFile file = TableFile.wrapBytes(text.replace('~', '\n').getBytes(StandardCharsets.UTF_8), "t.txt")
+                .withOptions(TextReadOptionsTest.parseOptions("delimiter=space header=false skip_lines=1").withColumnNames(List.of("A", "B", "C")));
+        assertThat(CsvFormatTest.getRows(TableFiles.readTable(file, Long.MAX_VALUE))).hasSize(2);
     }
 
     @ParameterizedTest

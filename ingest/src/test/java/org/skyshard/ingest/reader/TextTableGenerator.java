@@ -63,7 +63,8 @@ final class TextTableGenerator {
         METADATA_ROW,
         MISSING_NAME,
         CONCATENATION,
-        SPACED_NAMES,
+ OTHER_TABLE,
+ SPACED_NAMES,
         NAMED_INDEX,
         LATE_BLANK_CELL,
         TAB_STOPS
@@ -191,6 +192,17 @@ final class TextTableGenerator {
                 lines.add(prefix + String.join(separator, reorder.apply(names)));
                 lines.add(String.join(separator, reorder.apply(cells.get(1))));
                 cells.add(cells.get(1));
+            }
+            case OTHER_TABLE -> {
+                // No reading has all rows under their own names, so only a refusal is correct.
+                String prefix = chooseItem("# /");
+                int columnCount = random.nextInt(2, 6);
+                lines.set(0, prefix + lines.getFirst());
+                lines.add(prefix + String.join(separator, List.of("time", "ccd", "visit", "airmass", "seeing").subList(0, columnCount)));
+                for (int row = random.nextInt(1, 9); row > 0; row--) {
+                    lines.add(Stream.generate(() -> generateValue(ColumnKind.INTEGER)).limit(columnCount).collect(Collectors.joining(separator)));
+                }
+                cells.add(List.of());
             }
             case SPACED_NAMES -> lines.set(0, chooseItem("# /") + String.join(" ", names));
             case NAMED_INDEX -> {

@@ -11,7 +11,7 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ArrayText;
 
 /** A list in a text file, in the notation of Skyshard, JSON, Python, NumPy, DuckDB or PostgreSQL. */
-final class ListText {
+public final class ListText {
     /** An element and its separator. NumPy puts only white space between quoted elements and missing values. */
     private static final Pattern ELEMENT = Pattern.compile(
             "\\G(?:(?<quoted>\"(?:[^\"\\\\]++|\\\\.)*+\"|'(?:[^'\\\\]++|\\\\.)*+')(?:\\s*+,\\s*+|\\s++|$)"
@@ -25,6 +25,14 @@ final class ListText {
             "\\\\(x\\p{XDigit}{2}|u\\p{XDigit}{4}|U00(?:0\\p{XDigit}|10)\\p{XDigit}{4}|[\\\\\"'/bfnrt])");
 
     private ListText() {}
+
+    /** Returns whether a REAL would round {@code text}, which may have a decimal comma, or one of its elements if it is a list. */
+    public static boolean losesDigitsAsReal(String text) {
+        List<@Nullable String> elements = parseElements(text, DataType.REAL);
+        return elements == null
+                ? TextValues.losesDigitsAsReal(text.replace(',', '.'))
+                : elements.stream().anyMatch(element -> element != null && TextValues.losesDigitsAsReal(TextValues.normalizeText(element)));
+    }
 
     /** Returns the elements' texts, or null if {@code text} is no list. */
     static @Nullable List<@Nullable String> parseElements(String text, DataType elementType) {

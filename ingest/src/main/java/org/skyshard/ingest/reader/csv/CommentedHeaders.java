@@ -12,9 +12,9 @@ import org.skyshard.ingest.reader.csv.TextSample.Line;
 final class CommentedHeaders {
     record NumberedHeader(CsvRow names, List<String> units) {}
 
-    private static final Pattern NUMBERED_COLUMN = Pattern.compile("(\\d{1,4})\\s+([A-Za-z_]\\S*)(.*)");
+    static final Pattern NUMBERED_COLUMN = Pattern.compile("(\\d{1,4})\\s+([A-Za-z_]\\S*)(.*)");
     private static final Pattern KEY_AND_INTEGER = Pattern.compile("\\S+( (?i:id|no|number))? \\d+");
-    private static final Pattern COMMON_NAME = Pattern.compile("(?i)ra|dec|g?lon|[bhm]?jd|\\w?mag");
+    
     private static final Pattern NUMBERED_UNIT = Pattern.compile("\\[([^\\[]*)]\\s*$");
 
     private final CsvSample sample;
@@ -81,52 +81,7 @@ final class CommentedHeaders {
                         && names.fields().getLast().matches("\\p{Ll}.*");
     }
 
-    /** Returns whether a comment or row among the data is the header of another table. It shares names with {@code header}, or has other units. */
-    static boolean isOtherHeader(CsvHeader header, CsvRow row) {
-        boolean hasNames = header.names().getPopulatedCount() > 0;
-        List<String> names = hasNames ? header.names().fields() : header.columnNames();
-        if (!row.startsWithHash()) {
-            return names.contains(row.getField(0))
-                    && !row.fields().equals(names)
-                    && row.fields().stream()
-                                    .distinct()
-                                    .filter(field -> names.contains(field) && field.matches("\\p{L}.*"))
-                                    .count()
-                            > 1
-                    && !row.hasNumber();
-        }
-        String text = String.join(" ", row.fields()).replaceFirst("(?i)^#+ *(units? *[:=] *)?", "");
-        Matcher column = NUMBERED_COLUMN.matcher(text);
-        if (column.matches()) {
-            int offset = Integer.parseInt(column.group(1)) - names.indexOf(column.group(2));
-            return names.contains(column.group(2))
-                    ? offset != 0 && offset != 1 && !column.group(3).matches("( \\p{Ll}+)+")
-                    : hasNames && column.group(2).matches("[A-Z]+_[A-Z_\\d]+");
-        }
-        CsvRow words = CsvRow.parseLine(0, text.replace(',', ' '), Delimiter.WHITESPACE);
-        CsvRow other = words.fields().size() == names.size()
-                ? words
-                : new CsvRow(
-                        0,
-                        row.fields().stream()
-                                .map(field -> field.replaceFirst("^#+ *", ""))
-                                .toList(),
-                        row.quoted());
-        if (other.fields().size() != names.size()
-                || other.fields().equals(names)
-                || other.hasNumber()
-                || HeaderRows.hasProse(other)
-                || HeaderRows.isRule(other, 0)
-                || names.size() == 1) {
-            return false;
-        }
-        return HeaderRows.hasOnlyUnits(other) || 2 * HeaderRows.countUnits(other) > names.size()
-                ? hasNames && !HeaderRows.parseUnits(other).equals(header.units())
-                : other.fields().stream()
-                        .anyMatch(
-                                field -> hasNames && COMMON_NAME.matcher(field).matches()
-                                        || !field.isEmpty() && names.stream().anyMatch(field::equalsIgnoreCase));
-    }
+    
 
     /** Returns the first comment under {@code names} that has a field for each column, and mostly units or the prefix "units:". */
     List<String> findUnits(CsvRow names) {
@@ -173,9 +128,7 @@ final class CommentedHeaders {
                 units.add(unit.find() ? unit.group(1) : "");
             }
         }
-        if (names.isEmpty()
-                || names.size() == 1
-                        && comments.stream().noneMatch(comment -> comment.text().matches("1 \\S+  .*"))) {
+        if (names.isEmpty() || firstNumber == 0 && names.size() != sample.fieldCount && !sample.rows.isEmpty() || names.size() == 1 && comments.stream().noneMatch(comment -> comment.text().matches("1 \\S+  .*"))) {
             return null;
         }
         addVectorElements(names, units, sample.fieldCount);

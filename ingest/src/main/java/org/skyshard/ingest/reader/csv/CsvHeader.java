@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader.csv;
 
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -13,8 +14,7 @@ import java.util.List;
  */
 public record CsvHeader(
         Delimiter delimiter,
-        CsvRow names,
-        List<String> columnNames,
+        Reading.Form form, CsvRow names, List<String> columnNames, BitSet typedColumns,
         List<String> units,
         long lastLineNumber,
         SkippedRows skippedRows,
@@ -35,8 +35,7 @@ public record CsvHeader(
     CsvHeader(Delimiter delimiter, CsvRow names) {
         this(
                 delimiter,
-                names,
-                names.createColumnNames(names.getWidth()),
+                Reading.Form.ROW, names, names.createColumnNames(names.getWidth()), new BitSet(),
                 List.of(),
                 names.lineNumber(),
                 SkippedRows.NONE,

@@ -1,5 +1,8 @@
 package org.skyshard.ingest.reader.csv;
 
+import org.skyshard.ingest.reader.column.TextValues;
+import java.util.stream.IntStream;
+import java.util.BitSet;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,7 +79,7 @@ public final class CsvHeaderDetector {
                             .collect(Collectors.joining("; or ")));
         }
         Reading reading = readings.getFirst();
-        if (SkippedTitles.containsTable(text, reading.names())) {
+        if (OtherTables.hasTableAbove(text, reading.names())) {
             throw file.createError(
                     "a second table starts at line " + reading.names().lineNumber()
                             + "; save each table in its own file, or set skip_lines if the lines above it are no table");
@@ -145,13 +148,13 @@ public final class CsvHeaderDetector {
         // Without a header, the empty lines above the first value may be rows.
         boolean startsWithData = reading.form() == Form.NONE
                 && names.lineNumber() == text.lines().getFirst().number();
+        BitSet typedColumns = (BitSet) reading.sample().typedColumns.clone();
+        reading.getRows().stream().limit(1).forEach(row -> IntStream.range(0, columnNames.size()).filter(column -> TextValues.isNumber(row.getField(column).replace(',', '.'))).forEach(typedColumns::set));
         return new CsvHeader(
                 isSingleSpaced || hasPaddedNulls
                         ? reading.getDelimiter().withFieldCount(columnNames.size())
                         : reading.getDelimiter().withAlignment(alignment),
-                names,
-                columnNames,
-                reading.units(),
+                reading.form(), names, columnNames, typedColumns, reading.units(),
                 reading.lastLineNumber() - (startsWithData ? text.leadingBlankLineCount() : 0),
                 skippedRows,
                 hasRule,

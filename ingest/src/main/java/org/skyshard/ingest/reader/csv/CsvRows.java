@@ -31,6 +31,7 @@ public final class CsvRows implements AutoCloseable {
     private final CsvReader<CsvRow> reader;
     private final PeekingIterator<CsvRow> rows;
     private final List<String> names;
+ private final boolean isRdb;
 
     /** The line of a header, or of a VizieR or SkyServer comment, that starts another table, or 0. */
     private long nextTableLineNumber;
@@ -38,7 +39,10 @@ public final class CsvRows implements AutoCloseable {
     /** The first empty line that may be a row, if {@code empty_lines} is not set, or 0. */
     private long ambiguousLineNumber;
 
-    private boolean hasRow;
+    /** The line of a comment, or of words above a rule, that may hold other names, or 0. It is -1 if the header was repeated instead. */
+    private long otherNamesLineNumber;
+
+    private @Nullable CsvRow previousRow;
 
     public CsvRows(TableFile file, CsvHeader header, FileSplit split) throws IOException {
         this(file, header, file.openRange(split.startByte(), split.endByte()), split.startByte() == 0);
@@ -49,6 +53,7 @@ public final class CsvRows implements AutoCloseable {
         this.file = file;
         this.header = header;
         names = header.columnNames();
+ isRdb = file.hasExtension("rdb") && header.form() == Reading.Form.ROW;
         // The lines before the data are skipped as text, because they need not be valid CSV.
         text = new BufferedReader(TableFile.decodeText(bytes));
         for (long line = 1; isFileStart && line <= header.lastLineNumber(); line++) {
@@ -85,10 +90,11 @@ public final class CsvRows implements AutoCloseable {
             if (mayBeNullRow(row) ? skipEmptyLine(lineNumber) : isSkipped(row)) {
                 continue;
             }
-            if (nextTableLineNumber > 0) {
-                throw file.createError("a second table starts at line " + nextTableLineNumber
-                        + "; save each table in its own file, or delete that line if it is no header");
+            if (nextTableLineNumber > 0 || otherNamesLineNumber > 0) {
+                throw file.createError("a second table starts at line " + (otherNamesLineNumber > 0 ? otherNamesLineNumber : nextTableLineNumber)
+                        + "; save each table in its own file or, if that line is no header, delete it or set header=false, skip_lines and column_names");
             }
+            otherNamesLineNumber = 0;
             if (ambiguousLineNumber > 0) {
                 throw file.createError("the file is ambiguous: it has one column, and line " + ambiguousLineNumber
                         + " is empty; set the read option empty_lines=keep if that is a row with NULL,"
@@ -107,7 +113,7 @@ public final class CsvRows implements AutoCloseable {
                 throw file.createError("line " + lineNumber + " has " + fields.size()
                         + " fields, but the header at line " + header.names().lineNumber() + " has " + names.size());
             }
-            hasRow = true;
+            previousRow = row;
             return header.hasTsvEscapes() && !row.quoted().isEmpty()
                     ? TsvEscapes.decodeRow(file, lineNumber, row)
                     : row;
@@ -140,11 +146,8 @@ public final class CsvRows implements AutoCloseable {
     private boolean isSkipped(CsvRow row) {
         List<String> fields = row.fields();
         boolean isComplete = fields.size() == header.names().fields().size();
-        if (hasRow
-                && nextTableLineNumber == 0
-                && header.skippedRows() != SkippedRows.NONE
-                && CommentedHeaders.isOtherHeader(header, row)) {
-            nextTableLineNumber = getLineNumber(row);
+        if (previousRow != null && nextTableLineNumber == 0 && header.skippedRows() != SkippedRows.NONE) {
+            findOtherHeader(previousRow, row);
         }
         if (row.startsWithHash()) {
             if (nextTableLineNumber == 0
@@ -160,7 +163,20 @@ public final class CsvRows implements AutoCloseable {
         }
         return header.hasRule() && HeaderRows.isLongRule(row, names.size())
                 || isEmpty(row)
-                || fields.size() > 1 && fields.equals(header.names().fields()) && row.getPopulatedCount() > 0;
+                || (fields.size() > 1 || header.typedColumns().get(0)) && OtherTables.repeatsHeader(header, row);
+    }
+
+    private void findOtherHeader(CsvRow previous, CsvRow row) {
+        if (!row.startsWithHash() && OtherTables.isHeaderRow(header, previous, row) || isRdb && HeaderRows.isRdbTypeRow(row)) {
+            nextTableLineNumber = getLineNumber(row);
+        } else if (OtherTables.repeatsHeader(header, row)) {
+            otherNamesLineNumber = -1;
+        } else if (row.startsWithHash() && OtherTables.isHeaderComment(header, row)) {
+            if (OtherTables.isUnitComment(header, row) || row.getField(0).matches("#+ *\\d.*")) {
+                nextTableLineNumber = getLineNumber(row);
+            } else if (otherNamesLineNumber == 0) {
+                otherNamesLineNumber = getLineNumber(row); } } else if (otherNamesLineNumber == 0 && header.hasRule() && HeaderRows.isLongRule(row, names.size()) && !previous.hasNumber()) {
+ otherNamesLineNumber = getLineNumber(previous); }
     }
 
     /** {@code row} starts with {@code #}, and {@code isComplete} if it has a field for each column. */

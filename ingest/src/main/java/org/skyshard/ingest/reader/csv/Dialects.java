@@ -1,5 +1,6 @@
 package org.skyshard.ingest.reader.csv;
 
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -153,8 +154,8 @@ final class Dialects {
             return reading.isSelfIdentifying() || isConsistentColumn(reading, names);
         }
         if (delimiter.isSpace()) {
-            return delimiter.columns() != null
-                    || !names.hasUnquotedField(
+            // A space inside one of the names that tabs separate is part of that name.
+            return delimiter.columns() != null || !(reading.form() == Form.ROW && line.matches("(?=.*\t).*\\p{L} \\p{L}.*")) && !names.hasUnquotedField(
                             reading.form() == Form.NONE
                                     ? ".*[;|].*|.*,(?!\\d).*|.*\\D,.*"
                                     : "(?!\\|\\w+\\|$).*[,;|].*");
@@ -178,6 +179,7 @@ final class Dialects {
                                 || !file.hasExtension("[ct]sv")
                                 || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField(pattern))));
         boolean hasSeveralNames = names.hasUnquotedField("(?i).*  .*|(id|name) .*")
+ || names.hasUnquotedField(".* .* .*") && reading.getRows().stream().limit(1).anyMatch(row -> row.hasUnquotedField("(.* )?-?[\\d.]+ (.* )?-?[\\d.]+( .*)?") && CharMatcher.is(' ').countIn(row.getField(0)) >= CharMatcher.is(' ').countIn(names.getField(0)))
                 || names.hasUnquotedField(".* .*")
                         && reading.getRows().stream().anyMatch(row -> row.hasUnquotedField(".*  .*"))
                 || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField("[-\\d.]+  .*"))

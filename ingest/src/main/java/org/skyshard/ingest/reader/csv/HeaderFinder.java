@@ -258,7 +258,7 @@ final class HeaderFinder {
         // The numbers may instead be the first named column, and two tabs or a value with a space may add the field.
         boolean mayLackOtherName = (HeaderRows.isEntityName(names.getField(0))
                                 || names.getField(0).matches("(?i)\\w*id|seq|n[or]?|num(ber)?|index|row|recno"))
-                        && data.stream().anyMatch(row -> !row.getField(1).matches("\\d+|\\p{L}.*"))
+                        && data.stream().anyMatch(row -> !row.getField(1).matches("\\d+|(\\d+\\p{Lu}|\\p{L}).*"))
                 || sample.delimiter.equals(Delimiter.TAB)
                         && IntStream.range(1, sample.fieldCount)
                                 .anyMatch(column -> data.stream()

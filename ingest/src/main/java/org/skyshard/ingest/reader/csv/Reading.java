@@ -47,7 +47,7 @@ record Reading(CsvSample sample, Form form, CsvRow names, List<String> units, lo
 
     /** Returns whether more than the number of fields supports this header. */
     boolean isConfirmed() {
-        return hasTypedColumn() || HeaderRows.hasKnownName(names) || form == Form.NUMBERED_COMMENTS || isUnderlined();
+        return hasTypedColumn() || HeaderRows.hasKnownName(names) || isUnderlined();
     }
 
     /** Returns whether units, types or a rule follow the names. */

@@ -1,0 +1,127 @@
+package org.skyshard.ingest.reader.csv;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.skyshard.common.DataType;
+import org.skyshard.ingest.reader.column.TextValues;
+import org.skyshard.ingest.reader.csv.TextSample.Line;
+
+/** Finds another table above a reading's header or among its rows. It can only refuse a reading. */
+final class OtherTables {
+    private static final Splitter WORD_SPLITTER =
+            Splitter.on(CharMatcher.anyOf(" \t,;|\"")).omitEmptyStrings();
+
+    private OtherTables() {}
+
+    /** Returns whether the lines above {@code names} have a possible header and a row under it, or a row of numbers. */
+    static boolean hasTableAbove(TextSample text, CsvRow names) {
+        List<Line> lines = Stream.concat(text.comments().stream(), text.lines().stream())
+                .filter(line -> line.number() < names.lineNumber() && !line.text().matches("[-=+|,;\\s]*"))
+                .sorted(Comparator.comparingLong(Line::number))
+                .toList();
+        return IntStream.range(0, lines.size())
+                .filter(index -> !text.getLine(lines.get(index).number()).isEmpty())
+                .anyMatch(index -> mayBeRow(index == 0 ? "" : lines.get(index - 1).text(), lines.get(index).text()));
+    }
+
+    private static boolean mayBeRow(String previousLine, String line) {
+        CsvRow names = splitWords(previousLine);
+        CsvRow row = splitWords(line);
+        boolean isCaption = previousLine.matches("\\p{Lu}[^\\s,;|]*(,? [^\\s,;|]+)+") && names.getWidth() != row.getWidth() || previousLine.matches("[^,;\t]*[,;\t]+");
+        return row.fields().stream().filter(TextValues::isNumber).count() > Math.max(1, row.getWidth() / 2)
+                || names.getWidth() > 0 && !isCaption && mayBeNames(names) && !HeaderRows.hasProse(row);
+    }
+
+    /** Returns whether a row that is no comment has words in the typed columns, and another sign of a header. */
+    static boolean isHeaderRow(CsvHeader header, CsvRow previousRow, CsvRow row) {
+        List<String> names = header.names().fields();
+        BitSet typedColumns = header.typedColumns();
+        boolean isIndexName = row.getField(0).isEmpty() && names.getFirst().isEmpty() && row.getWidth() > 1;
+        if (header.form() == Reading.Form.NONE
+                || typedColumns.isEmpty() && !names.contains(row.getField(0))
+                || !typedColumns.stream().allMatch(column -> isWord(row.getField(column)) || column == 0 && isIndexName)
+                || row.hasNumber()) {
+            return false;
+        }
+        if (row.fields().equals(names)) {
+            return names.size() == 1 && typedColumns.isEmpty();
+        }
+        // R quotes its names and strings, but no number.
+        boolean hasHeaderSyntax = isIndexName || row.quoted().cardinality() == names.size() && row.quoted().equals(header.names().quoted()) && !row.quoted().equals(previousRow.quoted()) && previousRow.hasNumber();
+        return typedColumns.isEmpty()
+                ? countSharedNames(names, row) > 1
+                : row.hasDistinctFields() && (typedColumns.cardinality() > 1 && typedColumns.stream().anyMatch(column -> row.getField(column).matches("\\D+")) || hasHeaderSyntax || countSharedNames(names, row) > 0 || HeaderRows.hasKnownName(row));
+    }
+
+    /** Returns whether a comment may hold other names or units than {@code header}. */
+    static boolean isHeaderComment(CsvHeader header, CsvRow comment) {
+        List<String> names = header.columnNames();
+        boolean hasNames = header.form() != Reading.Form.NONE;
+        Matcher column = CommentedHeaders.NUMBERED_COLUMN.matcher(getText(comment));
+        if (column.matches()) {
+            int offset = Integer.parseInt(column.group(1)) - names.indexOf(column.group(2));
+            return names.contains(column.group(2))
+                    ? offset != 0 && offset != 1 && !column.group(3).matches("( \\p{Ll}+)+")
+                    : hasNames && column.group(2).matches("[A-Z]+_[A-Z_\\d]+");
+        }
+        CsvRow other = parseComment(header, comment);
+        if (other.fields().size() != names.size() || !mayBeNames(other) || HeaderRows.isRule(other, 0)) {
+            return false;
+        }
+        if (isUnitComment(header, comment)) {
+            return hasNames && !HeaderRows.parseUnits(other).equals(header.units());
+        }
+        long sharedCount = countSharedNames(names, other);
+        // Under a row of names, a comment needs their delimiter. "# faint, too" in a column of text is prose.
+        boolean isDelimited = header.delimiter().isSpace() || comment.fields().size() == names.size() && (sharedCount > 0 || header.typedColumns().get(0));
+        return header.form() == Reading.Form.COMMENT || sharedCount > 1 || hasNames && (names.size() > 1 && isDelimited || HeaderRows.countKnownNames(other) > 1);
+    }
+
+    static boolean isUnitComment(CsvHeader header, CsvRow comment) {
+        CsvRow row = parseComment(header, comment);
+        return HeaderRows.hasOnlyUnits(row) || 2 * HeaderRows.countUnits(row) > Math.max(2, row.fields().size());
+    }
+
+    static boolean repeatsHeader(CsvHeader header, CsvRow row) {
+        return row.startsWithHash()
+                ? parseComment(header, row).fields().equals(header.columnNames())
+                        || getText(row).matches("1 +" + Pattern.quote(header.columnNames().getFirst()) + "( .*)?")
+                : row.fields().equals(header.names().fields()) && row.getPopulatedCount() > 0;
+    }
+
+    /** Splits at white space and commas if that gives a field for each column, and otherwise at the delimiter. */
+    private static CsvRow parseComment(CsvHeader header, CsvRow comment) {
+        CsvRow words = CsvRow.parseLine(0, getText(comment).replace(',', ' '), Delimiter.WHITESPACE);
+        return words.fields().size() == header.columnNames().size()
+                ? words
+                : new CsvRow(0, comment.fields().stream().map(field -> field.replaceFirst("^#+ *", "")).toList(), comment.quoted());
+    }
+
+    private static String getText(CsvRow comment) {
+        return String.join(" ", comment.fields()).replaceFirst("(?i)^#+ *(units? *[:=] *)?", "");
+    }
+
+    private static long countSharedNames(List<String> names, CsvRow row) {
+        return row.fields().stream().distinct().filter(field -> isWord(field) && names.stream().anyMatch(field::equalsIgnoreCase)).count();
+    }
+
+    private static boolean isWord(String field) {
+        return !field.isEmpty() && (Character.isLetter(field.charAt(0)) || field.startsWith("_")) && TextValues.inferType(field) == DataType.VARCHAR && !TextValues.isNullValue(field);
+    }
+
+    private static boolean mayBeNames(CsvRow row) {
+        return !row.hasNumber() && !HeaderRows.hasProse(row);
+    }
+
+    /** Splits at every delimiter, since that of another table may differ. */
+    private static CsvRow splitWords(String line) {
+        return new CsvRow(0, WORD_SPLITTER.splitToList(line), new BitSet());
+    }
+}
