@@ -64,6 +64,12 @@ class ArrayTest(unittest.TestCase):
             self.assertEqual(stream.schema.metadata[b"skyshard.query_status"], b"OK")
             self.assertEqual(pyarrow.parquet.read_table(download_result("parquet", table)), table)
 
+    def test_parquet_row_groups_declare_their_uncompressed_size(self):
+        path = download_result("parquet", sql="SELECT object_id, ra FROM object")
+        row_group = pyarrow.parquet.read_metadata(path).row_group(0)
+        sizes = [row_group.column(index).total_uncompressed_size for index in range(row_group.num_columns)]
+        self.assertEqual(row_group.total_byte_size, sum(sizes))
+
     def test_astropy_reads_votables(self):
         for result_format in ("votable", "votable/td"):
             table = Table.read(download_result(result_format), format="votable")

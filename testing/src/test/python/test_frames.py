@@ -141,6 +141,15 @@ class FrameTest(unittest.TestCase):
         response = send_query("SELECT DISTANCE(g, POINT('ICRS', x0, y0)) FROM TAP_UPLOAD.t", output.getvalue())
         self.assertIn("its columns suggest GALACTIC", response.text)
 
+    def test_results_that_astropy_rewrites_keep_their_frame(self):
+        for name, columns in self.files:
+            sql = 'SELECT x0, y0, "{}" AS p, "{}" AS q FROM TAP_UPLOAD.t'.format(*columns)
+            result = send_query(sql, Path(name).read_bytes(), "votable").content
+            output = io.BytesIO()
+            Table.read(io.BytesIO(result), format="votable").write(output, format="votable")
+            with self.subTest(file=name):
+                self.check_positions("TAP_UPLOAD.t", "pq", output.getvalue())
+
     def test_table_frame_does_not_apply_to_a_j2000_position(self):
         name, columns = write_fits("j2000", create_plain_table("icrs", ("RAJ2000", "DEJ2000")), {"EQUINOX": 1950.0})
         self.check_positions("TAP_UPLOAD.t", columns, Path(name).read_bytes())

@@ -49,7 +49,6 @@ class KnownIssuesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "FAIL45", withExceptions = AssertionError.class)
     void exportsATableThatIsNamedLikeTheManifest() throws IOException {
         startCluster(1, Map.of());
         Files.writeString(directory.resolve("rows.csv"), "id,ra,dec\n1,10.5,20.5\n");

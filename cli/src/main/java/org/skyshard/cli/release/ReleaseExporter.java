@@ -72,12 +72,18 @@ public final class ReleaseExporter {
         LocalFileStore.syncPath(directory);
         Path partialPath = Files.writeString(directory.resolve(PARTIAL_MANIFEST_NAME), export.manifest());
         LocalFileStore.syncPath(partialPath);
-        Path manifest = Files.move(partialPath, directory.resolve("release.yaml"), StandardCopyOption.ATOMIC_MOVE);
+        Path manifest = Files.move(
+                partialPath, directory.resolve(chooseManifestName(directory)), StandardCopyOption.ATOMIC_MOVE);
         for (Path path = manifest; path != null && !path.equals(existingAncestor); path = path.getParent()) {
             LocalFileStore.syncPath(path);
         }
         OutputFiles.syncDirectory(existingAncestor);
         return manifest;
+    }
+
+    /** A table's directory may have the usual name. No table's name has a plus sign. */
+    static String chooseManifestName(Path directory) {
+        return Files.isDirectory(directory.resolve("release.yaml")) ? "release+manifest.yaml" : "release.yaml";
     }
 
     /** Another file would be overwritten, or would be loaded with the export. */

@@ -88,7 +88,9 @@ final class StagedExport {
             Files.move(table, outputDirectory.resolve(table.getFileName()));
         }
         LocalFileStore.syncPath(outputDirectory);
-        Path manifest = Files.move(stagingDirectory.resolve(MANIFEST_NAME), outputDirectory.resolve(MANIFEST_NAME));
+        Path manifest = Files.move(
+                stagingDirectory.resolve(MANIFEST_NAME),
+                outputDirectory.resolve(ReleaseExporter.chooseManifestName(outputDirectory)));
         LocalFileStore.deleteTree(stagingDirectory);
         for (Path path = outputDirectory; path != null && path.startsWith(existingAncestor); path = path.getParent()) {
             OutputFiles.syncDirectory(path);

@@ -35,6 +35,10 @@ public record ColumnSchema(
         return new ColumnSchema(name, type, unit, ucd, description, true, geometryType, coordinate);
     }
 
+    public ColumnSchema unmarkUploaded() {
+        return new ColumnSchema(name, type, unit, ucd, description, false, geometryType, coordinate);
+    }
+
     public ColumnSchema withGeometryType(@Nullable GeometryType newType) {
         return new ColumnSchema(name, type, unit, ucd, description, uploaded, newType, coordinate);
     }
@@ -59,6 +63,17 @@ public record ColumnSchema(
         }
         boolean keepsUcd = !ucd.isEmpty() && !implied.hasFrame() && !coordinate.isMixed();
         return withAnnotations(unit, coordinate.formatUcd() + (keepsUcd ? ";" + ucd : ""), description);
+    }
+
+    /** Returns whether no UCD can name this column's frame, as for FK4 or an equinox other than the default. */
+    public boolean hasFrameBeyondUcd() {
+        return coordinate != null
+                && coordinate.hasFrame()
+                && !coordinate.isMixed()
+                && !coordinate
+                        .getEffectiveFrame()
+                        .equals(Coordinate.fromAnnotations(coordinate.formatUcd(), "")
+                                .frame());
     }
 
     public ColumnSchema withName(String newName) {

@@ -13,6 +13,12 @@ public record Coordinate(FrameName frame, Axis axis, AngleUnit unit, Evidence ev
     /** The frame of a value whose rows or operands have different frames. */
     public static final FrameName MIXED_FRAME = new FrameName("MIXED", 0, 0);
 
+    /** Starts the utype of a result's FIELD whose UCD does not give its frame. astropy keeps a utype, but drops COOSYS. */
+    public static final String FRAME_UTYPE_PREFIX = "skyshard:frame:";
+
+    /** Starts the text of a frame whose evidence is {@link Evidence#INFERRED}, in a utype or a manifest. */
+    public static final String INFERRED_PREFIX = "POSSIBLY ";
+
     private static final String MIXED_UCD = "pos;pos.frame";
     /** Matches UCD1+ and UCD1. */
     private static final Pattern POSITION_UCD = Pattern.compile(

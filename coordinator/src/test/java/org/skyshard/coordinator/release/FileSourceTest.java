@@ -34,7 +34,8 @@ class FileSourceTest {
                         null,
                         null,
                         null,
-                        List.of(new LoadManifest.Column(name, DataType.REAL, null, null, null, null, null, false)),
+                        List.of(new LoadManifest.Column(
+                                name, DataType.REAL, null, null, null, null, null, false, null)),
                         null,
                         false,
                         List.of(),

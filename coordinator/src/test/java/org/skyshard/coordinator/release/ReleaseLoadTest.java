@@ -412,7 +412,7 @@ class ReleaseLoadTest {
             z=1.5 | z=9007199254740993 | [[1.5], [9007199254740993]] | [VARCHAR]
             day=1970-01-02/part | other | [[86400000000], [null]] | [TIMESTAMP]
             ID=5 | ID=6 | [[], []] | []
-            run=5/a | run=5/b | [[], []] | []
+            run=5/a | run=5/b | [[5], [5]] | [BIGINT]
             Norder=0/Dir=0/Npix=4 | Norder=1/Dir=0 | [[], []] | []
             """)
     void loadsHivePartitionsAsColumns(String first, String second, String values, String types, @TempDir Path input)

@@ -227,7 +227,7 @@ final class AppendedFileChecker {
         return switch (narrowestType) {
             case VARCHAR -> ColumnTypes.isNumeric(column.type());
             case DOUBLE_ARRAY -> column.type() == DataType.REAL_ARRAY;
- case BIGINT, DECIMAL -> column.type() == DataType.REAL;
+            case BIGINT, DECIMAL -> column.type() == DataType.REAL;
             case REAL, DOUBLE ->
                 narrowestType == DataType.DOUBLE && column.type() == DataType.REAL
                         || column.type() == DataType.VARCHAR

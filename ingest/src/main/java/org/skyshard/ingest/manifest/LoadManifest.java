@@ -100,6 +100,7 @@ public record LoadManifest(
      * Null components keep what the files say.
      *
      * @param isInherited true if an appended table has the declaration from its definition in the base
+     * @param inferredFrame a frame that the column may have, unless its files state one
      */
     public record Column(
             ManifestValue name,
@@ -109,7 +110,8 @@ public record LoadManifest(
             @Nullable String description,
             @Nullable FrameName frame,
             @Nullable GeometryType geometryType,
-            boolean isInherited) {
+            boolean isInherited,
+            @Nullable FrameName inferredFrame) {
         /** Omits an absent frame or geometry type, for the reason that {@link Table#toString} gives. */
         @Override
         public String toString() {
@@ -120,7 +122,9 @@ public record LoadManifest(
                             unit,
                             ucd,
                             description,
-                            frame == null ? "" : ", frame=" + frame,
+                            frame != null
+                                    ? ", frame=" + frame
+                                    : inferredFrame != null ? ", inferredFrame=" + inferredFrame : "",
                             geometryType == null ? "" : ", geometryType=" + geometryType);
         }
     }

@@ -109,6 +109,13 @@ public final class ManifestFormatter {
             entry.put("frame", PositionColumns.formatFrame(coordinate.frame()));
         } else {
             entry.put("ucd", column.withFrameInUcd().ucd());
+            if (column.hasFrameBeyondUcd()) {
+                entry.put(
+                        "frame",
+                        Coordinate.INFERRED_PREFIX
+                                + PositionColumns.formatFrame(
+                                        column.getCoordinate().frame()));
+            }
         }
         entry.put("description", column.description());
         entry.values().removeIf(""::equals);

@@ -25,10 +25,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.schema.ReleaseSchema;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.sky.FrameName;
 import org.skyshard.ingest.reader.input.ReadOptions;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.storage.release.ReleaseManifest;
@@ -393,15 +395,21 @@ public final class ManifestParser {
                 ? null
                 : Enums.getIfPresent(GeometryType.class, type.text().toUpperCase(Locale.ROOT))
                         .orNull();
+        boolean isInferred = frame != null && frame.text().startsWith(Coordinate.INFERRED_PREFIX);
+        FrameName frameName = frame == null
+                ? null
+                : PositionColumns.parseFrame(
+                        new ManifestValue(frame.text().replace(Coordinate.INFERRED_PREFIX, ""), frame.location()));
         return new LoadManifest.Column(
                 column.getScalar("name"),
                 type == null ? null : geometryType != null ? DataType.VARCHAR : parseType(type),
                 column.findText("unit"),
                 column.findText("ucd"),
                 column.findText("description"),
-                frame == null ? null : PositionColumns.parseFrame(frame),
+                isInferred ? null : frameName,
                 geometryType,
-                isInherited);
+                isInherited,
+                isInferred ? frameName : null);
     }
 
     private static DataType parseType(ManifestValue value) {

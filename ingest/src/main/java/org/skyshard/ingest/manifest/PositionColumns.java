@@ -71,6 +71,9 @@ record PositionColumns(int raColumn, int decColumn) {
                     .withUnit(annotated.unit())
                     .withFrame(override.frame(), Evidence.DECLARED));
         }
+        if (override.inferredFrame() != null && (fromFile == null || !fromFile.isDeclared())) {
+            return column.withCoordinate(annotated.withFrame(override.inferredFrame(), Evidence.INFERRED));
+        }
         boolean isContradicted = fromFile != null
                 && annotated.hasFrame()
                 && override.ucd() != null

@@ -1,6 +1,5 @@
 package org.skyshard.ingest.reader;
 
-import org.skyshard.ingest.reader.column.ListText;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,6 +16,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.ingest.reader.column.AbbreviatedIntegers;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.column.ColumnTypes;
+import org.skyshard.ingest.reader.column.ListText;
 import org.skyshard.ingest.reader.column.MalformedValueDetector.MalformedValue;
 import org.skyshard.ingest.reader.column.RoundedIntegerDetector;
 import org.skyshard.ingest.reader.column.RowCollector;
@@ -75,8 +75,12 @@ final class CsvFormat implements TableFormat {
                                     rowCount,
                                     TextValues.normalizeText(row.fields().get(column)),
                                     row.quoted().get(column));
-                    if (isAppended && !roundedColumns.get(column) && ListText.losesDigitsAsReal(TextValues.normalizeText(row.fields().get(column)))) {
- roundedColumns.set(column); }
+                    if (isAppended
+                            && !roundedColumns.get(column)
+                            && ListText.losesDigitsAsReal(
+                                    TextValues.normalizeText(row.fields().get(column)))) {
+                        roundedColumns.set(column);
+                    }
                 }
             }
             boolean decimalComma = TypeInference.usesDecimalComma(inferences);
@@ -102,8 +106,9 @@ final class CsvFormat implements TableFormat {
                     untypedColumns.add(column);
                 }
                 if (isAppended && inference.hasText()) {
-                    // Any type but text fails for that value, with its row. Only the elements of a list can be rounded silently.
- type = roundedColumns.get(column) ? DataType.DOUBLE_ARRAY : DataType.SMALLINT;
+                    // Any type but text fails for that value, with its row. Only the elements of a list can be rounded
+                    // silently.
+                    type = roundedColumns.get(column) ? DataType.DOUBLE_ARRAY : DataType.SMALLINT;
                 } else if (isAppended && !roundedColumns.get(column)) {
                     type = type == null || type == DataType.BIGINT
                             ? DataType.SMALLINT

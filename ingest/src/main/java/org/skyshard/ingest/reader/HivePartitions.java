@@ -43,8 +43,8 @@ public final class HivePartitions {
 
     /**
      * Returns the partition columns of a table's files, with types that hold all their values. A key with one value is
-     * skipped unless only such directories lie between it and a file: {@code /run=5/object/} is not a partition.
-     * Nor is one of {@code baseColumns} skipped, which the table that the files are appended to has.
+     * skipped if a plain directory follows it in an absolute path, as in {@code /run=5/object/}, or in the path of an appended file.
+     * It is never skipped if it is one of {@code baseColumns}, which the table that the files are appended to has.
      */
     public static List<ColumnSchema> findColumns(List<TableFile> files, List<String> baseColumns) {
         Map<String, List<String>> valuesByKey = new LinkedHashMap<>();
@@ -56,7 +56,8 @@ public final class HivePartitions {
                             .computeIfAbsent(key, _ -> new ArrayList<>())
                             .add(value));
             innerKeys.addAll(parseValues(directories.reversed().stream()
-                            .takeWhile(name -> name.indexOf('=') > 0)
+                            .takeWhile(name -> name.indexOf('=') > 0
+                                    || baseColumns.isEmpty() && !file.name().startsWith("/"))
                             .toList())
                     .keySet());
         }

@@ -122,16 +122,14 @@ final class MrtDescription {
         String format = field.group(3);
         int typeOffset = CharMatcher.inRange('A', 'Z').indexIn(format);
         int elementCount = typeOffset == 0 ? 1 : Integer.parseInt(format.substring(0, typeOffset));
-        // Several single characters, as in 4A1, are one string.
-        if (format.endsWith("A1")) {
+        // Several single characters, as in 4A1, are one string. So are elements that do not fill their bytes, since
+        // their offsets are unknown.
+        boolean isText = format.endsWith("A1") || elementCount == 0 || (end - start) % elementCount != 0;
+        if (isText) {
             elementCount = 1;
         }
-        if (elementCount == 0 || (end - start) % elementCount != 0) {
-            throw file.createError("the format " + format + " of " + field.group(5) + " does not fill its "
-                    + (end - start) + " bytes");
-        }
         int width = (end - start) / elementCount;
-        DataType elementType = switch (format.charAt(typeOffset)) {
+        DataType elementType = switch (isText ? 'A' : format.charAt(typeOffset)) {
             case 'I' ->
                 width <= MAXIMUM_SMALLINT_WIDTH
                         ? DataType.SMALLINT

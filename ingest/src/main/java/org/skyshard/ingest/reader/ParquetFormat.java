@@ -12,7 +12,6 @@ import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.FileSchema;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,7 +40,6 @@ import org.skyshard.ingest.reader.input.ColumnSelection;
 import org.skyshard.ingest.reader.input.DateOrder;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
-import org.skyshard.ingest.reader.input.ScheduledInputFile;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.ingest.reader.page.ConcatenatedParquet;
 import org.skyshard.ingest.reader.page.DictionaryEntries;
@@ -204,6 +202,11 @@ public final class ParquetFormat implements TableFormat {
         int[] indexes = ColumnNames.findAll(
                 file, names, Lists.transform(storedColumns, column -> findSource(fileColumns, names, column)));
         checkArrayLengths(file, reader, fileColumns, indexes, storedColumns);
+        if (input instanceof RepagedInputFile repaged) {
+            IntStream.range(0, indexes.length)
+                    .filter(column -> storedColumns.get(column).type().isArray())
+                    .forEach(column -> repaged.limitArrayLength(indexes[column]));
+        }
         AtomicLong nextRow = new AtomicLong(split.firstRow());
         readLeaves(input, reader, split, indexes, readers -> {
             int rowCount = readers.getFirst().getRecordCount();
@@ -421,12 +424,7 @@ public final class ParquetFormat implements TableFormat {
         if (file.isCompressed()) {
             throw file.createError("Parquet needs random access; decompress the file with gunzip, bunzip2 or unxz");
         }
-        if (file.contents() != null) {
-            return InputFile.of(ByteBuffer.wrap(file.contents().toByteArray()));
-        }
-        return file.spillContext() == null
-                ? new ScheduledInputFile(file.path())
-                : new RepagedInputFile(file, file.spillContext());
+        return file.spillContext() == null ? file.openParquet() : new RepagedInputFile(file, file.spillContext());
     }
 
     /**

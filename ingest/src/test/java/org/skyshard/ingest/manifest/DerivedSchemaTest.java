@@ -42,6 +42,23 @@ class DerivedSchemaTest {
     Path directory;
 
     @Test
+    void exportsAFrameThatAFileOnlySuggests() throws IOException {
+        TableSchema table = resolveVersion(
+                        null,
+                        "kind: replicated",
+                        "\\RADESYS='FK4'\n|     p|     q|     s|\n|double|double|double|\n    1.5    2.5    3.5\n")
+                .schema();
+        assertThat(ManifestFormatter.formatManifest(new ReleaseSchema("dr1", "", 0, 1, List.of(table))))
+                .contains("frame: POSSIBLY FK4");
+        assertThat(resolveVersion(null, "kind: replicated, columns: [{name: p, frame: POSSIBLY FK4}]", "p")
+                        .schema()
+                        .columns()
+                        .getFirst()
+                        .getCoordinate())
+                .isEqualTo(table.columns().getFirst().getCoordinate());
+    }
+
+    @Test
     void keepsTheDefinitionOfAnAppendedTable() throws IOException {
         Version base = resolveVersion(
                 null, POSITION + ", columns: [{name: ra, frame: FK4}, {name: dec, frame: FK4}]", "ra,dec,flux");

@@ -7,7 +7,6 @@ import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.input.TableFile;
 
@@ -38,6 +37,7 @@ class AmbiguousTextTest {
             t.csv => id,n~1,2~n,id~3,4 => second table starts at line 3
             t.csv => `# id count~1,5~2,17~3,250` => is ambiguous
             t.csv => id count~1,5~2,17~3,250 => is ambiguous
+            t.txt => `# id ra dec~1, 9.5, 20.25~2, 100.5, -3.5` => header=
             t.csv => `# Positions~10.5,20.25~11.5,20.5` => is ambiguous
             t.csv => `# ra dec name~10.5,20.25,M31` => is ambiguous
             t.txt => `     ra   dec~id           ~5   1.5  0.25~6   2.5  0.50` => is ambiguous
@@ -82,7 +82,6 @@ class AmbiguousTextTest {
     }
 
     @Test
-    
     void refusesALaterCommentedHeaderWithOnlyOtherNames() {
         assertThatThrownBy(() -> readTable("t.txt", "# x y~1 2~# time flux~3 4"))
                 .hasMessageContaining("second table");

@@ -1,13 +1,13 @@
 package org.skyshard.ingest.reader;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.ingest.reader.input.TableFile;
 
@@ -42,22 +42,23 @@ class ConcatenatedTextTest {
         assertThatThrownBy(() -> countRows(text)).hasMessageContaining(expected);
     }
 
-        @ParameterizedTest
-    @ValueSource(strings = {
-        "mjd,mag~-22.6,301.7~x,time,star~6.5,-56.4,Vega~",
-        "kind,host~r,M31~r,M31~id,g mag~72250,57.1~58431,11.5~84094,173.7~56337,-4.3~",
-        "count~981~4~parallax,kind~-27.8,qso~-89.1,g~161.1,A0V~",
-        "# x y~1.5 2.5~# a b c~1 2 3~4 5 6~",
-        "# dec~24.3~358.9~# time~92488~95900~",
-        "x,y~1,2~# time,flux~3,4~",
-        "x,y~1,2~ccd,visit~3,4~",
-        "name~Deneb~name~Vega~",
-        ",x~0,84.2~1,-81.5~,star~0,3C 273~",
-        "\"\",\"flag\"~\"1\",4~\"2\",7~\"\",\"flux\"~\"1\",-52.8~\"2\",350.9~",
-        "\"star\",\"n\"~\"Vega\",4~\"Mira\",7~\"host\",\"count\"~\"M31\",5~",
-        "kind~----~ A0V~star~host~----~Vega~",
-        "period\tg mag~1\t33.5\t239.2~2\t85.8\t147.4~period\tg mag~1\t228.4\t-18.5~2\t-13.2\t-39.2~3\t9.5\t26.5~"
-    })
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "mjd,mag~-22.6,301.7~x,time,star~6.5,-56.4,Vega~",
+                "kind,host~r,M31~r,M31~id,g mag~72250,57.1~58431,11.5~84094,173.7~56337,-4.3~",
+                "count~981~4~parallax,kind~-27.8,qso~-89.1,g~161.1,A0V~",
+                "# x y~1.5 2.5~# a b c~1 2 3~4 5 6~",
+                "# dec~24.3~358.9~# time~92488~95900~",
+                "x,y~1,2~# time,flux~3,4~",
+                "x,y~1,2~ccd,visit~3,4~",
+                "name~Deneb~name~Vega~",
+                ",x~0,84.2~1,-81.5~,star~0,3C 273~",
+                "\"\",\"flag\"~\"1\",4~\"2\",7~\"\",\"flux\"~\"1\",-52.8~\"2\",350.9~",
+                "\"star\",\"n\"~\"Vega\",4~\"Mira\",7~\"host\",\"count\"~\"M31\",5~",
+                "kind~----~ A0V~star~host~----~Vega~",
+                "period\tg mag~1\t33.5\t239.2~2\t85.8\t147.4~period\tg mag~1\t228.4\t-18.5~2\t-13.2\t-39.2~3\t9.5\t26.5~"
+            })
     void refusesTablesThatMayDiffer(String text) {
         assertThatThrownBy(() -> countRows(text)).hasMessageMatching("t.txt: .*(is ambiguous|second table|fields).*");
     }
@@ -81,8 +82,10 @@ class ConcatenatedTextTest {
     void readsAPossibleHeaderWithTheSuggestedOptions(String text) {
         assertThatThrownBy(() -> countRows(text + "p q r")).hasMessageContaining("header=false");
         TableFile file = TableFile.wrapBytes(text.replace('~', '\n').getBytes(StandardCharsets.UTF_8), "t.txt")
-                .withOptions(TextReadOptionsTest.parseOptions("delimiter=space header=false skip_lines=1").withColumnNames(List.of("A", "B", "C")));
-        assertThat(CsvFormatTest.getRows(TableFiles.readTable(file, Long.MAX_VALUE))).hasSize(2);
+                .withOptions(TextReadOptionsTest.parseOptions("delimiter=space header=false skip_lines=1")
+                        .withColumnNames(List.of("A", "B", "C")));
+        assertThat(CsvFormatTest.getRows(TableFiles.readTable(file, Long.MAX_VALUE)))
+                .hasSize(2);
     }
 
     @ParameterizedTest

@@ -11,6 +11,7 @@ class MrtFormatTest {
     @ParameterizedTest
     @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
             3I2 --- N ?=-1 Counts => `101112~   5  ~-1 2 3` => SMALLINT[] [[[10, 11, 12]], [[null, 5, null]], [[null, 2, 3]]]
+            4I1 --- N Counts => `1 2 34` => VARCHAR [[1 2 34]]
             A6 --- flag Trend => `-~--~+` => VARCHAR [[-], [--], [+]]
             A6 --- flag ?=- Trend => `-~--~+` => VARCHAR [[null], [null], [+]]
             F6.2 mag V ?=99.99+ Magnitude => ` 99.99~ 12.50~  ---` => DOUBLE [[null], [12.5], [null]]

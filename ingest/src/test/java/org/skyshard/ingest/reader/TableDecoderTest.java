@@ -16,9 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.ingest.reader.input.DecodingLimits;
 import org.skyshard.ingest.reader.input.TableFile;
+import org.skyshard.ingest.reader.input.UploadResources;
 
 class TableDecoderTest {
     private static final DecodingLimits LIMITS = new DecodingLimits(100_000, 20_000, 100_000);
@@ -83,11 +83,11 @@ class TableDecoderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "CRASH26", withExceptions = AssertionError.class)
     void refusesALongArrayAmongShortOnesBeforeDecodingIt() throws SQLException {
         int elementCount = 4_000_000;
-        TableFile file = writeParquet(
-                "SELECT list_resize([1], CASE range WHEN 0 THEN " + elementCount + " ELSE 1 END, 1) a FROM range(10)");
+        TableFile file = writeParquet("SELECT list_resize([1], CASE range WHEN 0 THEN " + elementCount
+                        + " ELSE 1 END, 1) a FROM range(10)")
+                .withSpillContext(new UploadResources(directory));
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         long previousBytes = threads.getTotalThreadAllocatedBytes();
         assertThatThrownBy(() -> TableFiles.readTable(file, Long.MAX_VALUE)).hasMessageContaining("elements");

@@ -63,8 +63,8 @@ final class TextTableGenerator {
         METADATA_ROW,
         MISSING_NAME,
         CONCATENATION,
- OTHER_TABLE,
- SPACED_NAMES,
+        OTHER_TABLE,
+        SPACED_NAMES,
         NAMED_INDEX,
         LATE_BLANK_CELL,
         TAB_STOPS
@@ -198,9 +198,15 @@ final class TextTableGenerator {
                 String prefix = chooseItem("# /");
                 int columnCount = random.nextInt(2, 6);
                 lines.set(0, prefix + lines.getFirst());
-                lines.add(prefix + String.join(separator, List.of("time", "ccd", "visit", "airmass", "seeing").subList(0, columnCount)));
+                lines.add(prefix
+                        + String.join(
+                                separator,
+                                List.of("time", "ccd", "visit", "airmass", "seeing")
+                                        .subList(0, columnCount)));
                 for (int row = random.nextInt(1, 9); row > 0; row--) {
-                    lines.add(Stream.generate(() -> generateValue(ColumnKind.INTEGER)).limit(columnCount).collect(Collectors.joining(separator)));
+                    lines.add(Stream.generate(() -> generateValue(ColumnKind.INTEGER))
+                            .limit(columnCount)
+                            .collect(Collectors.joining(separator)));
                 }
                 cells.add(List.of());
             }

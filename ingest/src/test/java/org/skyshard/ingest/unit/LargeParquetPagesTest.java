@@ -1,7 +1,9 @@
 package org.skyshard.ingest.unit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
@@ -84,6 +86,25 @@ class LargeParquetPagesTest {
             assertThat(resources.getDirectory()).isEmptyDirectory();
         }
         assertThat(actualHash).hasValue(expectedHash.get());
+    }
+
+    @Test
+    void detectsAChangedByteOfACopy(@TempDir Path directory) throws Exception {
+        Path path = Path.of(Resources.getResource("parquet/large_pages.parquet").toURI());
+        try (UnitResources resources = new UnitResources(new MemoryBudget(1, null), new LocalFileStore(directory, 0));
+                RepagedInputFile input = new RepagedInputFile(new TableFile(path, "t"), resources);
+                ParquetFileReader reader = ParquetFileReader.open(InputFile.of(path))) {
+            ColumnChunk chunk =
+                    reader.getFileMetaData().rowGroups().getFirst().columns().getFirst();
+            long offset = input.splitLargePages(chunk, reader.getFileSchema().getColumn(0), 1)
+                    .chunkStartOffset();
+            Path copy = MoreFiles.listFiles(resources.getDirectory()).getFirst();
+            byte[] bytes = Files.readAllBytes(copy);
+            assertThat(input.readRange(offset + 50, 1).get()).isEqualTo(bytes[50]);
+            bytes[50] ^= 1;
+            Files.write(copy, bytes);
+            assertThatThrownBy(() -> input.readRange(offset + 50, 1)).hasMessageContaining("checksum mismatch");
+        }
     }
 
     /** Fastparquet stores raw blocks under the deprecated codec LZ4. */

@@ -84,10 +84,7 @@ public final class NestedParquetWriter {
                         column.name, column.fields.get(field), rows.rows.getColumn(field), rows.offsets));
             }
         }
-        long uncompressedBytes = chunks.stream()
-                .mapToLong(chunk -> chunk.getMeta_data().getTotal_uncompressed_size())
-                .sum();
-        rowGroups.add(new RowGroup(chunks, uncompressedBytes, parents.rowCount())
+        rowGroups.add(new RowGroup(chunks, ParquetWriter.sumUncompressedBytes(chunks), parents.rowCount())
                 .setFile_offset(offset)
                 .setTotal_compressed_size(output.getCount() - offset));
         rowCount += parents.rowCount();

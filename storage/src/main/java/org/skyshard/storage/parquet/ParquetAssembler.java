@@ -114,11 +114,14 @@ public final class ParquetAssembler {
     }
 
     private void addRowGroup(RowGroup rowGroup) throws IOException {
-        rowGroups = rowGroups.concat(serializeRowGroup(
-                rowGroup.setFile_offset(rowGroupOffset).setTotal_compressed_size(rowGroup.getTotal_byte_size())));
+        // Until here, total_byte_size is the compressed size, as stored descriptions have it.
+        long byteCount = rowGroup.getTotal_byte_size();
+        rowGroups = rowGroups.concat(serializeRowGroup(rowGroup.setFile_offset(rowGroupOffset)
+                .setTotal_compressed_size(byteCount)
+                .setTotal_byte_size(ParquetWriter.sumUncompressedBytes(rowGroup.getColumns()))));
         rowGroupCount++;
         rowCount += rowGroup.getNum_rows();
-        rowGroupOffset += rowGroup.getTotal_byte_size();
+        rowGroupOffset += byteCount;
     }
 
     /** Returns the bytes that end the file, without writing them. */

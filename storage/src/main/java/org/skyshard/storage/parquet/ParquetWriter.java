@@ -276,9 +276,16 @@ public final class ParquetWriter {
 
     private void addRowGroup(List<ColumnChunk> chunks, long offset, int groupRowCount) {
         long size = output.getCount() - offset;
-        rowGroups.add(
-                new RowGroup(chunks, size, groupRowCount).setFile_offset(offset).setTotal_compressed_size(size));
+        rowGroups.add(new RowGroup(chunks, sumUncompressedBytes(chunks), groupRowCount)
+                .setFile_offset(offset)
+                .setTotal_compressed_size(size));
         rowCount += groupRowCount;
+    }
+
+    static long sumUncompressedBytes(List<ColumnChunk> chunks) {
+        return chunks.stream()
+                .mapToLong(chunk -> chunk.getMeta_data().getTotal_uncompressed_size())
+                .sum();
     }
 
     private void writePageIndexes() throws IOException {

@@ -59,6 +59,16 @@ final class ResultFrames {
                 : "";
     }
 
+    /** Returns {@code defaultUtype} if the UCD of {@code column} gives its frame. */
+    static String formatUtype(ColumnSchema column, String defaultUtype) {
+        Coordinate coordinate = column.getCoordinate();
+        return column.hasFrameBeyondUcd()
+                ? Coordinate.FRAME_UTYPE_PREFIX
+                        + ((coordinate.isCertain() ? "" : Coordinate.INFERRED_PREFIX) + coordinate.frame())
+                                .replace(' ', ':')
+                : defaultUtype;
+    }
+
     /** Adds the keywords of FITS 4.0, table 22, for the column that has {@code number}. */
     void addKeywords(FitsHeader header, ColumnSchema column, int number) {
         if (getReference(column).isEmpty()) {

@@ -69,7 +69,7 @@ public final class VoTableDocument {
                             "ucd",
                             column.ucd(),
                             "utype",
-                            ObsCore.findUtype(column),
+                            ResultFrames.formatUtype(column, ObsCore.findUtype(column)),
                             "ref",
                             frames.getReference(column))
                     .addOptionalElement("DESCRIPTION", column.description());

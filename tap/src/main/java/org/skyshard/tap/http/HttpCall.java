@@ -12,6 +12,7 @@ import java.net.StandardSocketOptions;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,10 @@ public final class HttpCall {
         this.request = request;
         this.response = response;
         this.settings = settings;
+    }
+
+    public Path getTemporaryDirectory() {
+        return settings.temporaryDirectory();
     }
 
     public String getMethod() {

@@ -32,6 +32,7 @@ import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.ingest.reader.input.DecodingLimits;
 import org.skyshard.ingest.reader.input.ReadOptions;
 import org.skyshard.ingest.reader.input.TableFile;
+import org.skyshard.ingest.reader.input.UploadResources;
 import org.skyshard.tap.http.BufferBudget;
 import org.skyshard.tap.http.DisconnectMonitor;
 import org.skyshard.tap.http.HttpCall;
@@ -81,6 +82,7 @@ public final class UploadReader implements AutoCloseable {
 
     private final BufferBudget memory;
     private final DisconnectMonitor disconnectMonitor;
+
     private final long maxBytes;
     private final long maxRows;
 
@@ -210,6 +212,7 @@ public final class UploadReader implements AutoCloseable {
                     name,
                     new TableDecoder(file.withFileName(part.getFileName())
                             .withOptions(upload.options())
+                            .withSpillContext(new UploadResources(call.getTemporaryDirectory()))
                             .withLimits(DecodingLimits.createForUpload(maxBytes, maxRows))),
                     pool);
         }

@@ -172,7 +172,6 @@ class TapClientsTest {
 
     /** taplint reports a difference as E-MDQ-CTYP. */
     @Test
-    @ExpectedToFail(value = "FAIL52", withExceptions = AssertionError.class)
     void declaresTheResultTypeOfAPersonalTableFromAnUpload() throws Exception {
         Path file = Files.writeString(directory.resolve("targets.csv"), "label,x\nVega,1\n");
         client.executeQuery(new TapQuery("CREATE TABLE mydb.uploaded AS SELECT * FROM TAP_UPLOAD.t", "csv")

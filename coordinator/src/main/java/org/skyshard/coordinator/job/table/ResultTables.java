@@ -131,10 +131,14 @@ final class ResultTables {
                 result.getPartsList().stream()
                         .mapToLong(FileReferenceMessage::getSizeBytes)
                         .sum());
-        return createSchema(
-                record.toBuilder().setByteCount(byteCount).build(),
-                name,
-                StoredTables.decodeColumns(result.getColumnsList()));
+        return createSchema(record.toBuilder().setByteCount(byteCount).build(), name, decodeColumns(result));
+    }
+
+    /** Only the columns of an upload itself get the VOTable type {@code char}; table metadata declares another. */
+    private static List<ColumnSchema> decodeColumns(JobResult result) {
+        return StoredTables.decodeColumns(result.getColumnsList()).stream()
+                .map(ColumnSchema::unmarkUploaded)
+                .toList();
     }
 
     static TableSchema createSchema(JobRecord record, String name, List<ColumnSchema> columns) {
@@ -204,7 +208,7 @@ final class ResultTables {
                 batches.add(Batches.copy(batch));
             }
         }
-        return AttachedTables.createTable(qualifiedName, StoredTables.decodeColumns(result.getColumnsList()), batches);
+        return AttachedTables.createTable(qualifiedName, decodeColumns(result), batches);
     }
 
     /** A query may have waited for hours since it read {@code record}, and a repair replaces the list of parts. */

@@ -31,7 +31,9 @@ public final class ListText {
         List<@Nullable String> elements = parseElements(text, DataType.REAL);
         return elements == null
                 ? TextValues.losesDigitsAsReal(text.replace(',', '.'))
-                : elements.stream().anyMatch(element -> element != null && TextValues.losesDigitsAsReal(TextValues.normalizeText(element)));
+                : elements.stream()
+                        .anyMatch(element ->
+                                element != null && TextValues.losesDigitsAsReal(TextValues.normalizeText(element)));
     }
 
     /** Returns the elements' texts, or null if {@code text} is no list. */

@@ -14,7 +14,7 @@ final class CommentedHeaders {
 
     static final Pattern NUMBERED_COLUMN = Pattern.compile("(\\d{1,4})\\s+([A-Za-z_]\\S*)(.*)");
     private static final Pattern KEY_AND_INTEGER = Pattern.compile("\\S+( (?i:id|no|number))? \\d+");
-    
+
     private static final Pattern NUMBERED_UNIT = Pattern.compile("\\[([^\\[]*)]\\s*$");
 
     private final CsvSample sample;
@@ -81,8 +81,6 @@ final class CommentedHeaders {
                         && names.fields().getLast().matches("\\p{Ll}.*");
     }
 
-    
-
     /** Returns the first comment under {@code names} that has a field for each column, and mostly units or the prefix "units:". */
     List<String> findUnits(CsvRow names) {
         for (Line comment : comments) {
@@ -128,7 +126,10 @@ final class CommentedHeaders {
                 units.add(unit.find() ? unit.group(1) : "");
             }
         }
-        if (names.isEmpty() || firstNumber == 0 && names.size() != sample.fieldCount && !sample.rows.isEmpty() || names.size() == 1 && comments.stream().noneMatch(comment -> comment.text().matches("1 \\S+  .*"))) {
+        if (names.isEmpty()
+                || firstNumber == 0 && names.size() != sample.fieldCount && !sample.rows.isEmpty()
+                || names.size() == 1
+                        && comments.stream().noneMatch(comment -> comment.text().matches("1 \\S+  .*"))) {
             return null;
         }
         addVectorElements(names, units, sample.fieldCount);

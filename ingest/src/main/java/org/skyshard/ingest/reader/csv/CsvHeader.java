@@ -14,7 +14,10 @@ import java.util.List;
  */
 public record CsvHeader(
         Delimiter delimiter,
-        Reading.Form form, CsvRow names, List<String> columnNames, BitSet typedColumns,
+        Reading.Form form,
+        CsvRow names,
+        List<String> columnNames,
+        BitSet typedColumns,
         List<String> units,
         long lastLineNumber,
         SkippedRows skippedRows,
@@ -35,7 +38,10 @@ public record CsvHeader(
     CsvHeader(Delimiter delimiter, CsvRow names) {
         this(
                 delimiter,
-                Reading.Form.ROW, names, names.createColumnNames(names.getWidth()), new BitSet(),
+                Reading.Form.ROW,
+                names,
+                names.createColumnNames(names.getWidth()),
+                new BitSet(),
                 List.of(),
                 names.lineNumber(),
                 SkippedRows.NONE,

@@ -1,14 +1,14 @@
 package org.skyshard.ingest.reader.csv;
 
-import org.skyshard.ingest.reader.column.TextValues;
-import java.util.stream.IntStream;
-import java.util.BitSet;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.ingest.reader.column.TextValues;
 import org.skyshard.ingest.reader.csv.CsvHeader.SkippedRows;
 import org.skyshard.ingest.reader.csv.Reading.Form;
 import org.skyshard.ingest.reader.input.ReadOptions;
@@ -149,12 +149,21 @@ public final class CsvHeaderDetector {
         boolean startsWithData = reading.form() == Form.NONE
                 && names.lineNumber() == text.lines().getFirst().number();
         BitSet typedColumns = (BitSet) reading.sample().typedColumns.clone();
-        reading.getRows().stream().limit(1).forEach(row -> IntStream.range(0, columnNames.size()).filter(column -> TextValues.isNumber(row.getField(column).replace(',', '.'))).forEach(typedColumns::set));
+        reading.getRows().stream()
+                .limit(1)
+                .forEach(row -> IntStream.range(0, columnNames.size())
+                        .filter(column ->
+                                TextValues.isNumber(row.getField(column).replace(',', '.')))
+                        .forEach(typedColumns::set));
         return new CsvHeader(
                 isSingleSpaced || hasPaddedNulls
                         ? reading.getDelimiter().withFieldCount(columnNames.size())
                         : reading.getDelimiter().withAlignment(alignment),
-                reading.form(), names, columnNames, typedColumns, reading.units(),
+                reading.form(),
+                names,
+                columnNames,
+                typedColumns,
+                reading.units(),
                 reading.lastLineNumber() - (startsWithData ? text.leadingBlankLineCount() : 0),
                 skippedRows,
                 hasRule,

@@ -31,7 +31,7 @@ public final class CsvRows implements AutoCloseable {
     private final CsvReader<CsvRow> reader;
     private final PeekingIterator<CsvRow> rows;
     private final List<String> names;
- private final boolean isRdb;
+    private final boolean isRdb;
 
     /** The line of a header, or of a VizieR or SkyServer comment, that starts another table, or 0. */
     private long nextTableLineNumber;
@@ -53,7 +53,7 @@ public final class CsvRows implements AutoCloseable {
         this.file = file;
         this.header = header;
         names = header.columnNames();
- isRdb = file.hasExtension("rdb") && header.form() == Reading.Form.ROW;
+        isRdb = file.hasExtension("rdb") && header.form() == Reading.Form.ROW;
         // The lines before the data are skipped as text, because they need not be valid CSV.
         text = new BufferedReader(TableFile.decodeText(bytes));
         for (long line = 1; isFileStart && line <= header.lastLineNumber(); line++) {
@@ -91,8 +91,10 @@ public final class CsvRows implements AutoCloseable {
                 continue;
             }
             if (nextTableLineNumber > 0 || otherNamesLineNumber > 0) {
-                throw file.createError("a second table starts at line " + (otherNamesLineNumber > 0 ? otherNamesLineNumber : nextTableLineNumber)
-                        + "; save each table in its own file or, if that line is no header, delete it or set header=false, skip_lines and column_names");
+                throw file.createError(
+                        "a second table starts at line "
+                                + (otherNamesLineNumber > 0 ? otherNamesLineNumber : nextTableLineNumber)
+                                + "; save each table in its own file or, if that line is no header, delete it or set header=false, skip_lines and column_names");
             }
             otherNamesLineNumber = 0;
             if (ambiguousLineNumber > 0) {
@@ -167,7 +169,8 @@ public final class CsvRows implements AutoCloseable {
     }
 
     private void findOtherHeader(CsvRow previous, CsvRow row) {
-        if (!row.startsWithHash() && OtherTables.isHeaderRow(header, previous, row) || isRdb && HeaderRows.isRdbTypeRow(row)) {
+        if (!row.startsWithHash() && OtherTables.isHeaderRow(header, previous, row)
+                || isRdb && HeaderRows.isRdbTypeRow(row)) {
             nextTableLineNumber = getLineNumber(row);
         } else if (OtherTables.repeatsHeader(header, row)) {
             otherNamesLineNumber = -1;
@@ -175,8 +178,14 @@ public final class CsvRows implements AutoCloseable {
             if (OtherTables.isUnitComment(header, row) || row.getField(0).matches("#+ *\\d.*")) {
                 nextTableLineNumber = getLineNumber(row);
             } else if (otherNamesLineNumber == 0) {
-                otherNamesLineNumber = getLineNumber(row); } } else if (otherNamesLineNumber == 0 && header.hasRule() && HeaderRows.isLongRule(row, names.size()) && !previous.hasNumber()) {
- otherNamesLineNumber = getLineNumber(previous); }
+                otherNamesLineNumber = getLineNumber(row);
+            }
+        } else if (otherNamesLineNumber == 0
+                && header.hasRule()
+                && HeaderRows.isLongRule(row, names.size())
+                && !previous.hasNumber()) {
+            otherNamesLineNumber = getLineNumber(previous);
+        }
     }
 
     /** {@code row} starts with {@code #}, and {@code isComplete} if it has a field for each column. */

@@ -154,11 +154,19 @@ final class Dialects {
             return reading.isSelfIdentifying() || isConsistentColumn(reading, names);
         }
         if (delimiter.isSpace()) {
+            if (reading.getRows().stream()
+                    .limit(1)
+                    .anyMatch(row -> text.getLine(row.lineNumber()).matches("(\\s*[^\\s\"]*[,;]\\s)+\\s*\\S+\\s*")
+                            && row.hasUnquotedField(".*\\d[,;]"))) {
+                return false;
+            }
             // A space inside one of the names that tabs separate is part of that name.
-            return delimiter.columns() != null || !(reading.form() == Form.ROW && line.matches("(?=.*\t).*\\p{L} \\p{L}.*")) && !names.hasUnquotedField(
-                            reading.form() == Form.NONE
-                                    ? ".*[;|].*|.*,(?!\\d).*|.*\\D,.*"
-                                    : "(?!\\|\\w+\\|$).*[,;|].*");
+            return delimiter.columns() != null
+                    || !(reading.form() == Form.ROW && line.matches("(?=.*\t).*\\p{L} \\p{L}.*"))
+                            && !names.hasUnquotedField(
+                                    reading.form() == Form.NONE
+                                            ? ".*[;|].*|.*,(?!\\d).*|.*\\D,.*"
+                                            : "(?!\\|\\w+\\|$).*[,;|].*");
         }
         // Units under a title are the second line of a table whose names have another delimiter.
         return (reading.isConfirmed()
@@ -179,7 +187,12 @@ final class Dialects {
                                 || !file.hasExtension("[ct]sv")
                                 || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField(pattern))));
         boolean hasSeveralNames = names.hasUnquotedField("(?i).*  .*|(id|name) .*")
- || names.hasUnquotedField(".* .* .*") && reading.getRows().stream().limit(1).anyMatch(row -> row.hasUnquotedField("(.* )?-?[\\d.]+ (.* )?-?[\\d.]+( .*)?") && CharMatcher.is(' ').countIn(row.getField(0)) >= CharMatcher.is(' ').countIn(names.getField(0)))
+                || names.hasUnquotedField(".* .* .*")
+                        && reading.getRows().stream()
+                                .limit(1)
+                                .anyMatch(row -> row.hasUnquotedField("(.* )?-?[\\d.]+ (.* )?-?[\\d.]+( .*)?")
+                                        && CharMatcher.is(' ').countIn(row.getField(0))
+                                                >= CharMatcher.is(' ').countIn(names.getField(0)))
                 || names.hasUnquotedField(".* .*")
                         && reading.getRows().stream().anyMatch(row -> row.hasUnquotedField(".*  .*"))
                 || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField("[-\\d.]+  .*"))

@@ -23,18 +23,23 @@ final class OtherTables {
     /** Returns whether the lines above {@code names} have a possible header and a row under it, or a row of numbers. */
     static boolean hasTableAbove(TextSample text, CsvRow names) {
         List<Line> lines = Stream.concat(text.comments().stream(), text.lines().stream())
-                .filter(line -> line.number() < names.lineNumber() && !line.text().matches("[-=+|,;\\s]*"))
+                .filter(line ->
+                        line.number() < names.lineNumber() && !line.text().matches("[-=+|,;\\s]*"))
                 .sorted(Comparator.comparingLong(Line::number))
                 .toList();
         return IntStream.range(0, lines.size())
                 .filter(index -> !text.getLine(lines.get(index).number()).isEmpty())
-                .anyMatch(index -> mayBeRow(index == 0 ? "" : lines.get(index - 1).text(), lines.get(index).text()));
+                .anyMatch(index -> mayBeRow(
+                        index == 0 ? "" : lines.get(index - 1).text(),
+                        lines.get(index).text()));
     }
 
     private static boolean mayBeRow(String previousLine, String line) {
         CsvRow names = splitWords(previousLine);
         CsvRow row = splitWords(line);
-        boolean isCaption = previousLine.matches("\\p{Lu}[^\\s,;|]*(,? [^\\s,;|]+)+") && names.getWidth() != row.getWidth() || previousLine.matches("[^,;\t]*[,;\t]+");
+        boolean isCaption =
+                previousLine.matches("\\p{Lu}[^\\s,;|]*(,? [^\\s,;|]+)+") && names.getWidth() != row.getWidth()
+                        || previousLine.matches("[^,;\t]*[,;\t]+");
         return row.fields().stream().filter(TextValues::isNumber).count() > Math.max(1, row.getWidth() / 2)
                 || names.getWidth() > 0 && !isCaption && mayBeNames(names) && !HeaderRows.hasProse(row);
     }
@@ -54,10 +59,21 @@ final class OtherTables {
             return names.size() == 1 && typedColumns.isEmpty();
         }
         // R quotes its names and strings, but no number.
-        boolean hasHeaderSyntax = isIndexName || row.quoted().cardinality() == names.size() && row.quoted().equals(header.names().quoted()) && !row.quoted().equals(previousRow.quoted()) && previousRow.hasNumber();
+        boolean hasHeaderSyntax = isIndexName
+                || row.quoted().cardinality() == names.size()
+                        && row.quoted().equals(header.names().quoted())
+                        && !row.quoted().equals(previousRow.quoted())
+                        && previousRow.hasNumber();
         return typedColumns.isEmpty()
                 ? countSharedNames(names, row) > 1
-                : row.hasDistinctFields() && (typedColumns.cardinality() > 1 && typedColumns.stream().anyMatch(column -> row.getField(column).matches("\\D+")) || hasHeaderSyntax || countSharedNames(names, row) > 0 || HeaderRows.hasKnownName(row));
+                : row.hasDistinctFields()
+                        && (typedColumns.cardinality() > 1
+                                        && typedColumns.stream()
+                                                .anyMatch(column ->
+                                                        row.getField(column).matches("\\D+"))
+                                || hasHeaderSyntax
+                                || countSharedNames(names, row) > 0
+                                || HeaderRows.hasKnownName(row));
     }
 
     /** Returns whether a comment may hold other names or units than {@code header}. */
@@ -80,19 +96,26 @@ final class OtherTables {
         }
         long sharedCount = countSharedNames(names, other);
         // Under a row of names, a comment needs their delimiter. "# faint, too" in a column of text is prose.
-        boolean isDelimited = header.delimiter().isSpace() || comment.fields().size() == names.size() && (sharedCount > 0 || header.typedColumns().get(0));
-        return header.form() == Reading.Form.COMMENT || sharedCount > 1 || hasNames && (names.size() > 1 && isDelimited || HeaderRows.countKnownNames(other) > 1);
+        boolean isDelimited = header.delimiter().isSpace()
+                || comment.fields().size() == names.size()
+                        && (sharedCount > 0 || header.typedColumns().get(0));
+        return header.form() == Reading.Form.COMMENT
+                || sharedCount > 1
+                || hasNames && (names.size() > 1 && isDelimited || HeaderRows.countKnownNames(other) > 1);
     }
 
     static boolean isUnitComment(CsvHeader header, CsvRow comment) {
         CsvRow row = parseComment(header, comment);
-        return HeaderRows.hasOnlyUnits(row) || 2 * HeaderRows.countUnits(row) > Math.max(2, row.fields().size());
+        return HeaderRows.hasOnlyUnits(row)
+                || 2 * HeaderRows.countUnits(row) > Math.max(2, row.fields().size());
     }
 
     static boolean repeatsHeader(CsvHeader header, CsvRow row) {
         return row.startsWithHash()
                 ? parseComment(header, row).fields().equals(header.columnNames())
-                        || getText(row).matches("1 +" + Pattern.quote(header.columnNames().getFirst()) + "( .*)?")
+                        || getText(row)
+                                .matches("1 +"
+                                        + Pattern.quote(header.columnNames().getFirst()) + "( .*)?")
                 : row.fields().equals(header.names().fields()) && row.getPopulatedCount() > 0;
     }
 
@@ -101,7 +124,12 @@ final class OtherTables {
         CsvRow words = CsvRow.parseLine(0, getText(comment).replace(',', ' '), Delimiter.WHITESPACE);
         return words.fields().size() == header.columnNames().size()
                 ? words
-                : new CsvRow(0, comment.fields().stream().map(field -> field.replaceFirst("^#+ *", "")).toList(), comment.quoted());
+                : new CsvRow(
+                        0,
+                        comment.fields().stream()
+                                .map(field -> field.replaceFirst("^#+ *", ""))
+                                .toList(),
+                        comment.quoted());
     }
 
     private static String getText(CsvRow comment) {
@@ -109,11 +137,17 @@ final class OtherTables {
     }
 
     private static long countSharedNames(List<String> names, CsvRow row) {
-        return row.fields().stream().distinct().filter(field -> isWord(field) && names.stream().anyMatch(field::equalsIgnoreCase)).count();
+        return row.fields().stream()
+                .distinct()
+                .filter(field -> isWord(field) && names.stream().anyMatch(field::equalsIgnoreCase))
+                .count();
     }
 
     private static boolean isWord(String field) {
-        return !field.isEmpty() && (Character.isLetter(field.charAt(0)) || field.startsWith("_")) && TextValues.inferType(field) == DataType.VARCHAR && !TextValues.isNullValue(field);
+        return !field.isEmpty()
+                && (Character.isLetter(field.charAt(0)) || field.startsWith("_"))
+                && TextValues.inferType(field) == DataType.VARCHAR
+                && !TextValues.isNullValue(field);
     }
 
     private static boolean mayBeNames(CsvRow row) {

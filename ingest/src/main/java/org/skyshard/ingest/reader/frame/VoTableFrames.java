@@ -18,6 +18,7 @@ import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.sky.FrameName;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.xml.sax.Attributes;
@@ -158,12 +159,15 @@ public final class VoTableFrames {
 
     private List<ColumnSchema> annotateTable(TableContext table, List<ColumnSchema> columns) {
         Map<Integer, FrameName> columnFrames = new HashMap<>();
+        List<ColumnSchema> annotated = new ArrayList<>(columns);
         for (int index = 0; index < table.fields().size(); index++) {
             Attributes field = table.fields().get(index);
             FrameName frame =
                     framesById.get(systemIdsByFieldId.getOrDefault(field.getValue("ID"), getText(field, "ref")));
             if (frame != null) {
                 columnFrames.put(index, frame);
+            } else if (index < columns.size()) {
+                annotated.set(index, applyUtype(columns.get(index), getText(field, "utype")));
             }
         }
         FrameName tableFrame = columnFrames.isEmpty() ? findEnclosingFrame(table) : null;
@@ -172,7 +176,20 @@ public final class VoTableFrames {
             table.scopes().forEach(scope -> scope.keywords.forEach(tableKeywords::putIfAbsent));
         }
         return KeywordFrames.annotateColumns(
-                tableKeywords, new FrameDeclarations(columnFrames, tableFrame).annotateColumns(columns));
+                tableKeywords, new FrameDeclarations(columnFrames, tableFrame).annotateColumns(annotated));
+    }
+
+    private static ColumnSchema applyUtype(ColumnSchema column, String utype) {
+        if (!utype.startsWith(Coordinate.FRAME_UTYPE_PREFIX)) {
+            return column;
+        }
+        String text = utype.substring(Coordinate.FRAME_UTYPE_PREFIX.length()).replace(':', ' ');
+        return column.withCoordinate(column.getCoordinate()
+                .withFrame(
+                        FrameName.parse(text.replace(Coordinate.INFERRED_PREFIX, "")),
+                        text.startsWith(Coordinate.INFERRED_PREFIX)
+                                ? Coordinate.Evidence.INFERRED
+                                : Coordinate.Evidence.DECLARED));
     }
 
     private static @Nullable FrameName findEnclosingFrame(TableContext table) {

@@ -40,6 +40,13 @@ public record DecodingLimits(long maximumBytes, long maximumRowCount, int maximu
         }
     }
 
+    public void checkDecompressedBytes(long byteCount) {
+        if (byteCount / DECOMPRESSED_BYTES_FACTOR > maximumBytes) {
+            throw createError("an upload decompresses to over " + DECOMPRESSED_BYTES_FACTOR
+                    + " times the limit (max_upload_bytes) of " + maximumBytes);
+        }
+    }
+
     /** A cell of a binary VOTable has the limit of an XML element. */
     public void checkBinaryCell(long rowNumber, long byteCount) {
         if (byteCount > 2L * maximumLineLength) {
@@ -67,10 +74,7 @@ public record DecodingLimits(long maximumBytes, long maximumRowCount, int maximu
                     throw new InterruptedIOException();
                 }
                 byteCount += Math.max(0, count);
-                if (byteCount / DECOMPRESSED_BYTES_FACTOR > maximumBytes) {
-                    throw createError("an upload decompresses to over " + DECOMPRESSED_BYTES_FACTOR
-                            + " times the limit (max_upload_bytes) of " + maximumBytes);
-                }
+                checkDecompressedBytes(byteCount);
             }
         };
     }

@@ -3,11 +3,13 @@ package org.skyshard.ingest.reader.input;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.hardwood.InputFile;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -141,6 +143,10 @@ public record TableFile(
         InputStream stream = openStream();
         stream.skipNBytes(startByte);
         return ByteStreams.limit(stream, endByte - startByte);
+    }
+
+    public InputFile openParquet() throws IOException {
+        return contents == null ? new ScheduledInputFile(path) : InputFile.of(ByteBuffer.wrap(contents.toByteArray()));
     }
 
     /** Reads the rest of a stream of {@link #openStream} if the file is compressed, because the checksum is at the end. */

@@ -123,13 +123,17 @@ final class PageSplitter {
         return getEncoding(header) == Encoding.PLAIN_DICTIONARY || getEncoding(header) == Encoding.RLE_DICTIONARY;
     }
 
-    void writePages(OutputStream output) throws IOException {
+    /** Passes the growing value count of an output page to {@code sizeChecker}. Only a long row makes it far exceed {@link #PAGE_VALUE_COUNT}. */
+    void writePages(OutputStream output, IntConsumer sizeChecker) throws IOException {
         int valueCount = 0;
         for (int index = 0; index < totalValueCount; index++, valueCount++) {
             int repetitionLevel = repetitionReader.readValue();
             if (repetitionLevel == 0 && (valueCount >= PAGE_VALUE_COUNT || plainValues.size() >= PAGE_BYTES)) {
                 writePage(valueCount, output);
                 valueCount = 0;
+            }
+            if (valueCount % PAGE_VALUE_COUNT == PAGE_VALUE_COUNT - 1) {
+                sizeChecker.accept(valueCount);
             }
             int definitionLevel = definitionReader.readValue();
             repetitionWriter.addValue(repetitionLevel);

@@ -1,12 +1,10 @@
 package org.skyshard.ingest.reader.page;
 
-import com.google.common.io.CountingOutputStream;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.schema.ColumnSchema;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
@@ -14,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.parquet.format.PageHeader;
@@ -22,10 +21,8 @@ import org.apache.parquet.format.Util;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.common.io.DiskFiles;
-import org.skyshard.common.io.IoClass;
+import org.skyshard.common.vector.ArrayEncoder;
 import org.skyshard.executor.api.ExecutionContext;
-import org.skyshard.ingest.reader.input.ScheduledInputFile;
 import org.skyshard.ingest.reader.input.TableFile;
 
 /**
@@ -45,13 +42,19 @@ public final class RepagedInputFile implements InputFile {
     private final ExecutionContext context;
     private final List<Path> copyPaths = new CopyOnWriteArrayList<>();
 
-    /** The original, followed by the copies. */
-    private final List<InputFile> parts = new CopyOnWriteArrayList<>();
+    private final InputFile original;
+    private final List<ChecksummedCopy> copies = new CopyOnWriteArrayList<>();
+    private final BitSet arrayColumns = new BitSet();
 
     public RepagedInputFile(TableFile file, ExecutionContext context) throws IOException {
         this.file = file;
         this.context = context;
-        parts.add(new ScheduledInputFile(file.path()));
+        original = file.openParquet();
+    }
+
+    /** Refuses a row of this leaf column with far more elements than an array may have, if it is in a large page. */
+    public void limitArrayLength(int columnIndex) {
+        arrayColumns.set(columnIndex);
     }
 
     /** Returns a copy of {@code chunk} if it has a page that is too large for reading {@code columnCount} columns, otherwise itself. */
@@ -69,14 +72,15 @@ public final class RepagedInputFile implements InputFile {
         }
         Path path = context.createSpillFile();
         copyPaths.add(path);
-        long byteCount = writeCopy(chunk, column, path);
+        ChecksummedCopy copy = writeCopy(chunk, column, path);
+        long byteCount = copy.getLength();
         // The library's limit on a column chunk.
         if (byteCount > Integer.MAX_VALUE) {
             checkFitsInHeap(chunk, "a page", largestPageBytes);
             return chunk;
         }
-        long offset = (long) parts.size() << OFFSET_BITS;
-        parts.add(new ScheduledInputFile(path));
+        copies.add(copy);
+        long offset = (long) copies.size() << OFFSET_BITS;
         return new ColumnChunk(
                 new ColumnMetaData(
                         metadata.type(),
@@ -133,16 +137,15 @@ public final class RepagedInputFile implements InputFile {
         }
     }
 
-    /** Returns the size of the copy. */
-    private long writeCopy(ColumnChunk chunk, ColumnSchema column, Path path) throws IOException {
+    private ChecksummedCopy writeCopy(ColumnChunk chunk, ColumnSchema column, Path path) throws IOException {
         Path pageFile = context.createSpillFile();
         try (InputStream input = openChunk(chunk);
-                CountingOutputStream output = new CountingOutputStream(
-                        new BufferedOutputStream(DiskFiles.newOutputStream(path, IoClass.LOAD), 1 << 16))) {
+                ChecksummedCopy output = new ChecksummedCopy(path)) {
             for (long valueCount = 0; valueCount < chunk.metaData().numValues(); ) {
                 context.checkCancelled();
                 PageHeader header = Util.readPageHeader(input);
                 int pageBytes = header.getUncompressed_page_size();
+                file.limits().checkDecompressedBytes(output.getLength() + pageBytes);
                 context.reserveDisk(2L * pageBytes + header.getCompressed_page_size());
                 try (Arena arena = Arena.ofConfined()) {
                     ByteBuffer page = MappedPages.decompressPage(
@@ -154,12 +157,13 @@ public final class RepagedInputFile implements InputFile {
                                 output);
                         Channels.newChannel(output).write(page);
                     } else {
-                        new PageSplitter(column, header, page).writePages(output);
+                        new PageSplitter(column, header, page)
+                                .writePages(output, rowValueCount -> checkRowLength(column, rowValueCount));
                         valueCount += PageSplitter.getValueCount(header);
                     }
                 }
             }
-            return output.getCount();
+            return output;
         } catch (IOException e) {
             if (LocalFileStore.isDiskFull(e)) {
                 throw LocalFileStore.convertFailure(path.toString(), e);
@@ -167,6 +171,14 @@ public final class RepagedInputFile implements InputFile {
             throw e;
         } finally {
             Files.deleteIfExists(pageFile);
+        }
+    }
+
+    /** A smaller excess is reported later, with its row. */
+    private void checkRowLength(ColumnSchema column, int valueCount) {
+        if (valueCount > 2 * ArrayEncoder.MAXIMUM_ELEMENT_COUNT && arrayColumns.get(column.columnIndex())) {
+            throw file.createError("an array of column " + column.fieldPath() + " exceeds the limit of "
+                    + ArrayEncoder.MAXIMUM_ELEMENT_COUNT + " elements");
         }
     }
 
@@ -179,21 +191,26 @@ public final class RepagedInputFile implements InputFile {
     }
 
     @Override
-    public void open() {}
+    public void open() throws IOException {
+        original.open();
+    }
 
     @Override
     public ByteBuffer readRange(long offset, int byteCount) throws IOException {
-        return parts.get((int) (offset >>> OFFSET_BITS)).readRange(offset & (1L << OFFSET_BITS) - 1, byteCount);
+        int copyNumber = (int) (offset >>> OFFSET_BITS);
+        return copyNumber == 0
+                ? original.readRange(offset, byteCount)
+                : copies.get(copyNumber - 1).readRange(offset & (1L << OFFSET_BITS) - 1, byteCount);
     }
 
     @Override
     public long length() throws IOException {
-        return parts.getFirst().length();
+        return original.length();
     }
 
     @Override
     public String name() {
-        return parts.getFirst().name();
+        return original.name();
     }
 
     @Override
