@@ -150,6 +150,12 @@ class FrameTest(unittest.TestCase):
             with self.subTest(file=name):
                 self.check_positions("TAP_UPLOAD.t", "pq", output.getvalue())
 
+    def test_parquet_result_keeps_a_unit(self):
+        output = io.BytesIO()
+        Table({"error": [1.0]}, units={"error": "arcsec"}).write(output, format="votable")
+        result = send_query("SELECT * FROM TAP_UPLOAD.t", output.getvalue(), "parquet").content
+        self.assertIn('unit="arcsec"', send_query("SELECT * FROM TAP_UPLOAD.t", result, "votable").text)
+
     def test_table_frame_does_not_apply_to_a_j2000_position(self):
         name, columns = write_fits("j2000", create_plain_table("icrs", ("RAJ2000", "DEJ2000")), {"EQUINOX": 1950.0})
         self.check_positions("TAP_UPLOAD.t", columns, Path(name).read_bytes())

@@ -282,6 +282,7 @@ public final class ParquetFormat implements TableFormat {
                 computeTextRowCount(Math.max(1, rowBytes), Runtime.getRuntime().maxMemory()));
         if (input instanceof RepagedInputFile repaged) {
             splitLargePages(repaged, reader, readIndexes);
+ batchRowCount = Math.min(batchRowCount, computeTextRowCount(Math.max(1, repaged.getPeakRowValueCount() * DECODED_ELEMENT_BYTES), Runtime.getRuntime().maxMemory()));
         }
         try (ColumnReaders readers = reader.buildColumnReaders(
                         isProjected

@@ -1,5 +1,8 @@
 package org.skyshard.ingest.reader;
 
+import org.skyshard.ingest.reader.input.FileLayout;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,6 +96,18 @@ class TableDecoderTest {
         assertThatThrownBy(() -> TableFiles.readTable(file, Long.MAX_VALUE)).hasMessageContaining("elements");
         assertThat(threads.getTotalThreadAllocatedBytes() - previousBytes)
                 .isLessThan((long) elementCount * Integer.BYTES);
+    }
+
+    @Test
+    void boundsTheBatchesOfAdjacentLongArrays() throws SQLException {
+        TableFile file = writeParquet("SELECT list_resize([1], CASE WHEN range < 50 THEN 900000 ELSE 1 END, 1) a FROM range(100000)").withSpillContext(new UploadResources(directory));
+        AtomicInteger batchRowCount = new AtomicInteger();
+        FileLayout layout = TableFiles.inspect(file);
+        assertThatThrownBy(() -> TableFiles.read(file, layout.splits().getFirst(), layout.columns(), batch -> {
+            batchRowCount.set(batch.rowCount());
+            throw new CancellationException();
+        })).isInstanceOf(CancellationException.class);
+        assertThat(batchRowCount.get()).isLessThan(50);
     }
 
     @ParameterizedTest

@@ -203,6 +203,18 @@ class HatsExportTest {
     }
 
     @Test
+    void writesAChildWithAColumnNamedLikeItsParentIdToFlatFiles() throws IOException {
+        Files.writeString(directory.resolve("cased.csv"), "id,ra,dec,ID\n1,2,3,4\n");
+        loadRelease(directory.resolve("cased.yaml"), """
+                catalog: cased
+                tables:
+                  - {name: star, kind: partitioned, files: [cased.csv], id_column: id, ra_column: ra, dec_column: dec}
+                  - {name: sighting, kind: child, files: [cased.csv], parent: star, parent_id_column: id}
+                """);
+        assertThat(runExport("cased", "cased").getSuccessfulOutput()).contains("sighting: 1 rows in sighting/*.parquet");
+    }
+
+    @Test
     void keepsAStoredIndexColumnOnlyIfItMatchesThePosition() throws IOException, SQLException {
         queryFiles(
                 "COPY (SELECT _healpix_29, id, ra, dec, 360 - ra mirrored FROM 'export/star/star/dataset/*/*/*.parquet') TO '"

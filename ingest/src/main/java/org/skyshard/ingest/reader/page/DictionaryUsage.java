@@ -1,7 +1,7 @@
 package org.skyshard.ingest.reader.page;
 
 /**
- * Finds the highest density of referenced dictionary bytes in a column. The rows are cut into windows, each of which ends when it
+ * Finds the highest density of referenced dictionary bytes, or of list elements, in a column. The rows are cut into windows, each of which ends when it
  * exceeds {@code windowBytes} without its longest row. That row is in some batch, whatever the batch size.
  */
 final class DictionaryUsage {

@@ -123,8 +123,11 @@ final class PageSplitter {
         return getEncoding(header) == Encoding.PLAIN_DICTIONARY || getEncoding(header) == Encoding.RLE_DICTIONARY;
     }
 
-    /** Passes the growing value count of an output page to {@code sizeChecker}. Only a long row makes it far exceed {@link #PAGE_VALUE_COUNT}. */
-    void writePages(OutputStream output, IntConsumer sizeChecker) throws IOException {
+    /**
+     * Counts each value as 1 in {@code usage}, and passes the growing value count of an output page to {@code sizeChecker}. Only a long row makes it
+     * far exceed {@link #PAGE_VALUE_COUNT}.
+     */
+    void writePages(OutputStream output, DictionaryUsage usage, IntConsumer sizeChecker) throws IOException {
         int valueCount = 0;
         for (int index = 0; index < totalValueCount; index++, valueCount++) {
             int repetitionLevel = repetitionReader.readValue();
@@ -132,7 +135,9 @@ final class PageSplitter {
                 writePage(valueCount, output);
                 valueCount = 0;
             }
-            if (valueCount % PAGE_VALUE_COUNT == PAGE_VALUE_COUNT - 1) {
+            if (repetitionLevel == 0) { usage.startRow(); }
+ usage.addValue(1);
+ if (valueCount % PAGE_VALUE_COUNT == PAGE_VALUE_COUNT - 1) {
                 sizeChecker.accept(valueCount);
             }
             int definitionLevel = definitionReader.readValue();

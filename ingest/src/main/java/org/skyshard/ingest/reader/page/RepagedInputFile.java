@@ -1,5 +1,7 @@
 package org.skyshard.ingest.reader.page;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
@@ -36,7 +38,8 @@ public final class RepagedInputFile implements InputFile {
     /** A page is in the heap compressed, decompressed and decoded, beside its successor. */
     private static final int PAGE_COPY_COUNT = 4;
 
-    private static final int OFFSET_BITS = 50;
+    private static final int WINDOW_VALUE_COUNT = 1 << 18;
+ private static final int OFFSET_BITS = 50;
 
     private final TableFile file;
     private final ExecutionContext context;
@@ -45,6 +48,7 @@ public final class RepagedInputFile implements InputFile {
     private final InputFile original;
     private final List<ChecksummedCopy> copies = new CopyOnWriteArrayList<>();
     private final BitSet arrayColumns = new BitSet();
+ private final Map<Integer, Long> peakRowValueCounts = new HashMap<>();
 
     public RepagedInputFile(TableFile file, ExecutionContext context) throws IOException {
         this.file = file;
@@ -67,7 +71,9 @@ public final class RepagedInputFile implements InputFile {
             return chunk;
         }
         long largestPageBytes = findLargestPage(chunk);
-        if (largestPageBytes <= pageLimit) {
+        // One batch of adjacent long arrays may exceed an upload's limit, even if their pages are small.
+        boolean mayExceedLimit = largestPageBytes > 0 && arrayColumns.get(column.columnIndex()) && Long.BYTES * metadata.numValues() > file.limits().maximumBytes();
+        if (largestPageBytes <= pageLimit && !mayExceedLimit) {
             return chunk;
         }
         Path path = context.createSpillFile();
@@ -101,6 +107,11 @@ public final class RepagedInputFile implements InputFile {
                 null,
                 null,
                 null);
+    }
+
+    /** Returns the values per row in the densest parts of the copies, which can far exceed the mean of the footer. */
+    public long getPeakRowValueCount() {
+        return peakRowValueCounts.values().stream().mapToLong(Long::longValue).sum();
     }
 
     /** Returns the heap bytes of the largest data page, or 0 if one of the pages cannot be rewritten. */
@@ -139,6 +150,7 @@ public final class RepagedInputFile implements InputFile {
 
     private ChecksummedCopy writeCopy(ColumnChunk chunk, ColumnSchema column, Path path) throws IOException {
         Path pageFile = context.createSpillFile();
+ DictionaryUsage usage = new DictionaryUsage(WINDOW_VALUE_COUNT);
         try (InputStream input = openChunk(chunk);
                 ChecksummedCopy output = new ChecksummedCopy(path)) {
             for (long valueCount = 0; valueCount < chunk.metaData().numValues(); ) {
@@ -158,12 +170,13 @@ public final class RepagedInputFile implements InputFile {
                         Channels.newChannel(output).write(page);
                     } else {
                         new PageSplitter(column, header, page)
-                                .writePages(output, rowValueCount -> checkRowLength(column, rowValueCount));
+                                .writePages(output, usage, rowValueCount -> checkRowLength(column, rowValueCount));
                         valueCount += PageSplitter.getValueCount(header);
                     }
                 }
             }
-            return output;
+            peakRowValueCounts.merge(column.columnIndex(), usage.computePeakRowBytes(), Math::max);
+ return output;
         } catch (IOException e) {
             if (LocalFileStore.isDiskFull(e)) {
                 throw LocalFileStore.convertFailure(path.toString(), e);
