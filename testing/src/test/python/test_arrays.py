@@ -70,6 +70,16 @@ class ArrayTest(unittest.TestCase):
         sizes = [row_group.column(index).total_uncompressed_size for index in range(row_group.num_columns)]
         self.assertEqual(row_group.total_byte_size, sum(sizes))
 
+    def test_reads_lists_beside_an_empty_row_group(self):
+        output = io.BytesIO()
+        with pyarrow.parquet.ParquetWriter(output, ARRAYS.schema) as writer:
+            for batch in (ARRAYS[:1], ARRAYS[:0], ARRAYS[1:]):
+                writer.write_table(batch)
+        query = {"QUERY": SELECT_ALL, "RESPONSEFORMAT": "arrow", "UPLOAD": "t,param:t"}
+        response = requests.post(URL + "/tap/sync", data=query, files={"t": output.getvalue()}, timeout=120)
+        self.assertTrue(response.ok, response.text)
+        self.assertEqual(pa.ipc.open_stream(response.content).read_all(), ARRAYS)
+
     def test_astropy_reads_votables(self):
         for result_format in ("votable", "votable/td"):
             table = Table.read(download_result(result_format), format="votable")

@@ -156,6 +156,13 @@ class FrameTest(unittest.TestCase):
         result = send_query("SELECT * FROM TAP_UPLOAD.t", output.getvalue(), "parquet").content
         self.assertIn('unit="arcsec"', send_query("SELECT * FROM TAP_UPLOAD.t", result, "votable").text)
 
+    def test_result_keeps_a_frame_that_is_only_suggested(self):
+        upload = Path("radesys").read_bytes()
+        for result_format in ("votable", "fits", "parquet"):
+            result = send_query("SELECT ARRAY[ra, dec] AS a FROM TAP_UPLOAD.t", upload, result_format).content
+            response = send_query("SELECT DISTANCE(POINT(a[1], a[2]), POINT('ICRS', 1, 2)) FROM TAP_UPLOAD.t", result)
+            self.assertIn("its columns suggest FK4", response.text, result_format)
+
     def test_table_frame_does_not_apply_to_a_j2000_position(self):
         name, columns = write_fits("j2000", create_plain_table("icrs", ("RAJ2000", "DEJ2000")), {"EQUINOX": 1950.0})
         self.check_positions("TAP_UPLOAD.t", columns, Path(name).read_bytes())

@@ -275,7 +275,8 @@ public final class ParquetFormat implements TableFormat {
                 ? Arrays.stream(indexes).distinct().toArray()
                 : IntStream.range(0, schema.getColumns().size()).toArray();
         int batchRowCount = computeBatchRowCount(rowGroups, readIndexes);
-        rowGroups.removeIf(rowGroup -> !isInSplit(rowGroup, split));
+        // The library looks for a data page in a list column of an empty row group.
+ rowGroups.removeIf(rowGroup -> rowGroup.numRows() == 0 || !isInSplit(rowGroup, split));
         long rowBytes = DictionaryEntries.estimateRowBytes(input, rowGroups, readIndexes);
         batchRowCount = Math.min(
                 batchRowCount,

@@ -90,6 +90,17 @@ public record FrameDeclarations(
         return columns;
     }
 
+    /** Gives {@code column} the frame that the utype of one of Skyshard's results names. */
+    static ColumnSchema applyUtype(ColumnSchema column, String utype) {
+        if (!utype.startsWith(Coordinate.FRAME_UTYPE_PREFIX)) {
+            return column;
+        }
+        String text = utype.substring(Coordinate.FRAME_UTYPE_PREFIX.length()).replace(':', ' ');
+        return column.withCoordinate(column.getCoordinate().withFrame(
+                FrameName.parse(text.replace(Coordinate.INFERRED_PREFIX, "")),
+                text.startsWith(Coordinate.INFERRED_PREFIX) ? Evidence.INFERRED : Evidence.DECLARED));
+    }
+
     /** Text with a frame of its own may be a geometry, for which FITS has no type. */
     private static ColumnSchema declareTextFrame(ColumnSchema column, FrameName frame) {
         boolean canBeGeometry = column.type() == DataType.VARCHAR

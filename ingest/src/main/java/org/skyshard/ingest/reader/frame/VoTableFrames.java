@@ -167,7 +167,7 @@ public final class VoTableFrames {
             if (frame != null) {
                 columnFrames.put(index, frame);
             } else if (index < columns.size()) {
-                annotated.set(index, applyUtype(columns.get(index), getText(field, "utype")));
+                annotated.set(index, FrameDeclarations.applyUtype(columns.get(index), getText(field, "utype")));
             }
         }
         FrameName tableFrame = columnFrames.isEmpty() ? findEnclosingFrame(table) : null;
@@ -179,18 +179,7 @@ public final class VoTableFrames {
                 tableKeywords, new FrameDeclarations(columnFrames, tableFrame).annotateColumns(annotated));
     }
 
-    private static ColumnSchema applyUtype(ColumnSchema column, String utype) {
-        if (!utype.startsWith(Coordinate.FRAME_UTYPE_PREFIX)) {
-            return column;
-        }
-        String text = utype.substring(Coordinate.FRAME_UTYPE_PREFIX.length()).replace(':', ' ');
-        return column.withCoordinate(column.getCoordinate()
-                .withFrame(
-                        FrameName.parse(text.replace(Coordinate.INFERRED_PREFIX, "")),
-                        text.startsWith(Coordinate.INFERRED_PREFIX)
-                                ? Coordinate.Evidence.INFERRED
-                                : Coordinate.Evidence.DECLARED));
-    }
+    
 
     private static @Nullable FrameName findEnclosingFrame(TableContext table) {
         return FrameDeclarations.combineFrames(table.scopes().stream()

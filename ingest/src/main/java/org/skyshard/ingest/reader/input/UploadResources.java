@@ -15,11 +15,11 @@ public record UploadResources(Path directory) implements ExecutionContext {
     private static final String FILE_PREFIX = "MultiPart-pages-";
 
     /** Several uploads are decoded at once, and their pages are not part of their reservations. */
-    private static final int HEAP_DIVISOR = 32;
+    private static final long DECODER_BYTES = 32 << 20;
 
     @Override
     public MemoryBudget getMemory() {
-        return new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, null);
+        return new MemoryBudget(DECODER_BYTES, null);
     }
 
     @Override
