@@ -6,3 +6,4 @@
 - **Fix:** Inspection reports the narrowest type that holds each column's values, and `AppendedFileChecker` refuses those three conversions. A definition that declares every type and UCD, as an export's does, waives no check.
 - **Cost:** Such an append must declare the type in its own entry.
 - **Tests:** `DerivedSchemaTest.refusesAppendedTextThatTheBaseTypeWouldChange` and `roundsAppendedValuesOnlyForATypeThatNoExportDeclared`.
+- **Lists:** The elements of text that was appended to a `REAL[]` column were still rounded. Inspection now reports `DOUBLE[]` for such a list, which the same check refuses.

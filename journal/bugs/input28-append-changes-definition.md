@@ -8,3 +8,5 @@
 - **Cost:** If a manifest corrects a unit or frame that its files state, each append or replacement with such files must repeat that declaration. A definition that 0.4.0 has overwritten cannot be recovered; replace that table with a full definition.
 - **Limit:** ICRS that a file states for its whole table is compared with an inherited frame only for columns with the UCDs or usual names of a position.
 - **Tests:** `DerivedSchemaTest`.
+- **Partition columns:** A load of `night=1/objects/` omitted `night`, because its one value might belong to the path of the whole table, and so did every later append. One load of two nights had the column.
+  Directories below the manifest's now always add theirs. An append cannot add a column, so a table without it stays so; replace it. `ReleaseLoadTest.loadsHivePartitionsAsColumns` expected the omission, and now expects the column.

@@ -5,5 +5,8 @@
 - **Cause:** pyvo keeps only UCDs, and these columns had none. The FITS reader gave no frame to text. A manifest could not name such a frame.
 - **Fix:** A result's UCD names any galactic, ecliptic or mixed frame, and `COOSYS` stays if the UCD only suggests it. Text keeps the frame of its `RADEn`.
   An export writes `frame: UNCONVERTIBLE TETE`; the prefix keeps a misspelled frame an error.
-- **Not covered:** No UCD tells FK4 or an equinox from the default, so pyvo still loses those. An export omits an equatorial frame that its file only suggested.
+- **FK4, equinoxes and suggested frames:** No UCD names these, so pyvo's upload moved a position in FK4 B1900 by 1.4 degrees. astropy keeps a column's `utype`, which now names such a frame, as does `TUTYPn` in FITS for a
+  suggested one. `COOSYS` takes precedence. An export writes `frame: POSSIBLY FK4`.
+- **Units in Parquet:** An independent model-run test of the clients found that a radius in arcseconds came back from a Parquet result without a unit, and so in degrees. Any unit now causes VOParquet metadata.
+- **Cost:** Such a Parquet result has a VOTable header in its footer. A client that converts a column in place and keeps its metadata keeps the old frame, as with a UCD.
 - **Tests:** `test_frames.py`, `DerivedSchemaTest`.

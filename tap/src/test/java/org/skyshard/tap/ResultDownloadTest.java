@@ -219,7 +219,7 @@ class ResultDownloadTest extends ServerFixture {
             assertThat(response.headers().firstValue("ETag").orElseThrow()).endsWith("-8\"");
             checksum.update(response.body());
         }
-        assertThat(checksum.getValue()).isEqualTo(3344877353L);
+        assertThat(checksum.getValue()).isEqualTo(2391968419L);
 
         // Parquet encodes repeated values in ways that ROWS does not reach.
         BatchBuilder builder = new BatchBuilder(List.of(DataType.BIGINT, DataType.DOUBLE, DataType.VARCHAR));
@@ -238,7 +238,7 @@ class ResultDownloadTest extends ServerFixture {
                         List.of(builder.build())));
         String jobId = client.submitJob(new TapQuery("repeated", "parquet"));
         checksum.update(fetchBytes("/tap/async/" + jobId + "/results/result").body());
-        assertThat(checksum.getValue()).isEqualTo(1846873667L);
+        assertThat(checksum.getValue()).isEqualTo(789549799L);
     }
 
     @Test

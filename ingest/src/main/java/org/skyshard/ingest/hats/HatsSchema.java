@@ -25,7 +25,10 @@ public record HatsSchema(Table parent, List<Table> children, double marginArcsec
         return (idNameColumn < 0
                         || idNameColumn == parent.idColumn() && child.columns().size() > 1)
                 && !child.name().equalsIgnoreCase(INDEX_COLUMN)
- && ColumnNames.getNames(child.columns()).stream().filter(child.columns().get(child.idColumn()).name()::equalsIgnoreCase).count() == 1
+                && ColumnNames.getNames(child.columns()).stream()
+                                .filter(child.columns().get(child.idColumn()).name()::equalsIgnoreCase)
+                                .count()
+                        == 1
                 && Stream.concat(Stream.of(child.name()), ColumnNames.getNames(child.columns()).stream())
                         .noneMatch(name -> name.contains("."))
                 && Stream.concat(names.stream(), siblings.stream().map(Table::name))

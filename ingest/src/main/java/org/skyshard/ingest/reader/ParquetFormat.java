@@ -276,14 +276,18 @@ public final class ParquetFormat implements TableFormat {
                 : IntStream.range(0, schema.getColumns().size()).toArray();
         int batchRowCount = computeBatchRowCount(rowGroups, readIndexes);
         // The library looks for a data page in a list column of an empty row group.
- rowGroups.removeIf(rowGroup -> rowGroup.numRows() == 0 || !isInSplit(rowGroup, split));
+        rowGroups.removeIf(rowGroup -> rowGroup.numRows() == 0 || !isInSplit(rowGroup, split));
         long rowBytes = DictionaryEntries.estimateRowBytes(input, rowGroups, readIndexes);
         batchRowCount = Math.min(
                 batchRowCount,
                 computeTextRowCount(Math.max(1, rowBytes), Runtime.getRuntime().maxMemory()));
         if (input instanceof RepagedInputFile repaged) {
             splitLargePages(repaged, reader, readIndexes);
- batchRowCount = Math.min(batchRowCount, computeTextRowCount(Math.max(1, repaged.getPeakRowValueCount() * DECODED_ELEMENT_BYTES), Runtime.getRuntime().maxMemory()));
+            batchRowCount = Math.min(
+                    batchRowCount,
+                    computeTextRowCount(
+                            Math.max(1, repaged.getPeakRowValueCount() * DECODED_ELEMENT_BYTES),
+                            Runtime.getRuntime().maxMemory()));
         }
         try (ColumnReaders readers = reader.buildColumnReaders(
                         isProjected

@@ -5,14 +5,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.ingest.reader.input.TableFile;
 
 /** In each text, a tilde is a line break. */
 class ConcatenatedTextTest {
+    @Test
+    @ExpectedToFail(value = "INPUT31", withExceptions = AssertionError.class)
+    void refusesANarrowerTableAfterOneInRestructuredText() {
+        String text =
+                "===== ======~otype period~===== ======~    r  112.4~    g  173.8~===== ======~=====~visit~=====~    4~=====~";
+        assertThatThrownBy(() -> countRows(text)).isInstanceOf(SkyshardException.class);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
             band,mjd,mag,id~ => g,59000.5,12.5,7~ => mjd,mag,id,band~ => 59000.5,12.5,7,g~
@@ -53,6 +63,8 @@ class ConcatenatedTextTest {
                 "x,y~1,2~# time,flux~3,4~",
                 "x,y~1,2~ccd,visit~3,4~",
                 "name~Deneb~name~Vega~",
+                "star~Vega~star~123~",
+                "         z survey~---------- ------~-29.295434    A0V~    74.844    qso~ccd  teff~--- -----~  0 162.8~",
                 ",x~0,84.2~1,-81.5~,star~0,3C 273~",
                 "\"\",\"flag\"~\"1\",4~\"2\",7~\"\",\"flux\"~\"1\",-52.8~\"2\",350.9~",
                 "\"star\",\"n\"~\"Vega\",4~\"Mira\",7~\"host\",\"count\"~\"M31\",5~",

@@ -1,8 +1,5 @@
 package org.skyshard.ingest.reader;
 
-import org.skyshard.ingest.reader.input.FileLayout;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,11 +12,14 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.skyshard.ingest.reader.input.DecodingLimits;
+import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.skyshard.ingest.reader.input.UploadResources;
 
@@ -100,13 +100,16 @@ class TableDecoderTest {
 
     @Test
     void boundsTheBatchesOfAdjacentLongArrays() throws SQLException {
-        TableFile file = writeParquet("SELECT list_resize([1], CASE WHEN range < 50 THEN 900000 ELSE 1 END, 1) a FROM range(100000)").withSpillContext(new UploadResources(directory));
+        TableFile file = writeParquet(
+                        "SELECT list_resize([1], CASE WHEN range < 50 THEN 900000 ELSE 1 END, 1) a FROM range(100000)")
+                .withSpillContext(new UploadResources(directory));
         AtomicInteger batchRowCount = new AtomicInteger();
         FileLayout layout = TableFiles.inspect(file);
         assertThatThrownBy(() -> TableFiles.read(file, layout.splits().getFirst(), layout.columns(), batch -> {
-            batchRowCount.set(batch.rowCount());
-            throw new CancellationException();
-        })).isInstanceOf(CancellationException.class);
+                    batchRowCount.set(batch.rowCount());
+                    throw new CancellationException();
+                }))
+                .isInstanceOf(CancellationException.class);
         assertThat(batchRowCount.get()).isLessThan(50);
     }
 

@@ -28,7 +28,9 @@ final class ParquetEncoder implements ResultEncoder {
                 .put("skyshard.release", result.getRelease())
                 .put("skyshard.query_status", result.isOverflow() ? "OVERFLOW" : "OK");
         if (result.getColumns().stream()
-                .anyMatch(column -> column.geometryType() != null || !column.unit().isEmpty() || ResultFrames.differsFromIcrsDegrees(column))) {
+                .anyMatch(column -> column.geometryType() != null
+                        || !column.unit().isEmpty()
+                        || ResultFrames.differsFromIcrsDegrees(column))) {
             metadata.put("IVOA.VOTable-Parquet.version", "1.0")
                     .put("IVOA.VOTable-Parquet.content", VoTableDocument.formatMetadata(result.getColumns()));
         }

@@ -72,8 +72,8 @@ final class ResultFrames {
     /** Adds the keywords of FITS 4.0, table 22, for the column that has {@code number}. */
     void addKeywords(FitsHeader header, ColumnSchema column, int number) {
         if (getReference(column).isEmpty()) {
- header.addString("TUTYP" + number, formatUtype(column, ""));
- return;
+            header.addString("TUTYP" + number, formatUtype(column, ""));
+            return;
         }
         FrameName frame = column.getCoordinate().frame();
         header.addString("RADE" + number, frame.system());

@@ -211,7 +211,8 @@ class HatsExportTest {
                   - {name: star, kind: partitioned, files: [cased.csv], id_column: id, ra_column: ra, dec_column: dec}
                   - {name: sighting, kind: child, files: [cased.csv], parent: star, parent_id_column: id}
                 """);
-        assertThat(runExport("cased", "cased").getSuccessfulOutput()).contains("sighting: 1 rows in sighting/*.parquet");
+        assertThat(runExport("cased", "cased").getSuccessfulOutput())
+                .contains("sighting: 1 rows in sighting/*.parquet");
     }
 
     @Test

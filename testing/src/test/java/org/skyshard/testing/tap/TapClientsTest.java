@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.common.client.Credentials;
 import org.skyshard.common.client.ResultPartList;

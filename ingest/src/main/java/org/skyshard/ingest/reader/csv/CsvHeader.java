@@ -7,6 +7,7 @@ import java.util.List;
  * The delimiter of a text file and what precedes its data.
  *
  * @param names the header as the file has it
+ * @param typedColumns those with a number in the first row or, unless there is one column, values in most sampled rows
  * @param units by column index; may be shorter than the names
  * @param lastLineNumber the last line before the data
  * @param hasRule whether that line is a rule, so that another may close the table

@@ -148,7 +148,10 @@ public final class CsvHeaderDetector {
         // Without a header, the empty lines above the first value may be rows.
         boolean startsWithData = reading.form() == Form.NONE
                 && names.lineNumber() == text.lines().getFirst().number();
-        BitSet typedColumns = (BitSet) reading.sample().typedColumns.clone();
+        // In a single column, numbers may follow words, one of which may equal its name.
+        BitSet typedColumns = reading.isSingleColumn()
+                ? new BitSet()
+                : (BitSet) reading.sample().typedColumns.clone();
         reading.getRows().stream()
                 .limit(1)
                 .forEach(row -> IntStream.range(0, columnNames.size())

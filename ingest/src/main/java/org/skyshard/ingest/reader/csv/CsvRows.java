@@ -182,8 +182,8 @@ public final class CsvRows implements AutoCloseable {
             }
         } else if (otherNamesLineNumber == 0
                 && header.hasRule()
-                && HeaderRows.isLongRule(row, names.size())
-                && !previous.hasNumber()) {
+                && !previous.hasNumber()
+                && String.join(" ", row.fields()).matches("(?=.*(----|=))[-= ]*")) {
             otherNamesLineNumber = getLineNumber(previous);
         }
     }

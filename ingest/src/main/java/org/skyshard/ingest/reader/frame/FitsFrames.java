@@ -1,12 +1,12 @@
 package org.skyshard.ingest.reader.frame;
 
-import java.util.ArrayList;
 import com.google.common.base.Splitter;
 import com.google.common.io.ByteStreams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -32,18 +32,22 @@ public final class FitsFrames {
     /** {@code header} ends at {@code dataOffset} in the decompressed file. */
     public static List<ColumnSchema> annotateColumns(
             TableFile file, FitsHeader header, int extensionIndex, long dataOffset, List<ColumnSchema> fileColumns) {
- List<ColumnSchema> columns = new ArrayList<>(fileColumns);
- Map<Integer, FrameName> columnFrames = new HashMap<>();
+        List<ColumnSchema> columns = new ArrayList<>(fileColumns);
+        Map<Integer, FrameName> columnFrames = new HashMap<>();
         for (int number = 1; header.getValue("TFORM" + number) != null; number++) {
             FrameName frame = KeywordFrames.createFrame(
                     getText(header, "RADE" + number),
                     getText(header, "EQUI" + number),
                     KeywordFrames.formatDate(getText(header, "MJDOB" + number)));
             String utype = getText(header, "TUTYP" + number);
- int index = frame == null && utype.isEmpty() ? -1 : ColumnNames.getNames(columns).indexOf(getText(header, "TTYPE" + number));
+            int index = frame == null && utype.isEmpty()
+                    ? -1
+                    : ColumnNames.getNames(columns).indexOf(getText(header, "TTYPE" + number));
             if (frame != null && index >= 0) {
                 columnFrames.put(index, frame);
-            } else if (index >= 0) { columns.set(index, FrameDeclarations.applyUtype(columns.get(index), utype)); }
+            } else if (index >= 0) {
+                columns.set(index, FrameDeclarations.applyUtype(columns.get(index), utype));
+            }
         }
         try (InputStream stream = file.openStream()) {
             FitsHeader primary = FitsUtil.readHeader(stream);

@@ -96,9 +96,10 @@ public record FrameDeclarations(
             return column;
         }
         String text = utype.substring(Coordinate.FRAME_UTYPE_PREFIX.length()).replace(':', ' ');
-        return column.withCoordinate(column.getCoordinate().withFrame(
-                FrameName.parse(text.replace(Coordinate.INFERRED_PREFIX, "")),
-                text.startsWith(Coordinate.INFERRED_PREFIX) ? Evidence.INFERRED : Evidence.DECLARED));
+        return column.withCoordinate(column.getCoordinate()
+                .withFrame(
+                        FrameName.parse(text.replace(Coordinate.INFERRED_PREFIX, "")),
+                        text.startsWith(Coordinate.INFERRED_PREFIX) ? Evidence.INFERRED : Evidence.DECLARED));
     }
 
     /** Text with a frame of its own may be a geometry, for which FITS has no type. */

@@ -18,7 +18,6 @@ import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.ColumnSchema;
-import org.skyshard.common.schema.Coordinate;
 import org.skyshard.common.sky.FrameName;
 import org.skyshard.ingest.reader.input.TableFile;
 import org.xml.sax.Attributes;
@@ -178,8 +177,6 @@ public final class VoTableFrames {
         return KeywordFrames.annotateColumns(
                 tableKeywords, new FrameDeclarations(columnFrames, tableFrame).annotateColumns(annotated));
     }
-
-    
 
     private static @Nullable FrameName findEnclosingFrame(TableContext table) {
         return FrameDeclarations.combineFrames(table.scopes().stream()

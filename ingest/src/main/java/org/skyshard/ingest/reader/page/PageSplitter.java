@@ -135,9 +135,11 @@ final class PageSplitter {
                 writePage(valueCount, output);
                 valueCount = 0;
             }
-            if (repetitionLevel == 0) { usage.startRow(); }
- usage.addValue(1);
- if (valueCount % PAGE_VALUE_COUNT == PAGE_VALUE_COUNT - 1) {
+            if (repetitionLevel == 0) {
+                usage.startRow();
+            }
+            usage.addValue(1);
+            if (valueCount % PAGE_VALUE_COUNT == PAGE_VALUE_COUNT - 1) {
                 sizeChecker.accept(valueCount);
             }
             int definitionLevel = definitionReader.readValue();

@@ -1,7 +1,5 @@
 package org.skyshard.ingest.reader.page;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
@@ -15,7 +13,9 @@ import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
@@ -39,7 +39,7 @@ public final class RepagedInputFile implements InputFile {
     private static final int PAGE_COPY_COUNT = 4;
 
     private static final int WINDOW_VALUE_COUNT = 1 << 18;
- private static final int OFFSET_BITS = 50;
+    private static final int OFFSET_BITS = 50;
 
     private final TableFile file;
     private final ExecutionContext context;
@@ -48,7 +48,7 @@ public final class RepagedInputFile implements InputFile {
     private final InputFile original;
     private final List<ChecksummedCopy> copies = new CopyOnWriteArrayList<>();
     private final BitSet arrayColumns = new BitSet();
- private final Map<Integer, Long> peakRowValueCounts = new HashMap<>();
+    private final Map<Integer, Long> peakRowValueCounts = new HashMap<>();
 
     public RepagedInputFile(TableFile file, ExecutionContext context) throws IOException {
         this.file = file;
@@ -72,7 +72,9 @@ public final class RepagedInputFile implements InputFile {
         }
         long largestPageBytes = findLargestPage(chunk);
         // One batch of adjacent long arrays may exceed an upload's limit, even if their pages are small.
-        boolean mayExceedLimit = largestPageBytes > 0 && arrayColumns.get(column.columnIndex()) && Long.BYTES * metadata.numValues() > file.limits().maximumBytes();
+        boolean mayExceedLimit = largestPageBytes > 0
+                && arrayColumns.get(column.columnIndex())
+                && Long.BYTES * metadata.numValues() > file.limits().maximumBytes();
         if (largestPageBytes <= pageLimit && !mayExceedLimit) {
             return chunk;
         }
@@ -150,7 +152,7 @@ public final class RepagedInputFile implements InputFile {
 
     private ChecksummedCopy writeCopy(ColumnChunk chunk, ColumnSchema column, Path path) throws IOException {
         Path pageFile = context.createSpillFile();
- DictionaryUsage usage = new DictionaryUsage(WINDOW_VALUE_COUNT);
+        DictionaryUsage usage = new DictionaryUsage(WINDOW_VALUE_COUNT);
         try (InputStream input = openChunk(chunk);
                 ChecksummedCopy output = new ChecksummedCopy(path)) {
             for (long valueCount = 0; valueCount < chunk.metaData().numValues(); ) {
@@ -176,7 +178,7 @@ public final class RepagedInputFile implements InputFile {
                 }
             }
             peakRowValueCounts.merge(column.columnIndex(), usage.computePeakRowBytes(), Math::max);
- return output;
+            return output;
         } catch (IOException e) {
             if (LocalFileStore.isDiskFull(e)) {
                 throw LocalFileStore.convertFailure(path.toString(), e);
