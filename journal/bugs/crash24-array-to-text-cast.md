@@ -11,7 +11,7 @@
 
 - **Found by:** a second model-run test, which exhausted workers of 1 GB with eight queries of four `ARRAY_SLICE` calls on a joined array.
 - **Cause:** A batch holds a repeated array once, so its size did not bound results that differ by row. Each could take an eighth of the heap.
-- **Fix:** `BatchSplitter` divides a batch so that the functions that copy arrays read about 1 MiB for each part. A filter, projection or join condition with
+- **Fix:** `ArrayBatchSplitter` divides a batch so that the functions that copy arrays read about 1 MiB for each part. A filter, projection or join condition with
   such a function gets those parts. The text of a batch of arrays therefore no longer meets the limit on strings.
 - **Cost:** Scans no longer share such a filter or projection, and a join above it builds a hash table. Not measured. One row is never divided: each call may still copy 8 MB of it.
 - **Tests:** `LargeValueTest.staysWithinASmallHeap` fails without the fix, and no longer accepts a refusal for an array. `splitsABatchWhoseComputedArraysAreLarge` checks the answers.

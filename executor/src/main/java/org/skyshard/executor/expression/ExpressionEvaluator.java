@@ -22,7 +22,7 @@ public final class ExpressionEvaluator {
     private final Expression expression;
     private @Nullable RowView valueView;
     private @Nullable RowView conditionView;
-    private @Nullable BatchSplitter splitter;
+    private @Nullable ArrayBatchSplitter splitter;
 
     public ExpressionEvaluator(Expression expression) {
         this.expression = expression;
@@ -42,7 +42,7 @@ public final class ExpressionEvaluator {
     public Selection filter(RowBatch batch) {
         if (conditionView == null) {
             conditionView = new RowView(new ExpressionCompiler(graph).compileCondition(expression), List.of());
-            splitter = BatchSplitter.createSplitter(List.of(expression));
+            splitter = ArrayBatchSplitter.createSplitter(List.of(expression));
         }
         RowView view = conditionView;
         if (splitter == null) {

@@ -1,17 +1,17 @@
 package org.skyshard.executor.fragment;
 
 import org.skyshard.executor.api.FragmentContext;
-import org.skyshard.executor.expression.BatchSplitter;
+import org.skyshard.executor.expression.ArrayBatchSplitter;
 import org.skyshard.executor.operator.ForwardingOperator;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.RowBatch;
 
-/** Passes each batch on in the parts of a {@link BatchSplitter}. */
+/** Passes each batch on in the parts of a {@link ArrayBatchSplitter}. */
 final class SplittingOperator extends ForwardingOperator {
-    private final BatchSplitter splitter;
+    private final ArrayBatchSplitter splitter;
     private final FragmentContext context;
 
-    SplittingOperator(BatchSplitter splitter, FragmentContext context, Operator downstream) {
+    SplittingOperator(ArrayBatchSplitter splitter, FragmentContext context, Operator downstream) {
         super(downstream);
         this.splitter = splitter;
         this.context = context;

@@ -17,7 +17,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.Vectors;
 import org.skyshard.executor.api.DimensionCache;
 import org.skyshard.executor.api.FragmentContext;
-import org.skyshard.executor.expression.BatchSplitter;
+import org.skyshard.executor.expression.ArrayBatchSplitter;
 import org.skyshard.executor.expression.PrecomputedColumns;
 import org.skyshard.executor.expression.RowView;
 import org.skyshard.executor.expression.graph.ExpressionGraph;
@@ -52,7 +52,7 @@ final class ViewPlan {
     private long broadcastBytes;
     private final PrecomputedColumns precomputedColumns = new PrecomputedColumns();
     private final IdentityHashMap<PlanNode, ViewJoin> joins = new IdentityHashMap<>(2);
-    private final IdentityHashMap<PlanNode, BatchSplitter> splitters = new IdentityHashMap<>(2);
+    private final IdentityHashMap<PlanNode, ArrayBatchSplitter> splitters = new IdentityHashMap<>(2);
 
     @FunctionalInterface
     interface SubtreeReader {
@@ -89,7 +89,7 @@ final class ViewPlan {
     }
 
     /** Returns the splitter of a Filter or Project that copies arrays. Such a node is in no view, since it needs batches of its own size. */
-    BatchSplitter getSplitter(PlanNode node) {
+    ArrayBatchSplitter getSplitter(PlanNode node) {
         return Objects.requireNonNull(splitters.get(node), "splitter");
     }
 
@@ -115,7 +115,7 @@ final class ViewPlan {
             analyzeTree(input, reader);
         }
         Join join = node.getJoin();
-        BatchSplitter splitter = BatchSplitter.createSplitter(listExpressions(node));
+        ArrayBatchSplitter splitter = ArrayBatchSplitter.createSplitter(listExpressions(node));
         if (splitter != null) {
             // A hash join splits the batches of its condition, and a neighbor join evaluates its right input by itself.
             if (!node.hasJoin() && !isScan(findSource(node), Scan.Source.CHUNK_WITH_OVERLAP)) {

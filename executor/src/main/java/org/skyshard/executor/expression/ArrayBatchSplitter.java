@@ -14,7 +14,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.kernel.DistinctRowKernel;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.RowSelection;
-import org.skyshard.executor.operator.Selection;
+import org.skyshard.executor.operator.SubsetRowBatch;
 import org.skyshard.plan.Expression;
 import org.skyshard.plan.PlanTypes;
 
@@ -22,7 +22,7 @@ import org.skyshard.plan.PlanTypes;
  * Bounds the memory of the functions that copy arrays. A batch refers to a repeated array by its code, so its size does not limit
  * their results. Immutable once created.
  */
-public final class BatchSplitter {
+public final class ArrayBatchSplitter {
     /** The bytes that the calls may copy for one part. A cast multiplies them by at most eight. */
     private static final int MAXIMUM_PART_BYTES = 1 << 20;
 
@@ -36,34 +36,11 @@ public final class BatchSplitter {
     /** An occurrence of a text or array column in the arguments of {@code callCount} nested calls. */
     private record ColumnReference(int columnIndex, int callCount) {}
 
-    /** It has no runs, since a run must not continue in another batch. */
-    private record Part(RowBatch source, Selection selection) implements RowBatch {
-        @Override
-        public int getRowCount() {
-            return source.getRowCount();
-        }
-
-        @Override
-        public Selection getSelection() {
-            return selection;
-        }
-
-        @Override
-        public ColumnVector getColumn(int index) {
-            return source.getColumn(index, selection);
-        }
-
-        @Override
-        public ColumnVector getColumn(int index, Selection rows) {
-            return source.getColumn(index, rows);
-        }
-    }
-
-    private BatchSplitter() {}
+    private ArrayBatchSplitter() {}
 
     /** Returns null if no expression copies an array. */
-    public static @Nullable BatchSplitter createSplitter(List<Expression> expressions) {
-        BatchSplitter splitter = new BatchSplitter();
+    public static @Nullable ArrayBatchSplitter createSplitter(List<Expression> expressions) {
+        ArrayBatchSplitter splitter = new ArrayBatchSplitter();
         expressions.forEach(expression -> splitter.addExpression(expression, 0));
         return splitter.copiesArrays ? splitter : null;
     }
@@ -81,7 +58,7 @@ public final class BatchSplitter {
         int start = 0;
         for (int end : ends) {
             selection.setRows(Arrays.copyOfRange(rows, start, end), end - start, batch.getRowCount());
-            if (!consumer.test(new Part(batch, selection))) {
+            if (!consumer.test(new SubsetRowBatch(batch, selection, false))) {
                 return;
             }
             start = end;
@@ -145,7 +122,7 @@ public final class BatchSplitter {
         DataType type = getType(call);
         return type.isBytes()
                 && call.getCall().getArgumentsList().stream()
-                        .map(BatchSplitter::getType)
+                        .map(ArrayBatchSplitter::getType)
                         .anyMatch(argument -> argument.isArray() || (type.isArray() && argument.isBytes()));
     }
 
