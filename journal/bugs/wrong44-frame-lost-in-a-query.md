@@ -7,5 +7,7 @@
   A position pairs the names of the columns that its coordinates are computed from.
 - **Second fix:** Text that is concatenated from numbers has their frame, unless a literal in it names one, and is refused if they are not in degrees. sciSQL's functions refuse
   coordinates in hours or in several frames.
+- **Third fix:** An independent model-run test of clients found that `ARRAY[fk4_ra, fk4_dec]` lost its frame in result files, since two axes made it uncertain. It is now certain, and an uncertain
+  FK4 coordinate has the UCD `pos;arith`, whose upload must declare a system.
 - **Tests:** `FramePropagationTest`, `AmbiguousFrameTest`, `PositionPropertyTest`.
 - **Regression:** A second model-run test found that plain text, which is ICRS, adopted the frame of a galactic geometry in another branch of `COALESCE`, `CASE` or `UNION`. Such text is now mixed, and refused (`GeometryTextFrameTest`).

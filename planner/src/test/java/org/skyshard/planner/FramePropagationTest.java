@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.skyshard.common.schema.ColumnSchema;
 
 /** A position stays where it is on the sky through arrays, selections and geometry text, or the query is refused. */
 class FramePropagationTest {
@@ -75,6 +76,28 @@ class FramePropagationTest {
                 .singleElement()
                 .matches(column ->
                         column.getCoordinate().isMixed() && column.ucd().equals("pos;pos.frame"));
+    }
+
+    @Test
+    void declaresTheFrameOfAnArrayOfBothCoordinates() {
+        assertThat(planFk4Column("ARRAY[x, y]").getCoordinate())
+                .matches(coordinate ->
+                        coordinate.isCertain() && coordinate.frame().system().equals("FK4"));
+    }
+
+    /** A file declares only certain frames, and the UCD pos.eq alone would be read as ICRS. */
+    @Test
+    void givesAnUncertainFk4CoordinateNoEquatorialUcd() {
+        assertThat(planFk4Column("DEGREES(ASIN(SIN(RADIANS(y))))").ucd()).isEqualTo("pos;arith");
+    }
+
+    private static ColumnSchema planFk4Column(String expression) {
+        String sql = "SELECT " + expression
+                + " FROM (SELECT COORD1(p) AS x, COORD2(p) AS y FROM (SELECT POINT('FK4', 10, 20) AS p) s) t";
+        return new Planner()
+                .plan(sql, TestCatalog.WITH_ORPHANS.createPlanningContext(2))
+                .columns()
+                .getFirst();
     }
 
     private static void checkRandomQueries(String source, String point) {

@@ -191,7 +191,13 @@ final class CoordinateBinder {
         }
         List<SqlNode> alternatives = ValueOperands.findOperands(expressions.getScope(), call);
         if (!alternatives.isEmpty()) {
-            return Coordinates.mergeAlternatives(deriveCoordinates(alternatives));
+            List<Coordinate> coordinates = deriveCoordinates(alternatives);
+            // An array can hold both coordinates of a position.
+            if (ValueOperands.isArrayConstructor(call)
+                    && coordinates.stream().map(Coordinate::axis).distinct().count() > 1) {
+                coordinates.replaceAll(coordinate -> coordinate.withAxis(Axis.UNKNOWN));
+            }
+            return Coordinates.mergeAlternatives(coordinates);
         }
         if (call.getKind() == SqlKind.TIMES || call.getKind() == SqlKind.DIVIDE) {
             return deriveProductCoordinate(call);

@@ -142,10 +142,22 @@ public record Field(
         String description = unit.isEmpty() && schema.description().isEmpty()
                 ? angleFacts.origin().scale().formatDescription()
                 : schema.description();
-        return schema.withAnnotations(unit, schema.ucd(), description)
+        return schema.withAnnotations(unit, getResultUcd(), description)
                 .withGeometryType(null)
                 .withCoordinate(coordinate == null ? null : coordinate.limitEvidence(Coordinate.Evidence.DECLARED))
                 .withFrameInUcd();
+    }
+
+    /** A file declares only certain frames, and its reader takes {@code pos.eq} for ICRS. Any other such frame must be marked as unknown. */
+    private String getResultUcd() {
+        Coordinate coordinate = schema.getCoordinate();
+        return schema.ucd().equals("pos.eq")
+                        && !coordinate.isCertain()
+                        && !coordinate.frame().isAlignedWithIcrs()
+                ? coordinate
+                        .withFrame(Coordinate.MIXED_FRAME, Coordinate.Evidence.INFERRED)
+                        .formatUcd()
+                : schema.ucd();
     }
 
     /** Returns the unit from which a position converts this numeric field; empty for degrees. */
