@@ -81,6 +81,9 @@ final class LocalReplica {
     void setAssigned(boolean isAssigned) {
         if (assigned && !isAssigned) {
             files.forEach(ReplicaFile::resetSurplusTime);
+        } else if (!assigned && isAssigned) {
+            // It replaces a copy, which would have been compared with the checksums.
+            for (ReplicaFile file : files) { var _ = file.markSuspect(); }
         }
         assigned = isAssigned;
     }

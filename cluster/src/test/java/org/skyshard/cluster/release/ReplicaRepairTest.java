@@ -568,6 +568,23 @@ class ReplicaRepairTest {
     }
 
     @Test
+    void checksumsSurplusReplicaBeforeADrainMovesItsUnitBack() throws IOException {
+        startCluster(2, 1, Map.of());
+        int unit = getPlacement().findUnits("worker-0")[0];
+        administration.setDraining("worker-0", true);
+        waitUntil(() -> fetchWorker("worker-0").getUnitCount() == 0);
+        cluster.corruptFile("worker-0", getFileName(unit));
+
+        administration.setDraining("worker-0", false);
+        administration.setDraining("worker-1", true);
+
+        waitUntil(() -> fetchWorker("worker-1").getUnitCount() == 0);
+        FileInfo expected = CatalogFiles.describeFile(manifest.getUnitFiles(unit).getFirst());
+        assertThat(cluster.getNode("worker-0").getFileStore().computeFileInfo(expected.name()))
+                .isEqualTo(expected);
+    }
+
+    @Test
     void reportRestoresMissingManifestAndPlacement() throws IOException {
         startCluster(2, 2, Map.of());
         waitUntil(() -> fetchRelease().getDegradedUnitsCount() == 0);
