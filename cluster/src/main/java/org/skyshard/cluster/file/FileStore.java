@@ -3,6 +3,8 @@ package org.skyshard.cluster.file;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntConsumer;
+import org.skyshard.common.io.IoClass;
 
 /**
  * A node's immutable files, addressed by relative names such as {@code results/3f81/part-0}. Thread-safe.
@@ -36,6 +38,12 @@ public interface FileStore {
 
     /** Reads a whole file to compute its size and checksum. */
     FileInfo computeFileInfo(String name);
+
+    /** Returns whether a working disk has the file with the expected size. */
+    boolean hasExpectedSize(FileInfo expected);
+
+    /** Returns whether the file is readable and has the expected checksum; {@code throttle} receives each read's size. */
+    boolean isIntact(FileInfo expected, IoClass ioClass, IntConsumer throttle);
 
     /** Returns the sorted names of the files and directories directly inside {@code directory}. */
     List<String> listDirectory(String directory);

@@ -321,11 +321,12 @@ public final class LocalFileStore implements FileStore {
     }
 
     /** Returns whether a {@linkplain #listReplicaDirectories working disk} has the file with the expected size. */
+    @Override
     public boolean hasExpectedSize(FileInfo expected) {
         return selectCopy(expected.name(), path -> hasSize(path, expected.sizeBytes()));
     }
 
-    /** Returns whether the file is readable and has the expected checksum; {@code throttle} receives each read's size. */
+    @Override
     public boolean isIntact(FileInfo expected, IoClass ioClass, IntConsumer throttle) {
         return isIntact(expected, ioClass, throttle, () -> {});
     }

@@ -83,7 +83,9 @@ final class LocalReplica {
             files.forEach(ReplicaFile::resetSurplusTime);
         } else if (!assigned && isAssigned) {
             // It replaces a copy, which would have been compared with the checksums.
-            for (ReplicaFile file : files) { var _ = file.markSuspect(); }
+            for (ReplicaFile file : files) {
+                var _ = file.markSuspect();
+            }
         }
         assigned = isAssigned;
     }

@@ -267,7 +267,9 @@ final class ReplicaInventory {
                 && unit != LocalReplica.REPLICATED_TABLES
                 && !moves.current().isAssigned(unit, services.localNode().id())) {
             // The files of a move may be a surplus replica that an earlier process has not checksummed.
-            for (ReplicaFile file : replica.getFiles()) { var _ = file.requestChecksum(); }
+            for (ReplicaFile file : replica.getFiles()) {
+                var _ = file.requestChecksum();
+            }
         }
         replica.getFiles().forEach(file -> filesByName.put(file.getInfo().name(), file));
         replicasByUnit.put(unit, replica);

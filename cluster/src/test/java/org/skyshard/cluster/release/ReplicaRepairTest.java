@@ -579,7 +579,8 @@ class ReplicaRepairTest {
         administration.setDraining("worker-1", true);
 
         waitUntil(() -> fetchWorker("worker-1").getUnitCount() == 0);
-        FileInfo expected = CatalogFiles.describeFile(manifest.getUnitFiles(unit).getFirst());
+        FileInfo expected =
+                CatalogFiles.describeFile(manifest.getUnitFiles(unit).getFirst());
         assertThat(cluster.getNode("worker-0").getFileStore().computeFileInfo(expected.name()))
                 .isEqualTo(expected);
     }

@@ -13,6 +13,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.io.IoClass;
 import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.exchange.memory.MemoryPriority;
 import org.skyshard.executor.api.MemoryBudget;
@@ -137,7 +138,10 @@ public final class UnitRunner {
         try {
             remoteFiles.copyFile(target, file, List.of(localNode));
         } catch (SkyshardException e) {
-            if (!Context.current().isCancelled() && !isIntact(file, true)) {
+            // An interrupt fails the read of an intact file too.
+            if (!Context.current().isCancelled()
+                    && !isIntact(file, true)
+                    && !Thread.currentThread().isInterrupted()) {
                 files.deleteByPrefix(file.name());
             }
             throw e;
@@ -182,8 +186,7 @@ public final class UnitRunner {
     }
 
     private boolean isIntact(FileInfo file, boolean verifyChecksum) {
-        return files.resolvePath(file.name()).toFile().length() == file.sizeBytes()
-                && (!verifyChecksum || files.computeFileInfo(file.name()).equals(file));
+        return verifyChecksum ? files.isIntact(file, IoClass.LOAD, _ -> {}) : files.hasExpectedSize(file);
     }
 
     private static List<FileInfo> getReleaseFiles(PhaseContext context, UnitResult result) {
