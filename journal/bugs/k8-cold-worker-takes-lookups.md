@@ -13,6 +13,8 @@ One of four workers was restarted on a single core under 1,000 queries per secon
 
 **Coordinators.** `/health/ready` succeeded before the lookup warm-up, so a rolling restart sent full load to a cold coordinator and stopped the warm one.
 It now fails during that warm-up, for at most 30 s, but only while a coordinator that started earlier is registered. One coordinator is therefore always ready.
+Two coordinators were restarted in turn under 500 lookups per second from a client that follows readiness. The slowest lookup took 0.17 s, against 1.8 s before, and each restart took 7 to 10 s longer.
+That is one run each on a busy machine, which was busier in the slower one. Full load on an entirely cold cluster still gave a p99 of 3.9 s.
 
 **Open.** A cold coordinator still serves the clients that ignore its readiness.
 
