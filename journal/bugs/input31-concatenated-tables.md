@@ -21,3 +21,27 @@ The eight largest guesses were disabled in turn, against 554 tests and 8,000 fil
 | `excludesComment`, `joinWords`, `takesPrecedence` | 3, 2, 3 | 6,100 each |
 | `findRightAlignedSpans` | 7 | 6,101 |
 | `isInsideTable` | 1 | 6,103 |
+
+## Results
+Three seeds were run once, after the last change of the reader. Half of the generated files are hazardous forms, of which most have no single reading.
+
+| 300,000 generated files | right | refused | ordinary files among those | misread |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 160,326 | 117,705 | 20,847 | 21,969 |
+| 0.4.0 | 187,407 | 45,641 | 1 | 66,952 |
+| now | 208,245 | 91,754 | 1 | 1 |
+
+| 15,000 files of real writers | right | refused | of those, unedited single tables | misread |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 9,000 | 4,570 | 1,427 | 1,430 |
+| 0.4.0 | 11,202 | 1,819 | 99 | 1,979 |
+| now | 11,358 | 3,577 | 99 | 65 |
+
+No file that 0.3.0 or 0.4.0 read correctly is misread. Of those that 0.4.0 read correctly, 82 are refused; the 19 that were inspected have `# Filter V` beside two commented names.
+
+**Still misread.** The aim of no misread was missed.
+- 61 files are two different tables in one file. In those of the earlier seeds, most had a later header of unknown words and at most one column of numbers, which are also the bytes of one table with a column of text.
+  Others had a narrower table after one in reStructuredText (the expected failure in `ConcatenatedTextTest`), or a first table of only words under a commented header.
+- Two are concatenated outputs of pandas' `to_string`, and one is R's unquoted row names, each with the name `g mag`, which is split.
+- One is a column of decimal commas with a repeated header, which is split at the commas.
+- The generated one is left-aligned text with equally many words in each row, whose header has fewer and is skipped as a title.
