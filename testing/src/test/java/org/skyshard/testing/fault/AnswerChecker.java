@@ -64,7 +64,8 @@ final class AnswerChecker {
             }
             return;
         }
-        List<Answer> references = record.queries().get(request.queryIndex()).answers();
+        Query query = record.queries().get(request.queryIndex());
+        List<Answer> references = query.answers();
         if (!references.contains(reply.answer())) {
             addViolation(Violation.Rule.WRONG_ANSWER, event, "expected one of " + references);
             return;
@@ -72,7 +73,7 @@ final class AnswerChecker {
         List<Integer> candidates = publishStartMicros.keySet().stream()
                 .filter(generation -> publishStartMicros.get(generation) <= event.endMicros()
                         && record.summary().generations().getName(generation).equals(reply.release())
-                        && references.get(Generations.getVariant(generation)).equals(reply.answer())
+                        && query.getAnswer(generation).equals(reply.answer())
                         && (request.generation() < 0
                                 || (generation >= request.generation()
                                         && (generation - request.generation()) % 2 == 0)))

@@ -8,9 +8,12 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Adds one forbidden or permitted event at a time to a correct record. Times are in seconds. */
 @Tag("in-process")
@@ -22,6 +25,7 @@ class CheckerTest {
 
     private final List<Event> events = new ArrayList<>();
     private final List<Fault> faults = new ArrayList<>();
+    private final List<Query> queries = new ArrayList<>(List.of(new Query(Query.Kind.ID_LOOKUP, "SELECT 1", ANSWERS)));
 
     /** Generation 1 is published from 20 to 30 s and generation 2 from 60 to 61 s. The audit starts at 100 s. */
     @BeforeEach
@@ -76,7 +80,7 @@ class CheckerTest {
     private RunRecord createRecord() {
         return new RunRecord(
                 new RunRecord.Summary(RunRecord.FORMAT_VERSION, GENERATIONS, "", 100 * SECOND),
-                List.of(new Query(Query.Kind.ID_LOOKUP, "SELECT 1", ANSWERS)),
+                queries,
                 events,
                 faults);
     }
@@ -128,6 +132,48 @@ class CheckerTest {
         addQuery(31, 32, createAnswer(0));
         addEvent(62, 63, Request.Operation.QUERY, 0, createAnswer(0));
         assertRules(Violation.Rule.STALE_RELEASE, Violation.Rule.STALE_RELEASE);
+    }
+
+    /** Generations 0 and 3 have the same variant, and 1 and 3 the same name. */
+    @ParameterizedTest
+    @CsvSource({"103,", "100, WRONG_RELEASE", "102, WRONG_RELEASE", "101, STALE_RELEASE", "104, WRONG_ANSWER"})
+    void requiresEveryAppendOfTheGeneration(long digest, Violation.Rule expectedRule) {
+        queries.add(new Query(
+                Query.Kind.SCAN,
+                "SELECT 2",
+                IntStream.range(100, 104).mapToObj(value -> new Answer(1, value)).toList()));
+        addEvent(70, 71, Request.Operation.PUBLISH, 3, Reply.SUCCESS);
+        events.add(new Event(
+                72 * SECOND,
+                73 * SECOND,
+                new Request(Request.Operation.QUERY, 0, 1, -1, ""),
+                Reply.createAnswer("r_1", new Answer(1, digest))));
+        assertRules(Stream.ofNullable(expectedRule).toArray(Violation.Rule[]::new));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FAILED_LINK, coordinator-0 worker-0",
+        "FAILED_LINK, worker-0 coordinator-0",
+        "RESET_CONNECTIONS, coordinator-0",
+        "READ_ONLY_DISK, worker-0",
+        "FAILED_DISK, worker-0",
+        "STALE_FILES, worker-0",
+        "SWAPPED_FILES, worker-0"
+    })
+    void excusesNoUnavailabilityForOneLinkOrDisk(Fault.Kind kind, String nodeIds) {
+        faults.add(new Fault(kind, List.of(nodeIds.split(" ")), 5 * SECOND, 10 * SECOND, ""));
+        addQuery(6, 7, Reply.createError("UNAVAILABLE", ""));
+        addJobEvent(6, Request.Operation.STATUS, Reply.createError(Reply.NO_CONNECTION, ""));
+        addJobEvent(9, Request.Operation.RESULT, Reply.createError(Reply.BROKEN_TRANSFER, ""));
+        assertRules(Violation.Rule.FORBIDDEN_ERROR, Violation.Rule.FORBIDDEN_ERROR, Violation.Rule.FORBIDDEN_ERROR);
+    }
+
+    @Test
+    void findsCreateWithoutKeyThatRunsTwice() {
+        setFault(Fault.Kind.KILL, "coordinator-0");
+        addTableEvent(6, Request.Operation.CREATE_TABLE, Reply.createError("INVALID_QUERY", "mydb.t already exists"));
+        assertRules(Violation.Rule.FORBIDDEN_ERROR);
     }
 
     @Test

@@ -19,6 +19,8 @@ final class ErrorChecker {
             Set.of("UNAVAILABLE", "CHUNKS_UNAVAILABLE", Reply.NO_CONNECTION, Reply.BROKEN_TRANSFER, Reply.TIMEOUT);
     private static final Set<Request.Operation> RELEASE_OPERATIONS =
             Set.of(Request.Operation.LOAD, Request.Operation.PUBLISH, Request.Operation.DROP);
+    private static final Set<Fault.Kind> NONBLOCKING_KINDS = Set.of(
+            Fault.Kind.FLIPPED_BYTES, Fault.Kind.FULL_DISK, Fault.Kind.FAILED_LINK, Fault.Kind.RESET_CONNECTIONS);
     private static final Pattern CHUNK_LIST = Pattern.compile("\\[\\d+(, \\d+)*]");
 
     private final RunRecord record;
@@ -59,8 +61,7 @@ final class ErrorChecker {
     /** Whether a fault removes the quorum, all replicas or the coordinator that the client chose. */
     static boolean blocksRequest(Fault fault, Request request) {
         return fault.causesOutage()
-                || (fault.kind() != Fault.Kind.FLIPPED_BYTES
-                        && fault.kind() != Fault.Kind.FULL_DISK
+                || (!NONBLOCKING_KINDS.contains(fault.kind())
                         && !(fault.requiresRerouting() && request.operation() == Request.Operation.QUERY)
                         && fault.nodeIds().contains("coordinator-" + request.coordinatorIndex()));
     }

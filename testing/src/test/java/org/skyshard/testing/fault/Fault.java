@@ -21,11 +21,23 @@ record Fault(Fault.Kind kind, List<String> nodeIds, long startMicros, long endMi
         /** While one worker is down after a power loss, another is paused, and a coordinator and a metadata member are killed. */
         OVERLAP,
         FLIPPED_BYTES,
+        /** Files of a running worker get the contents of those with the same name in an earlier release. */
+        STALE_FILES,
+        /** Pairs of files in one directory of a running worker exchange their contents. */
+        SWAPPED_FILES,
         FULL_DISK,
+        /** A worker's disk fails all writes, until the worker is restarted. */
+        READ_ONLY_DISK,
+        /** A worker's disk fails all reads and writes, until the worker is restarted. */
+        FAILED_DISK,
         CLOCK_JUMP,
         PARTITION,
         /** A coordinator reaches every node except the workers. */
         WORKER_PARTITION,
+        /** The first node's connections to the second lose all packets. One is a worker, and neither is a metadata member. */
+        FAILED_LINK,
+        /** Each existing connection of a coordinator or worker to a worker is reset at its next packet; new ones work. */
+        RESET_CONNECTIONS,
         /** A declared partition of a coordinator from all nodes, while clients send credentials and so cannot be redirected. */
         ISOLATION,
         DRAIN,

@@ -100,7 +100,13 @@ public final class FaultCommand {
                         "metadata", METADATA_COUNT, "coordinator", COORDINATOR_COUNT, "worker", WORKER_COUNT)
                 .entrySet()) {
             for (int index = 0; index < role.getValue(); index++) {
-                sandbox.mountSmallDisk(directory.resolve("cluster/data/" + role.getKey() + "-" + index));
+                Path dataDirectory = directory.resolve("cluster/data/" + role.getKey() + "-" + index);
+                if (role.getKey().equals("worker")
+                        && (kinds.contains(Fault.Kind.READ_ONLY_DISK) || kinds.contains(Fault.Kind.FAILED_DISK))) {
+                    Ext4Disks.createDisk(sandbox, dataDirectory);
+                } else {
+                    sandbox.mountSmallDisk(dataDirectory);
+                }
             }
         }
         Map<String, String> clusterSettings = new HashMap<>(CLUSTER_SETTINGS);

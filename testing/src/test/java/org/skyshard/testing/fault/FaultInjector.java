@@ -34,7 +34,7 @@ final class FaultInjector {
     private final Random random;
     private final int gapSeconds;
 
-    /** {@code sandbox} may be null if no step is a clock jump or a partition. */
+    /** {@code sandbox} may be null if no step is a clock jump or a network fault. */
     FaultInjector(ProcessCluster cluster, Sandbox sandbox, long seed, int gapSeconds) {
         this.gapSeconds = gapSeconds;
         this.cluster = cluster;
@@ -50,7 +50,9 @@ final class FaultInjector {
             List<String> nodeIds = switch (kind) {
                 case CLUSTER_RESTART -> List.of();
                 case QUORUM_LOSS -> chooseNodes(NodeRole.METADATA, 2);
-                case DRAIN, LOST_WORKER -> chooseNodes(NodeRole.WORKER, 1);
+                case DRAIN, LOST_WORKER, STALE_FILES, SWAPPED_FILES, READ_ONLY_DISK, FAILED_DISK -> chooseNodes(NodeRole.WORKER, 1);
+                case FAILED_LINK -> chooseLink();
+                case RESET_CONNECTIONS -> chooseNodes(role == NodeRole.WORKER ? role : NodeRole.COORDINATOR, 1);
                 case WORKER_PARTITION -> chooseNodes(NodeRole.COORDINATOR, 1);
                 case OVERLAP ->
                     Stream.of(
@@ -90,7 +92,7 @@ final class FaultInjector {
                                     Fault.Kind.EMPTY_DISK,
                                     Fault.Kind.OLD_DISK,
                                     Fault.Kind.LOST_WORKER,
-                                    Fault.Kind.FLIPPED_BYTES)
+                                    Fault.Kind.FLIPPED_BYTES, Fault.Kind.STALE_FILES, Fault.Kind.SWAPPED_FILES, Fault.Kind.READ_ONLY_DISK, Fault.Kind.FAILED_DISK)
                             .contains(step.kind());
             List<List<NodeDisks.Replica>> files = damagesReplicas
                     ? NodeDisks.listReplicatedFiles(listWorkerDirectories(), clock::isResultRetained)
@@ -172,6 +174,29 @@ final class FaultInjector {
                         new Random(random.nextLong()));
                 cluster.restartNodes(nodeIds);
             }
+            case STALE_FILES ->
+                NodeDisks.restoreStaleFiles(
+                        node.getDataDirectory().resolve("files/releases"),
+                        getOldDisk(node).resolve("files/releases"),
+                        new Random(random.nextLong()));
+            case SWAPPED_FILES -> NodeDisks.swapFiles(node.getDataDirectory().resolve("files"), new Random(random.nextLong()));
+            case READ_ONLY_DISK, FAILED_DISK -> {
+                if (step.kind() == Fault.Kind.READ_ONLY_DISK) {
+                    Ext4Disks.makeReadOnly(node.getDataDirectory());
+                } else {
+                    Ext4Disks.failDisk(node.getDataDirectory());
+                }
+                Concurrency.sleepFor(step.duration());
+                boolean hasExited = node.findProcess().isEmpty();
+                cluster.killNodes(nodeIds);
+                Ext4Disks.remountDisk(node.getDataDirectory());
+                cluster.restartNodes(nodeIds);
+                if (hasExited) {
+                    return step.nodeIds() + " ended unexpectedly. ";
+                }
+            }
+            case FAILED_LINK -> sandbox.partitionFromNodes(node, List.of(cluster.getNode(nodeIds[1])), step.duration());
+            case RESET_CONNECTIONS -> sandbox.resetConnections(node, listWorkers(), step.duration());
             case FULL_DISK -> {
                 Path file = node.getDataDirectory().resolve("filler");
                 NodeDisks.fillDisk(file);
@@ -184,9 +209,7 @@ final class FaultInjector {
             case WORKER_PARTITION ->
                 sandbox.partitionFromNodes(
                         node,
-                        listNodes()
-                                .filter(other -> other.role() == NodeRole.WORKER)
-                                .toList(),
+listWorkers(),
                         step.duration());
             case DRAIN -> {
                 try (ClusterAdministration administration =
@@ -271,11 +294,21 @@ final class FaultInjector {
                 .map(cluster::getNode);
     }
 
+    private List<LocalNode> listWorkers() {
+        return listNodes().filter(node -> node.role() == NodeRole.WORKER).toList();
+    }
+
     private List<Path> listWorkerDirectories() {
-        return listNodes()
-                .filter(node -> node.role() == NodeRole.WORKER)
-                .map(LocalNode::getDataDirectory)
+        return listWorkers().stream().map(LocalNode::getDataDirectory)
                 .toList();
+    }
+
+    private List<String> chooseLink() {
+        List<String> workerIds = chooseNodes(NodeRole.WORKER, 2);
+        List<String> nodeIds = random.nextInt(3) == 0
+                ? workerIds
+                : List.of(workerIds.getFirst(), chooseNodes(NodeRole.COORDINATOR, 1).getFirst());
+        return random.nextBoolean() ? nodeIds : nodeIds.reversed();
     }
 
     private List<String> chooseNodes(NodeRole role, int nodeCount) {

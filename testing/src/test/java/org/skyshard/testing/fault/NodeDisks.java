@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +86,52 @@ final class NodeDisks {
                 }
             }
         }
+    }
+
+    /** Exchanges the contents of about a third of the files with those of their successors in the same directory. */
+    static void swapFiles(Path directory, Random random) throws IOException {
+        Path previousFile = null;
+        for (Path file : listFiles(directory)) {
+            if (previousFile != null && previousFile.getParent().equals(file.getParent()) && random.nextInt(3) == 0) {
+                try {
+                    byte[] contents = Files.readAllBytes(file);
+                    overwriteFile(file, Files.readAllBytes(previousFile));
+                    overwriteFile(previousFile, contents);
+                } catch (NoSuchFileException _) {
+                    // The node has deleted it.
+                }
+                previousFile = null;
+            } else {
+                previousFile = file;
+            }
+        }
+    }
+
+    /**
+     * Overwrites about half of the files that have a namesake in another release, with the contents of the oldest one.
+     * Both directories have one subdirectory for each release.
+     */
+    static void restoreStaleFiles(Path directory, Path oldDirectory, Random random) throws IOException {
+        Map<Path, Path> oldestFilesByName = new HashMap<>();
+        for (Path root : List.of(oldDirectory, directory)) {
+            Map<Path, Long> modificationTimes = new TreeMap<>();
+            listFiles(root).forEach(file -> modificationTimes.put(file, file.toFile().lastModified()));
+            for (Path file : modificationTimes.keySet().stream().sorted(Comparator.comparing(modificationTimes::get)).toList()) {
+                Path releaseDirectory = root.resolve(root.relativize(file).getName(0));
+                Path oldestFile = oldestFilesByName.putIfAbsent(releaseDirectory.relativize(file), file);
+                if (oldestFile != null && root.equals(directory) && random.nextBoolean()) {
+                    try {
+                        overwriteFile(file, Files.readAllBytes(oldestFile));
+                    } catch (NoSuchFileException _) {
+                        // The node has deleted it.
+                    }
+                }
+            }
+        }
+    }
+
+    private static void overwriteFile(Path file, byte[] contents) throws IOException {
+        Files.write(file, contents, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING);
     }
 
     public static void flipMiddleBit(Path file) throws IOException {

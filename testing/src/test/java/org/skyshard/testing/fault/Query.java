@@ -6,7 +6,7 @@ import java.util.List;
  * A query of the workload.
  *
  * @param sql has {@code @} before each table name
- * @param answers the reference answer for each data variant
+ * @param answers the reference answer for each data variant or, on appended tables, for each generation of the run
  */
 record Query(Query.Kind kind, String sql, List<Answer> answers) {
     /** The table that a query uploads if its SQL names {@code TAP_UPLOAD}. */
@@ -21,6 +21,10 @@ record Query(Query.Kind kind, String sql, List<Answer> answers) {
     /** An empty {@code release} selects the current release. */
     String formatSql(String release) {
         return sql.replace("@", release.isEmpty() ? "" : release + ".");
+    }
+
+    Answer getAnswer(int generation) {
+        return answers.get(generation % answers.size());
     }
 
     boolean hasUpload() {

@@ -83,12 +83,8 @@ final class QueryPool {
             List<Path> exportDirectories, Path uploadFile, List<TemplateSet> templateSets, Random random)
             throws IOException, SQLException {
         List<Query> queries = new ArrayList<>();
-        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        try (Connection connection = openReferenceDatabase();
                 Statement statement = connection.createStatement()) {
-            statement.execute("SET threads = 2");
-            statement.execute(
-                    "CREATE MACRO separation(ra1, dec1, ra2, dec2) AS degrees(2 * asin(sqrt(least(1, pow(sin(radians(dec2 - dec1) / 2), 2) + cos(radians(dec1)) * cos(radians(dec2)) * pow(sin(radians(ra2 - ra1) / 2), 2)))))");
-            statement.execute("CREATE MACRO rand() AS random()");
             List<List<String>> objects = new ArrayList<>();
             for (int variant = 0; variant < exportDirectories.size(); variant++) {
                 statement.execute("CREATE SCHEMA v" + variant);
@@ -127,6 +123,17 @@ final class QueryPool {
             }
         }
         return queries;
+    }
+
+    static Connection openReferenceDatabase() throws SQLException {
+        Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET threads = 2");
+            statement.execute(
+                    "CREATE MACRO separation(ra1, dec1, ra2, dec2) AS degrees(2 * asin(sqrt(least(1, pow(sin(radians(dec2 - dec1) / 2), 2) + cos(radians(dec1)) * cos(radians(dec2)) * pow(sin(radians(ra2 - ra1) / 2), 2)))))");
+            statement.execute("CREATE MACRO rand() AS random()");
+        }
+        return connection;
     }
 
     static Answer readParquetAnswer(Query query, InputStream body) throws IOException, SQLException {
@@ -185,7 +192,7 @@ final class QueryPool {
         return queries;
     }
 
-    private static void readRows(Statement statement, String sql, Consumer<List<String>> consumer) throws SQLException {
+    static void readRows(Statement statement, String sql, Consumer<List<String>> consumer) throws SQLException {
         try (ResultSet result = statement.executeQuery(sql)) {
             int columnCount = result.getMetaData().getColumnCount();
             while (result.next()) {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -72,16 +73,22 @@ final class Recorder {
         Generations generations = new Generations("fault" + Instant.now().getEpochSecond());
         List<Path> exportDirectories = exportVariants(urls.getFirst(), accounts, settings, generations, directory);
         Path uploadFile = directory.resolve(Query.UPLOAD_TABLE + ".csv");
-        List<Query> queries = QueryPool.createQueries(
-                exportDirectories, uploadFile, settings.templateSets, new Random(settings.seed));
+        List<Query> queries = new ArrayList<>(QueryPool.createQueries(
+                exportDirectories, uploadFile, settings.templateSets, new Random(settings.seed)));
+        AppendedTables appendedTables = new AppendedTables(directory.toAbsolutePath().resolve("appended"), settings.seed);
+        AppendedQueryPool appendedPool = new AppendedQueryPool(appendedTables, exportDirectories);
         RunRecord.writeLines(directory.resolve(RunRecord.QUERY_FILE), queries);
         try (RecordingClient client = new RecordingClient(
                 urls, accounts, queries, generations, uploadFile, directory.resolve(RunRecord.EVENT_FILE), settings)) {
-            ReleaseCycler cycler = new ReleaseCycler(client, generations, settings, exportDirectories);
-            if (!cycler.replaceRelease()) {
+            ReleaseCycler cycler = new ReleaseCycler(client, generations, settings, exportDirectories, appendedTables);
+            // Generation 0 lacks the appended tables.
+            if (!cycler.replaceRelease() || (settings.appendsRows && !cycler.replaceRelease())) {
                 throw new IllegalStateException(
                         "cannot publish the first release; see " + directory.resolve(RunRecord.EVENT_FILE));
             }
+            List<Query> appendedQueries = settings.appendsRows ? appendedPool.createQueries(1) : List.of();
+            // The choice of lookups favors low indexes.
+            queries.addAll(0, appendedQueries);
             System.out.println("The load has started. Time 0 is " + client.getStartTime() + ".");
             Recorder recorder = new Recorder(settings, client, cycler, queries, generations.namePrefix());
             RunRecord.writeLines(directory.resolve(RunRecord.FAULT_FILE), recorder.runLoad(faultSource));
@@ -94,6 +101,12 @@ final class Recorder {
                             client.getMicros())));
             recorder.auditJobs();
             recorder.tableLoads.forEach(load -> load.auditTables(new Random(settings.seed)));
+            if (settings.appendsRows) {
+                recorder.auditQueries(appendedQueries.size());
+                // An unacknowledged publish may have made one more generation current.
+                Collections.copy(queries, appendedPool.createQueries(cycler.getCurrentGeneration() + 1));
+                RunRecord.writeLines(directory.resolve(RunRecord.QUERY_FILE), queries);
+            }
         }
     }
 
@@ -230,6 +243,16 @@ final class Recorder {
                     }
                 });
             }
+        }
+    }
+
+    /** Sends each of the first {@code queryCount} queries, so that even a short run checks them all. */
+    private void auditQueries(int queryCount) {
+        Random random = new Random(settings.seed);
+        for (int queryIndex = 0; queryIndex < queryCount; queryIndex++) {
+            client.sendRequest(
+                    new Request(Request.Operation.QUERY, client.chooseCoordinator(random), queryIndex, -1, ""),
+                    client.getMicros());
         }
     }
 

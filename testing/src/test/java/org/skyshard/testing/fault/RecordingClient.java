@@ -47,6 +47,8 @@ final class RecordingClient implements AutoCloseable {
     private final Path uploadFile;
     private final Duration requestTimeout;
     private final int resultPartCount;
+    private final boolean omitsKeys;
+    private final Random keyRandom;
     private final BufferedWriter writer;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Set<String> completedJobIds = ConcurrentHashMap.newKeySet();
@@ -65,6 +67,8 @@ final class RecordingClient implements AutoCloseable {
             throws IOException {
         this.requestTimeout = REQUEST_TIMEOUT.multipliedBy(settings.timeoutFactor);
         this.resultPartCount = settings.resultPartCount;
+        this.omitsKeys = settings.omitsKeys;
+        this.keyRandom = new Random(settings.seed);
         this.urls = urls;
         this.accounts = accounts;
         this.queries = queries;
@@ -193,9 +197,9 @@ final class RecordingClient implements AutoCloseable {
         };
     }
 
-    /** TapClient sends a request only once if the caller supplies its key. */
-    private static String createKey() {
-        return UUID.randomUUID().toString();
+    /** TapClient sends a request only once if the caller supplies its key, or null for none. */
+    private String createKey() {
+        return omitsKeys && keyRandom.nextBoolean() ? null : UUID.randomUUID().toString();
     }
 
     /** Returns a short statement, which has an upload if {@code query} has one. */

@@ -24,15 +24,17 @@ final class ReleaseCycler {
     private final Generations generations;
     private final LoadSettings settings;
     private final List<Path> exportDirectories;
+    private final AppendedTables appendedTables;
     private final Random random;
     private volatile int currentGeneration = -1;
 
     ReleaseCycler(
-            RecordingClient client, Generations generations, LoadSettings settings, List<Path> exportDirectories) {
+            RecordingClient client, Generations generations, LoadSettings settings, List<Path> exportDirectories, AppendedTables appendedTables) {
         this.client = client;
         this.generations = generations;
         this.settings = settings;
         this.exportDirectories = exportDirectories;
+        this.appendedTables = appendedTables;
         this.random = new Random(settings.seed);
     }
 
@@ -96,17 +98,8 @@ final class ReleaseCycler {
                 .anyMatch(release -> release.name().equals(name) && release.state() == ReleaseState.STAGED)) {
             return true;
         }
-        if (settings.loadsFiles && settings.derivesReleases && generation > 0) {
-            releases.loadRelease(
-                    new LoadRequest(
-                            DerivedManifest.writeManifest(
-                                    exportDirectories.get(variant),
-                                    name,
-                                    generations.getName(generation - 1),
-                                    generation,
-                                    generation == 1),
-                            settings.createLoadOptions()),
-                    _ -> {});
+        if ((settings.appendsRows || (settings.loadsFiles && settings.derivesReleases)) && generation > 0) {
+            releases.loadRelease(new LoadRequest(writeDerivedManifest(generation), settings.createLoadOptions()), _ -> {});
         } else if (settings.loadsFiles && generation % 2 == 1) {
             releases.loadRelease(
                     new LoadRequest(writeManifest(exportDirectories.get(variant), name), settings.createLoadOptions()),
@@ -115,6 +108,27 @@ final class ReleaseCycler {
             releases.generateRelease(settings.createGenerateRequest(name, variant), _ -> {});
         }
         return true;
+    }
+
+    private String writeDerivedManifest(int generation) {
+        Path manifest = Path.of(DerivedManifest.writeManifest(
+                exportDirectories.get(Generations.getVariant(generation)),
+                generations.getName(generation),
+                generations.getName(generation - 1),
+                generation,
+                generation == 1));
+        if (!settings.appendsRows) {
+            return manifest.toString();
+        }
+        try {
+            Path extendedManifest = manifest.resolveSibling("append-" + generation + ".yaml");
+            if (!Files.exists(extendedManifest)) {
+                Files.writeString(extendedManifest, Files.readString(manifest) + appendedTables.writeManifestEntries(generation));
+            }
+            return extendedManifest.toString();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     private static String writeManifest(Path exportDirectory, String name) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.skyshard.cli.Main;
 import org.skyshard.cli.cluster.LocalNode;
@@ -114,16 +115,37 @@ final class Sandbox {
 
     /** Drops the packets of a node's connections to {@code others}, each within a fraction of a second after it opens. */
     void partitionFromNodes(LocalNode node, List<LocalNode> others, Duration duration) throws IOException {
-        Set<String> serverPorts = new HashSet<>();
-        for (LocalNode other : others) {
-            listSockets(other, "-l").forEach(socket -> serverPorts.add(socket.localPort()));
-        }
+        Set<String> serverPorts = listServerPorts(others);
         dropPackets(
                 duration,
                 () -> listSockets(node, "-a").stream()
                         .filter(socket -> serverPorts.contains(socket.peerPort()))
                         .flatMap(socket -> Stream.of(socket.selectIncoming(), socket.selectOutgoing()))
                         .toList());
+    }
+
+    /** Resets each existing connection of a node to {@code others} at its next packet, as a firewall without their state does. */
+    void resetConnections(LocalNode node, List<LocalNode> others, Duration duration) throws IOException {
+        Set<String> serverPorts = listServerPorts(others);
+        String rules = listSockets(node, "-a").stream()
+                .filter(socket -> serverPorts.contains(socket.peerPort()))
+                .map(socket -> "tcp sport %s tcp dport %s reject with tcp reset; ".formatted(socket.localPort(), socket.peerPort()))
+                .collect(Collectors.joining());
+        runProgram(new ProcessBuilder(
+                "nft", "table inet fault { chain output { type filter hook output priority 0; " + rules + "}; }"));
+        try {
+            Concurrency.sleepFor(duration);
+        } finally {
+            runProgram("nft delete table inet fault");
+        }
+    }
+
+    private static Set<String> listServerPorts(List<LocalNode> nodes) throws IOException {
+        Set<String> serverPorts = new HashSet<>();
+        for (LocalNode node : nodes) {
+            listSockets(node, "-l").forEach(socket -> serverPorts.add(socket.localPort()));
+        }
+        return serverPorts;
     }
 
     private static void dropPackets(Duration duration, SelectorSource source) throws IOException {
@@ -157,7 +179,7 @@ final class Sandbox {
         return runProgram(new ProcessBuilder(commandLine.split(" ")));
     }
 
-    private static String runProgram(ProcessBuilder builder) throws IOException {
+    static String runProgram(ProcessBuilder builder) throws IOException {
         Process process = builder.redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         if (process.onExit().join().exitValue() != 0) {
