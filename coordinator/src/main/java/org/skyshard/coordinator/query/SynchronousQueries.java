@@ -28,7 +28,6 @@ import org.skyshard.coordinator.schedule.QueryExecution;
 import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.memory.CoordinatorMemory;
 import org.skyshard.exchange.partial.PartialFetcher;
-import org.skyshard.exchange.partial.PartialReader;
 import org.skyshard.exchange.protocol.QueryKey;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -173,7 +172,7 @@ public final class SynchronousQueries implements QueryService {
                         output.rowCount(),
                         output.overflow(),
                         (firstRow, rowCount) -> new RowRangeSource(
-                                new PartialReader(fetcher, key.getId(), output.partials(), 0), firstRow, rowCount),
+                                fetcher.openResult(key.getId(), output.partials()), firstRow, rowCount),
                         () -> leases.release(key))
                 .setByteCount(output.estimateByteCount());
     }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,7 +39,11 @@ import org.skyshard.executor.output.RoutedRowSource;
 
 /** Fetches one partition of partial results from wherever they are: inline, on this node or on others. */
 public final class PartialFetcher {
+    /** Replaces a reset connection, but neither waits for a lost holder nor repeats a read that has timed out. */
+    private static final RetryPolicy RESULT_POLICY = new RetryPolicy(TimeUnit.SECONDS.toNanos(10), 1, () -> {});
+
     private final Membership membership;
+    private final String nodeId;
     private final RpcChannels channels;
     private final ReplicatedFiles replicatedFiles;
     private final QueryScopes scopes;
@@ -53,6 +58,7 @@ public final class PartialFetcher {
             RpcChannels channels,
             ReplicatedFiles replicatedFiles,
             QueryScopes scopes) {
+        this.nodeId = configuration.id();
         this.membership = membership;
         this.channels = channels;
         this.replicatedFiles = replicatedFiles;
@@ -75,13 +81,13 @@ public final class PartialFetcher {
         List<Integer> partitions = request.getCoalescesUnits()
                 ? Ints.asList(UnitSets.decode(request.getUnits()).toArray())
                 : List.of(partition);
-        List<Transfer> transfers = new ArrayList<>(Transfer.planRelayed(
-                input.getPartialsList(), directHolderLimit, scopes.nodeId, request.getStageTaskCount()));
+        List<Transfer> transfers = new ArrayList<>(
+                Transfer.planRelayed(input.getPartialsList(), directHolderLimit, nodeId, request.getStageTaskCount()));
         if (input.getPartitioned()) {
             // Otherwise all consumers would read from the same producer at the same time.
             Collections.rotate(
                     transfers,
-                    Hashing.murmur3_32_fixed().hashUnencodedChars(scopes.nodeId).asInt());
+                    Hashing.murmur3_32_fixed().hashUnencodedChars(nodeId).asInt());
         }
         Function<Transfer, FrameStream> openStream = transfer -> new ResumingFrames(
                 transfer.partials(),
@@ -94,6 +100,23 @@ public final class PartialFetcher {
                         transfers.size() * share / shareCount, transfers.size() * (share + 1) / shareCount))
                 .map(share -> new PartialReader(new TransferSequence(share, openStream)))
                 .toList();
+    }
+
+    /** Returns the rows of a synchronous result. It reads no replica, whose frames may have another order. */
+    public PartialReader openResult(String queryId, List<Partial> partials) {
+        List<Integer> partitions = List.of(0);
+        List<Partial> originals = partials.stream()
+                .map(partial -> partial.getReplicasCount() == 0
+                        ? partial
+                        : partial.toBuilder().clearReplicas().build())
+                .toList();
+        return new PartialReader(new TransferSequence(
+                Transfer.planDirect(originals),
+                transfer -> new ResumingFrames(
+                        transfer.partials(),
+                        openTransfer(queryId, transfer, partitions),
+                        partial -> openDirect(queryId, List.of(partial), partitions),
+                        RESULT_POLICY)));
     }
 
     /** A holder that has restarted may listen on another port. */
@@ -152,7 +175,7 @@ public final class PartialFetcher {
             return PartialCopier.readFiles(scopes, request);
         }
         List<Partial> partials = request.getPartialsList();
-        if (partials.stream().anyMatch(partial -> !partial.getHolderId().equals(scopes.nodeId))) {
+        if (partials.stream().anyMatch(partial -> !partial.getHolderId().equals(nodeId))) {
             relayedTransferCount.increment();
         }
         FrameStream stream = openDirect(request.getQueryId(), partials, request.getPartitionsList());
@@ -192,7 +215,7 @@ public final class PartialFetcher {
                             partitions.iterator(),
                             partition -> contact.getInlinePartitionsOrDefault(partition, ByteString.EMPTY)));
         }
-        if (holderId.equals(scopes.nodeId)) {
+        if (holderId.equals(nodeId)) {
             return transfer.partials().size() > 1
                     ? openSequence(queryId, Transfer.planSeparate(transfer.partials()), partitions)
                     : new LocalFrames(contact, () -> readLocalFiles(queryId, contact, partitions));

@@ -53,11 +53,13 @@ final class ResumingFrames implements FrameStream {
                 Partial partial = partials.get(partialIndex);
                 boolean triedAllCopies = deliveredBytes > 0 || failureCount > partial.getReplicasCount();
                 if (e.getCode() != ErrorCode.UNAVAILABLE
+                        || failureCount > policy.maximumRetryCount()
                         || triedAllCopies && System.nanoTime() - startNanos >= policy.timeoutNanos()) {
                     throw e;
                 }
                 stream.close();
-                if (triedAllCopies) {
+                // After a reset, a new connection works at once.
+                if (triedAllCopies && failureCount > 1) {
                     Concurrency.sleepFor(RETRY_DELAY);
                 }
                 policy.cancellationCheck().run();

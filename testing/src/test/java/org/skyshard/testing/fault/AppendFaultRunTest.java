@@ -35,6 +35,7 @@ class AppendFaultRunTest {
         assertThat(record.faults()).hasSameSizeAs(STEPS);
         assertThat(record.listEvents(Request.Operation.PUBLISH))
                 .as("generation 2 is the first append")
-                .anyMatch(event -> event.request().generation() == 2 && event.reply().equals(Reply.SUCCESS));
+                .anyMatch(event ->
+                        event.request().generation() == 2 && event.reply().equals(Reply.SUCCESS));
     }
 }

@@ -70,7 +70,8 @@ record AppendedQueryPool(AppendedTables tables, List<Path> exportDirectories) {
 
     private void createSchemas(Statement statement, int lastGeneration) throws SQLException {
         for (String table : AppendedTables.TABLE_NAMES) {
-            statement.execute("CREATE TABLE all_%s AS FROM '%s/*/%s.parquet'".formatted(table, tables.directory(), table));
+            statement.execute(
+                    "CREATE TABLE all_%s AS FROM '%s/*/%s.parquet'".formatted(table, tables.directory(), table));
         }
         statement.execute("CREATE TABLE all_shared AS SELECT *, id // 100 AS generation FROM '%s/export-*/*.csv'"
                 .formatted(exportDirectories.getFirst().getParent()));
@@ -99,7 +100,8 @@ record AppendedQueryPool(AppendedTables tables, List<Path> exportDirectories) {
             for (String sql : List.of(
                     "SELECT star_id, spectrum, outline FROM @star WHERE star_id IN (" + starIds + ")",
                     "SELECT star_id, measurement_id, flux FROM @measurement WHERE star_id IN (" + starIds + ")",
-                    "SELECT measurement_id, star_id, flux FROM @measurement WHERE measurement_id IN (" + measurementIds + ")",
+                    "SELECT measurement_id, star_id, flux FROM @measurement WHERE measurement_id IN (" + measurementIds
+                            + ")",
                     "SELECT star_id, generation FROM @star WHERE designation IN ('S%d', 'S%d')"
                             .formatted(random.nextInt(1000), random.nextInt(1000)),
                     "SELECT measurement_id, star_id FROM @measurement WHERE exposure_id IN (%d, %d) AND detector = %d"
@@ -118,7 +120,8 @@ record AppendedQueryPool(AppendedTables tables, List<Path> exportDirectories) {
     /** Returns one ID of the first load, and one of each of the appends 1, 2, 4, ..., 64. */
     private static String formatIds(Random random, int firstRowCount, int appendedRowCount) {
         return IntStream.range(0, 7)
-                .mapToObj(exponent -> ", " + (firstRowCount + (appendedRowCount << exponent) - random.nextInt(appendedRowCount)))
+                .mapToObj(exponent ->
+                        ", " + (firstRowCount + (appendedRowCount << exponent) - random.nextInt(appendedRowCount)))
                 .reduce(Integer.toString(1 + random.nextInt(firstRowCount)), String::concat);
     }
 }

@@ -71,18 +71,19 @@ record AppendedTables(Path directory, long seed) {
                   60000 + draw(id, 'mjd', 1000000) / 1024 AS mjd, draw(id, 'flux', 100000) / 64 AS flux,
                   (1 + draw(id, 'flux_error', 100)) / 4 + 20 AS flux_error
                 FROM %s""".formatted(
-                        POSITION,
-                        FIRST_STAR_COUNT + APPENDED_STAR_COUNT * (generation + 1),
-                        EXPOSURE_COUNT * generation,
-                        formatIdRange(generation, FIRST_MEASUREMENT_COUNT, APPENDED_MEASUREMENT_COUNT)),
+                                POSITION,
+                                FIRST_STAR_COUNT + APPENDED_STAR_COUNT * (generation + 1),
+                                EXPOSURE_COUNT * generation,
+                                formatIdRange(generation, FIRST_MEASUREMENT_COUNT, APPENDED_MEASUREMENT_COUNT)),
                 "exposure",
                 "SELECT id AS exposure_id, %s, concat_ws(' ', ra, dec, 8.015625) AS outline FROM %s"
                         .formatted(POSITION, formatIdRange(generation, EXPOSURE_COUNT, EXPOSURE_COUNT)));
         Path outputDirectory = Files.createDirectories(getGenerationDirectory(generation));
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:;threads=1");
                 Statement statement = connection.createStatement()) {
-            statement.execute("CREATE MACRO draw(id, label, bound) AS (md5_number_lower(concat_ws(' ', %d, id, label)) %% bound)::BIGINT"
-                    .formatted(seed));
+            statement.execute(
+                    "CREATE MACRO draw(id, label, bound) AS (md5_number_lower(concat_ws(' ', %d, id, label)) %% bound)::BIGINT"
+                            .formatted(seed));
             for (String table : TABLE_NAMES) {
                 statement.execute("COPY (SELECT *, %d AS generation FROM (%s)) TO '%s'"
                         .formatted(generation, selects.get(table), outputDirectory.resolve(table + ".parquet")));
@@ -94,6 +95,7 @@ record AppendedTables(Path directory, long seed) {
 
     private static String formatIdRange(int generation, int firstRowCount, int appendedRowCount) {
         int lastId = firstRowCount + appendedRowCount * (generation - 1);
-        return "generate_series(%d, %d) AS ids(id)".formatted(generation == 1 ? 1 : lastId - appendedRowCount + 1, lastId);
+        return "generate_series(%d, %d) AS ids(id)"
+                .formatted(generation == 1 ? 1 : lastId - appendedRowCount + 1, lastId);
     }
 }

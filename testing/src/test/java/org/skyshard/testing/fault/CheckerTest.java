@@ -141,7 +141,9 @@ class CheckerTest {
         queries.add(new Query(
                 Query.Kind.SCAN,
                 "SELECT 2",
-                IntStream.range(100, 104).mapToObj(value -> new Answer(1, value)).toList()));
+                IntStream.range(100, 104)
+                        .mapToObj(value -> new Answer(1, value))
+                        .toList()));
         addEvent(70, 71, Request.Operation.PUBLISH, 3, Reply.SUCCESS);
         events.add(new Event(
                 72 * SECOND,

@@ -50,7 +50,8 @@ final class FaultInjector {
             List<String> nodeIds = switch (kind) {
                 case CLUSTER_RESTART -> List.of();
                 case QUORUM_LOSS -> chooseNodes(NodeRole.METADATA, 2);
-                case DRAIN, LOST_WORKER, STALE_FILES, SWAPPED_FILES, READ_ONLY_DISK, FAILED_DISK -> chooseNodes(NodeRole.WORKER, 1);
+                case DRAIN, LOST_WORKER, STALE_FILES, SWAPPED_FILES, READ_ONLY_DISK, FAILED_DISK ->
+                    chooseNodes(NodeRole.WORKER, 1);
                 case FAILED_LINK -> chooseLink();
                 case RESET_CONNECTIONS -> chooseNodes(role == NodeRole.WORKER ? role : NodeRole.COORDINATOR, 1);
                 case WORKER_PARTITION -> chooseNodes(NodeRole.COORDINATOR, 1);
@@ -92,7 +93,11 @@ final class FaultInjector {
                                     Fault.Kind.EMPTY_DISK,
                                     Fault.Kind.OLD_DISK,
                                     Fault.Kind.LOST_WORKER,
-                                    Fault.Kind.FLIPPED_BYTES, Fault.Kind.STALE_FILES, Fault.Kind.SWAPPED_FILES, Fault.Kind.READ_ONLY_DISK, Fault.Kind.FAILED_DISK)
+                                    Fault.Kind.FLIPPED_BYTES,
+                                    Fault.Kind.STALE_FILES,
+                                    Fault.Kind.SWAPPED_FILES,
+                                    Fault.Kind.READ_ONLY_DISK,
+                                    Fault.Kind.FAILED_DISK)
                             .contains(step.kind());
             List<List<NodeDisks.Replica>> files = damagesReplicas
                     ? NodeDisks.listReplicatedFiles(listWorkerDirectories(), clock::isResultRetained)
@@ -179,7 +184,8 @@ final class FaultInjector {
                         node.getDataDirectory().resolve("files/releases"),
                         getOldDisk(node).resolve("files/releases"),
                         new Random(random.nextLong()));
-            case SWAPPED_FILES -> NodeDisks.swapFiles(node.getDataDirectory().resolve("files"), new Random(random.nextLong()));
+            case SWAPPED_FILES ->
+                NodeDisks.swapFiles(node.getDataDirectory().resolve("files"), new Random(random.nextLong()));
             case READ_ONLY_DISK, FAILED_DISK -> {
                 if (step.kind() == Fault.Kind.READ_ONLY_DISK) {
                     Ext4Disks.makeReadOnly(node.getDataDirectory());
@@ -206,11 +212,7 @@ final class FaultInjector {
             }
             case CLOCK_JUMP -> jumpClock(node, step.duration());
             case PARTITION -> sandbox.partitionNode(node, random.nextBoolean(), step.duration());
-            case WORKER_PARTITION ->
-                sandbox.partitionFromNodes(
-                        node,
-listWorkers(),
-                        step.duration());
+            case WORKER_PARTITION -> sandbox.partitionFromNodes(node, listWorkers(), step.duration());
             case DRAIN -> {
                 try (ClusterAdministration administration =
                         new ClusterAdministration(cluster.getMetadataAddresses(), cluster.findNodeCredentials())) {
@@ -299,15 +301,16 @@ listWorkers(),
     }
 
     private List<Path> listWorkerDirectories() {
-        return listWorkers().stream().map(LocalNode::getDataDirectory)
-                .toList();
+        return listWorkers().stream().map(LocalNode::getDataDirectory).toList();
     }
 
     private List<String> chooseLink() {
         List<String> workerIds = chooseNodes(NodeRole.WORKER, 2);
         List<String> nodeIds = random.nextInt(3) == 0
                 ? workerIds
-                : List.of(workerIds.getFirst(), chooseNodes(NodeRole.COORDINATOR, 1).getFirst());
+                : List.of(
+                        workerIds.getFirst(),
+                        chooseNodes(NodeRole.COORDINATOR, 1).getFirst());
         return random.nextBoolean() ? nodeIds : nodeIds.reversed();
     }
 

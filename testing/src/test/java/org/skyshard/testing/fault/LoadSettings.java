@@ -39,10 +39,13 @@ final class LoadSettings {
 
     @Option(
             names = "--append",
-            description = "As --load-files --derive, with queries on appended tables that have indexes, a sentinel ID, arrays and geometries.")
+            description =
+                    "As --load-files --derive, with queries on appended tables that have indexes, a sentinel ID, arrays and geometries.")
     boolean appendsRows;
 
-    @Option(names = "--omit-keys", description = "Send half of the submissions, CREATEs and DROPs without an Idempotency-Key.")
+    @Option(
+            names = "--omit-keys",
+            description = "Send half of the submissions, CREATEs and DROPs without an Idempotency-Key.")
     boolean omitsKeys;
 
     @Option(names = "--timeout-factor", description = "Multiplies the clients' timeouts, for scans that take minutes.")

@@ -115,8 +115,11 @@ final class NodeDisks {
         Map<Path, Path> oldestFilesByName = new HashMap<>();
         for (Path root : List.of(oldDirectory, directory)) {
             Map<Path, Long> modificationTimes = new TreeMap<>();
-            listFiles(root).forEach(file -> modificationTimes.put(file, file.toFile().lastModified()));
-            for (Path file : modificationTimes.keySet().stream().sorted(Comparator.comparing(modificationTimes::get)).toList()) {
+            listFiles(root)
+                    .forEach(file -> modificationTimes.put(file, file.toFile().lastModified()));
+            for (Path file : modificationTimes.keySet().stream()
+                    .sorted(Comparator.comparing(modificationTimes::get))
+                    .toList()) {
                 Path releaseDirectory = root.resolve(root.relativize(file).getName(0));
                 Path oldestFile = oldestFilesByName.putIfAbsent(releaseDirectory.relativize(file), file);
                 if (oldestFile != null && root.equals(directory) && random.nextBoolean()) {

@@ -51,7 +51,8 @@ class NodeDisksTest {
     private static void writeRelease(Path releaseDirectory) throws IOException {
         Files.createDirectories(releaseDirectory);
         for (int chunkId = 0; chunkId < 20; chunkId++) {
-            Files.writeString(releaseDirectory.resolve(chunkId + ".parquet"), releaseDirectory.getFileName() + "/" + chunkId);
+            Files.writeString(
+                    releaseDirectory.resolve(chunkId + ".parquet"), releaseDirectory.getFileName() + "/" + chunkId);
         }
     }
 }

@@ -75,7 +75,8 @@ final class Recorder {
         Path uploadFile = directory.resolve(Query.UPLOAD_TABLE + ".csv");
         List<Query> queries = new ArrayList<>(QueryPool.createQueries(
                 exportDirectories, uploadFile, settings.templateSets, new Random(settings.seed)));
-        AppendedTables appendedTables = new AppendedTables(directory.toAbsolutePath().resolve("appended"), settings.seed);
+        AppendedTables appendedTables =
+                new AppendedTables(directory.toAbsolutePath().resolve("appended"), settings.seed);
         AppendedQueryPool appendedPool = new AppendedQueryPool(appendedTables, exportDirectories);
         RunRecord.writeLines(directory.resolve(RunRecord.QUERY_FILE), queries);
         try (RecordingClient client = new RecordingClient(

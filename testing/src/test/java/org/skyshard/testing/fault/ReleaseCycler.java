@@ -29,7 +29,11 @@ final class ReleaseCycler {
     private volatile int currentGeneration = -1;
 
     ReleaseCycler(
-            RecordingClient client, Generations generations, LoadSettings settings, List<Path> exportDirectories, AppendedTables appendedTables) {
+            RecordingClient client,
+            Generations generations,
+            LoadSettings settings,
+            List<Path> exportDirectories,
+            AppendedTables appendedTables) {
         this.client = client;
         this.generations = generations;
         this.settings = settings;
@@ -99,7 +103,8 @@ final class ReleaseCycler {
             return true;
         }
         if ((settings.appendsRows || (settings.loadsFiles && settings.derivesReleases)) && generation > 0) {
-            releases.loadRelease(new LoadRequest(writeDerivedManifest(generation), settings.createLoadOptions()), _ -> {});
+            releases.loadRelease(
+                    new LoadRequest(writeDerivedManifest(generation), settings.createLoadOptions()), _ -> {});
         } else if (settings.loadsFiles && generation % 2 == 1) {
             releases.loadRelease(
                     new LoadRequest(writeManifest(exportDirectories.get(variant), name), settings.createLoadOptions()),
@@ -123,7 +128,8 @@ final class ReleaseCycler {
         try {
             Path extendedManifest = manifest.resolveSibling("append-" + generation + ".yaml");
             if (!Files.exists(extendedManifest)) {
-                Files.writeString(extendedManifest, Files.readString(manifest) + appendedTables.writeManifestEntries(generation));
+                Files.writeString(
+                        extendedManifest, Files.readString(manifest) + appendedTables.writeManifestEntries(generation));
             }
             return extendedManifest.toString();
         } catch (IOException failure) {

@@ -129,7 +129,8 @@ final class Sandbox {
         Set<String> serverPorts = listServerPorts(others);
         String rules = listSockets(node, "-a").stream()
                 .filter(socket -> serverPorts.contains(socket.peerPort()))
-                .map(socket -> "tcp sport %s tcp dport %s reject with tcp reset; ".formatted(socket.localPort(), socket.peerPort()))
+                .map(socket -> "tcp sport %s tcp dport %s reject with tcp reset; "
+                        .formatted(socket.localPort(), socket.peerPort()))
                 .collect(Collectors.joining());
         runProgram(new ProcessBuilder(
                 "nft", "table inet fault { chain output { type filter hook output priority 0; " + rules + "}; }"));
