@@ -1,5 +1,8 @@
 package org.skyshard.planner;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Timeout;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,6 +96,35 @@ class LargeValueTest {
         List<List<Object>> rows = PlanRunner.execute(QUERIES.getRelease(), QUERIES.planQuery(sql), 1, 1L << 30);
 
         assertThat(rows.getFirst().getFirst()).hasToString(Long.toString(8000L * 8192 - 8000L * 7999 / 2));
+    }
+
+    /** The slices exceed the bytes that a graph retains, so the shared one is evicted and computed again. */
+    @Test
+    void computesManyFunctionsOfALongArray() {
+        String terms = IntStream.range(1, 21)
+                .mapToObj("CARDINALITY(ARRAY_SLICE(numbers, id + %d, -1))"::formatted)
+                .collect(Collectors.joining(" + "));
+        String shared = "CASE WHEN id = 1 THEN ARRAY_SLICE(numbers, id + 30, -1) ELSE ARRAY_SLICE(numbers, 41, -1) END";
+        String sql = "SELECT CARDINALITY(%s), %s, (%s)[1] FROM large CROSS JOIN (SELECT ARRAY_AGG(a.n * 50 + b.n ORDER BY a.n, b.n) AS numbers FROM measurement AS a, measurement AS b WHERE b.n < 50) AS t WHERE id < 2 ORDER BY id"
+                .formatted(shared, terms, shared)
+                .replace("(numbers", "(t.numbers");
+
+        assertThat(PlanRunner.execute(QUERIES.getRelease(), QUERIES.planQuery(sql), 1, 1L << 30))
+                .hasToString("[[399960, 7999810, 40], [399970, 7999790, 30]]");
+    }
+
+    /** The quadratic conversion took minutes for each of these. */
+    @ParameterizedTest
+    @CsvSource({"DOUBLE, 2.5", "REAL, 2.5", "INTEGER, 3", "BIGINT, 3"})
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void castsATextOfMillionsOfDigits(String type, String expected) {
+        String sql = "SELECT CAST('2.5' || REPLACE(SUBSTRING(text, 2), 'a', '%s') || '1' AS %s) FROM large WHERE id = 0"
+                .formatted("0".repeat(100), type);
+
+        assertThat(PlanRunner.execute(QUERIES.getRelease(), QUERIES.planQuery(sql), 1, 1L << 30)
+                        .getFirst()
+                        .getFirst())
+                .hasToString(expected);
     }
 
     static List<String> listExpressions() {

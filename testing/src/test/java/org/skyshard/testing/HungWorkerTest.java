@@ -90,10 +90,31 @@ class HungWorkerTest {
             assertThat(readCounters().at("/coordinator-0/stalled_workers").asLong())
                     .isOne();
         }
+        waitUntilNoWorkerIsStalled();
+    }
+
+    private static void waitUntilNoWorkerIsStalled() {
         await().atMost(TIMEOUT).until(() -> {
             assertThat(client.fetchRows(SCAN)).isEqualTo(expectedRows);
             return readCounters().at("/coordinator-0/stalled_workers").asLong() == 0;
         });
+    }
+
+    @Test
+    void movesABlockedScanWhileOtherScansOfItsWorkerProgress() throws Exception {
+        try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("worker-0"))) {
+            debugger.addBreakpoint("worker.convoy.SliceRunner.executeSlice");
+            String jobId = submitScan();
+            debugger.waitForBreakpoint("executeSlice");
+            debugger.keepThreadSuspended();
+            debugger.resumeUnreportedThreads();
+            await().pollInterval(Duration.ofMillis(500)).atMost(TIMEOUT).until(() -> {
+                var _ = submitScan();
+                return client.getJob(jobId).isFinal();
+            });
+            assertThat(client.openResult(jobId).readCsvRows()).isEqualTo(expectedRows);
+        }
+        waitUntilNoWorkerIsStalled();
     }
 
     @Test

@@ -114,6 +114,13 @@ public final class NodeDebugger implements AutoCloseable {
         suspendedThread = null;
     }
 
+    /** Resumes the threads at breakpoints that {@link #waitForBreakpoint} has not returned for. Remove the breakpoints first. */
+    public void resumeUnreportedThreads() throws InterruptedException {
+        for (EventSet events; (events = machine.eventQueue().remove(200)) != null; ) {
+            events.resume();
+        }
+    }
+
     public void resumeAllThreads() {
         resumeThread();
         detachedThreads.forEach(ThreadReference::resume);

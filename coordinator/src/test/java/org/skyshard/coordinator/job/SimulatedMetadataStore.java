@@ -15,6 +15,7 @@ import org.skyshard.cluster.metadata.VersionedValue;
 /** A metadata store that loses a fifth of its commits' requests or replies. */
 final class SimulatedMetadataStore implements MetadataStore {
     int readCount;
+    boolean losesMessages = true;
     Consumer<String> readListener = _ -> {};
     private Consumer<String> watchListener = _ -> {};
     private final Random random;
@@ -42,7 +43,7 @@ final class SimulatedMetadataStore implements MetadataStore {
 
     @Override
     public synchronized void commit(List<MetadataOperation> operations) {
-        int outcome = random.nextInt(10);
+        int outcome = losesMessages ? random.nextInt(10) : -1;
         if (outcome == 0) {
             throw new UnknownCommitOutcomeException("the request was lost", null);
         }

@@ -131,4 +131,23 @@ class UsageLedgerTest {
                 .isEqualTo(200);
         assertThat(metadata.readCount).isEqualTo(2);
     }
+
+    @Test
+    void readsEachChangeOfABacklogOnceWhileItMerges() {
+        metadata.losesMessages = false;
+        var _ = ledger.readUsage("user");
+        int changeCount = 1600;
+        for (int index = 0; index < changeCount; index++) {
+            store.createRecord(createRecord());
+        }
+        metadata.readCount = 0;
+
+        ledger.mergeChanges();
+
+        assertThat(metadata.readCount).isLessThan(changeCount + 10);
+        assertThat(store.getUsersWithUsageChanges()).isEmpty();
+        metadata.readCount = 0;
+        checkUsage();
+        assertThat(metadata.readCount).isLessThan(10);
+    }
 }

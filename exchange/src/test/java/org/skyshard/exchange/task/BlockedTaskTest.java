@@ -1,5 +1,8 @@
 package org.skyshard.exchange.task;
 
+import org.skyshard.exchange.memory.TaskMemory;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -46,6 +49,7 @@ class BlockedTaskTest {
     private final CountDownLatch diskCallStart = new CountDownLatch(1);
     private final CountDownLatch diskCallEnd = new CountDownLatch(1);
     private List<DataDirectory> disks;
+    private TaskMemory memory;
     private TaskExecutor executor;
 
     @BeforeEach
@@ -55,9 +59,10 @@ class BlockedTaskTest {
         disks = Stream.of("main", "extra")
                 .map(name -> new DataDirectory(directory.resolve(name)).prepareDirectories())
                 .toList();
+        memory = new WorkerMemory(configuration).tasks;
         executor = new TaskExecutor(
                 configuration,
-                new WorkerMemory(configuration).tasks,
+                memory,
                 new NodeInfo("worker-0", NodeRole.WORKER, 1, "127.0.0.1", 0, "", 2, 0, ""),
                 new Counters(),
                 null,
@@ -111,6 +116,36 @@ class BlockedTaskTest {
         });
 
         assertThat(progressCounts).containsExactly(1L, 1L, 4L, 4L);
+    }
+
+    @Test
+    void reportsNoProgressOfOtherTasksWhileATaskIsBlockedBeforeItsUnits() throws Exception {
+        BlockingQueue<Long> progressCounts = new LinkedBlockingQueue<>();
+        var _ = executor.startTask(REQUEST, event -> progressCounts.add(event.getProgressCount()));
+        diskCallStart.await();
+        progressCounts.clear();
+        long previousCount = progressCounts.take();
+
+        new RunningTask(executor, REQUEST, _ -> {}).recordProgress();
+        progressCounts.clear();
+
+        assertThat(progressCounts.take()).isEqualTo(previousCount);
+    }
+
+    @Test
+    void reservesTheMemoryOfADemotedQueryOutsideThePoolOfLookups() {
+        RunningTask lookup =
+                new RunningTask(executor, REQUEST.toBuilder().setInteractive(true).build(), _ -> {});
+        RunningTask scan = new RunningTask(executor, REQUEST, _ -> {});
+
+        lookup.getMemory().forceReserve(1000);
+        scan.getMemory().forceReserve(20);
+
+        assertThat(memory.interactiveOperators().getReservedBytes()).isEqualTo(1000);
+        assertThat(memory.scanOperators().getReservedBytes()).isEqualTo(20);
+        lookup.finish(false);
+        scan.finish(false);
+        assertThat(executor.getScopes().getReservedMemoryBytes()).isZero();
     }
 
     @Test
