@@ -1,5 +1,13 @@
 package org.skyshard.tap;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.LongSummaryStatistics;
+import java.nio.charset.StandardCharsets;
+import java.nio.channels.WritableByteChannel;
+import java.nio.channels.Channels;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -52,6 +60,38 @@ class ResultStreamerTest {
                 reading.complete(null);
             }
             transfers.forEach(transfer -> assertThat(transfer).succeedsWithin(TIMEOUT));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(ResultFormat.class)
+    void reservesMemoryForARowThatExceedsASegment(ResultFormat format) throws IOException {
+        int rowBytes = 3 << 20;
+        FakeResult shortRows = SampleResults.createSingleColumn(
+                DataType.VARCHAR, Collections.nCopies(3, "a".repeat(300_000)).toArray());
+        FakeResult longRow = SampleResults.createSingleColumn(DataType.VARCHAR, "b".repeat(rowBytes), "c");
+        FakeResult result = new FakeResult(
+                shortRows.columns(),
+                List.of(shortRows.batches().getFirst(), longRow.batches().getFirst(), shortRows.batches().getFirst()));
+        MemoryPool downloads = MemoryPool.createStandalone(288 << 20);
+        MemoryPool interactiveResults = MemoryPool.createStandalone(192 << 20);
+        LongSummaryStatistics reservedBytes = new LongSummaryStatistics();
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        WritableByteChannel channel = Channels.newChannel(file);
+
+        try (ResultStreamer streamer =
+                new ResultStreamer(1, new BufferBudget(downloads), interactiveResults, Duration.ofDays(1))) {
+            var _ = streamer.streamResult("anonymous", result, format, (bytes, _) -> {
+                reservedBytes.accept(downloads.getReservedBytes() + interactiveResults.getReservedBytes());
+                channel.write(bytes);
+            });
+        }
+
+        assertThat(reservedBytes.getMax()).isGreaterThan(10L * rowBytes);
+        assertThat(downloads.getReservedBytes() + interactiveResults.getReservedBytes()).isZero();
+        if (format == ResultFormat.CSV) {
+            assertThat(file.toString(StandardCharsets.UTF_8).lines().skip(1).map(String::length))
+                    .containsExactly(300_000, 300_000, 300_000, rowBytes, 1, 300_000, 300_000, 300_000);
         }
     }
 

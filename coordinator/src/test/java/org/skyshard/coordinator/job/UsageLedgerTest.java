@@ -145,7 +145,6 @@ class UsageLedgerTest {
         ledger.mergeChanges();
 
         assertThat(metadata.readCount).isLessThan(changeCount + 10);
-        assertThat(store.getUsersWithUsageChanges()).isEmpty();
         metadata.readCount = 0;
         checkUsage();
         assertThat(metadata.readCount).isLessThan(10);

@@ -46,7 +46,7 @@ class PartialPackerTest {
                 NodeConfiguration.createLocal("worker-0", NodeRole.WORKER, directory, "", new Settings(Map.of()));
         QueryScopes scopes =
                 new QueryScopes(configuration, new WorkerMemory(configuration).tasks, new NodeInfo("worker-0", NodeRole.WORKER, 1, "127.0.0.1", 0, "", 2, 0, ""), null, null, hungStore);
-        PartialPacker packer = new PartialPacker(scopes, null, new Counters());
+        PartialPacker packer = new PartialPacker(scopes, new PartialFetcher(configuration, new Counters(), null, null, null, scopes), new Counters());
         ExecutorService threads = Executors.newCachedThreadPool();
         try (Context.CancellableContext call = Context.current().withCancellation()) {
             var _ = threads.submit(() -> packer.packPartials(REQUEST));
