@@ -64,7 +64,7 @@ class ResultStreamerTest {
     }
 
     @ParameterizedTest
-    @EnumSource(ResultFormat.class)
+    @EnumSource(value = ResultFormat.class, mode = EnumSource.Mode.EXCLUDE, names = "FITS")
     void reservesMemoryForARowThatExceedsASegment(ResultFormat format) throws IOException {
         int rowBytes = 3 << 20;
         FakeResult shortRows = SampleResults.createSingleColumn(

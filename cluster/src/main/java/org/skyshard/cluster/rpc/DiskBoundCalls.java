@@ -1,5 +1,11 @@
 package org.skyshard.cluster.rpc;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.base.Throwables;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.Objects;
+import java.io.IOException;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.Callable;
@@ -16,6 +22,25 @@ public final class DiskBoundCalls {
     /** As {@link RpcErrors#sendResponse}, but returns at once. */
     public static <T> void sendResponse(StreamObserver<T> observer, Callable<T> handler) {
         THREADS.execute(() -> RpcErrors.sendResponse(observer, handler));
+    }
+
+    /** Runs {@code call} on a platform thread and waits for it. Like a system call, it ignores interrupts. */
+    public static <T> T executeCall(Callable<T> call) throws IOException {
+        FutureTask<T> task = new FutureTask<>(call);
+        THREADS.execute(task);
+        try {
+            return Uninterruptibles.getUninterruptibly(task);
+        } catch (ExecutionException failure) {
+            Throwable cause = Objects.requireNonNull(failure.getCause());
+            Throwables.throwIfInstanceOf(cause, IOException.class);
+            Throwables.throwIfUnchecked(cause);
+            throw new IllegalStateException(cause);
+        }
+    }
+
+    /** Runs {@code action} on a platform thread, and returns at once. */
+    public static void startAction(Runnable action) {
+        THREADS.execute(action);
     }
 
     /** Returns an executor for the successive steps of one call. */

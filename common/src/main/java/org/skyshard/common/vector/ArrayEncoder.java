@@ -17,7 +17,7 @@ public final class ArrayEncoder {
     public static final int MAXIMUM_TEXT_BYTES = 8 << 20;
 
     /** Vectors are in no memory budget. */
-    private static final int MAXIMUM_COLUMN_BYTES =
+    public static final int MAXIMUM_COLUMN_BYTES =
             Math.clamp(Runtime.getRuntime().maxMemory() / 8, 64 << 20, 1 << 30);
 
     private final DataType elementType;

@@ -1,5 +1,7 @@
 package org.skyshard.exchange.partial;
 
+import java.util.concurrent.TimeUnit;
+import io.grpc.Context;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Semaphore;
@@ -20,6 +22,8 @@ public final class PartialPacker {
     /** Each holds its part in memory. */
     private static final int CONCURRENT_PART_COUNT = 2;
 
+    private static final long PERMIT_POLL_MILLIS = 1000;
+
     private final QueryScopes scopes;
     private final PartialFetcher fetcher;
     private final LongAdder packedPartialCount;
@@ -37,7 +41,12 @@ public final class PartialPacker {
         Runnable cancellation = () -> fenced.set(true);
         QueryScope scope = scopes.addTask(request.getQuery(), false, cancellation);
         try {
-            permits.acquire();
+            while (!permits.tryAcquire(PERMIT_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+                // Writes that hang keep their permits, and the coordinator packs the partials itself after its deadline.
+                if (Context.current().isCancelled()) {
+                    throw new SkyshardException(ErrorCode.CANCELLED, "the call was cancelled while it waited for a permit");
+                }
+            }
             try {
                 return writePart(request, scope.getOutputMemory(), fenced);
             } finally {

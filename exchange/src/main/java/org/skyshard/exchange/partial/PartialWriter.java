@@ -67,6 +67,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
 
     private final QueryScope scope;
     private final MemoryBudget memory;
+    private final MemoryBudget fileMemory;
     private final long bufferBytes;
     private final boolean computesRowChecksum;
     private final boolean packsFrames;
@@ -103,6 +104,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
 
         this.scope = scope;
         this.memory = scope.getOutputMemory();
+        this.fileMemory = scope.getMemory();
         this.bufferBytes = Math.clamp(
                 Math.min(partitionCount * BUFFER_BYTES_PER_PARTITION, memory.getLimitBytes() / 4),
                 MINIMUM_BUFFER_BYTES,
@@ -333,7 +335,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
     private void writeExtents(int partition, List<ByteString> frames, OutputStream output) throws IOException {
         for (ByteString extent : joinFrames(frames)) {
             if (file instanceof ByteString.Output) {
-                scope.reserveMemoryFile(fileByteCount, extent.size());
+                scope.reserveMemoryFile(fileMemory, fileByteCount, extent.size());
             } else {
                 scope.reserveDisk(extent.size());
             }
@@ -377,7 +379,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
         try {
             drainBuffer(_ -> {});
             if (path != null && file instanceof ByteString.Output) {
-                scope.getMemory().release(fileByteCount);
+                fileMemory.release(fileByteCount);
                 path = null;
             } else if (path != null) {
                 QueryScope.deleteTree(path);

@@ -45,34 +45,54 @@ public final class QueryScope {
     private final String series;
     private final AtomicInteger partialCount = new AtomicInteger();
     private final QueryScopes owner;
-    private final MemoryBudget memory;
-    private final MemoryBudget outputMemory;
+
+    /** The budgets of new tasks. */
+    private volatile Budgets budgets;
+
+    /** Differs from {@link #budgets} after a demotion, since the interactive tasks release what they have reserved. */
+    private final Budgets initialBudgets;
+
     private final MemoryBudget residentMemory;
     private final Map<String, PartialFile> memoryFiles = new ConcurrentHashMap<>();
     private final AtomicLong diskByteCount = new AtomicLong();
+
+    record Budgets(MemoryBudget operators, MemoryBudget output, boolean isInteractive) {
+        void releaseAll() {
+            output.release(output.getReservedBytes());
+            operators.release(operators.getReservedBytes());
+        }
+    }
 
     QueryScope(
             QueryScopes owner,
             String queryId,
             boolean isJob,
-            MemoryBudget memory,
-            MemoryBudget outputMemory,
+            Budgets budgets,
             MemoryBudget residentMemory) {
         this.isJob = isJob;
         this.series = owner.createSeries();
-        this.outputMemory = outputMemory;
+        this.budgets = budgets;
+        this.initialBudgets = budgets;
         this.residentMemory = residentMemory;
         this.owner = owner;
         this.queryId = queryId;
-        this.memory = memory;
     }
 
+    boolean isInteractive() {
+        return budgets.isInteractive();
+    }
+
+    void demoteQuery(Budgets scanBudgets) {
+        budgets = scanBudgets;
+    }
+
+    /** A demotion replaces the budget, so the caller must release from the one that it has reserved from. */
     public MemoryBudget getMemory() {
-        return memory;
+        return budgets.operators();
     }
 
     MemoryBudget getOutputMemory() {
-        return outputMemory;
+        return budgets.output();
     }
 
     /** Returns the budget of the partials that are never written to disk. */
@@ -143,11 +163,11 @@ public final class QueryScope {
     }
 
     private long getMemoryFileLimit() {
-        return Math.min(memory.getLimitBytes(), Integer.MAX_VALUE);
+        return Math.min(getMemory().getLimitBytes(), Integer.MAX_VALUE);
     }
 
     /** Accounts for bytes that are appended to a file in memory, which already has {@code fileBytes}. */
-    void reserveMemoryFile(long fileBytes, long addedBytes) {
+    void reserveMemoryFile(MemoryBudget memory, long fileBytes, long addedBytes) {
         if (fileBytes + addedBytes > getMemoryFileLimit() || !memory.tryReserve(addedBytes)) {
             throw new SkyshardException(
                     ErrorCode.RESOURCE_EXHAUSTED,
@@ -235,8 +255,8 @@ public final class QueryScope {
         }
         memoryFiles.clear();
         residentMemory.release(residentMemory.getReservedBytes());
-        outputMemory.release(outputMemory.getReservedBytes());
-        memory.release(memory.getReservedBytes());
+        initialBudgets.releaseAll();
+        budgets.releaseAll();
     }
 
     static void deleteTree(Path path) {

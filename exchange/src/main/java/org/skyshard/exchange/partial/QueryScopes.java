@@ -121,11 +121,14 @@ public final class QueryScopes {
                 this,
                 queryId,
                 isJob,
-                createShare(interactive, scanMemory),
-                createShare(interactive, outputMemory),
+                createBudgets(interactive),
                 residentMemory.createBudget(residentByteLimit, MemoryPriority.LOW));
         scopes.put(queryId, scope);
         return scope;
+    }
+
+    private QueryScope.Budgets createBudgets(boolean interactive) {
+        return new QueryScope.Budgets(createShare(interactive, scanMemory), createShare(interactive, outputMemory), interactive);
     }
 
     /** No query can take all the memory. */
@@ -152,6 +155,9 @@ public final class QueryScopes {
             }
             if (query.getEpoch() > scope.epoch) {
                 fencedTasks = List.copyOf(scope.taskCancellations);
+            }
+            if (!interactive && scope.isInteractive()) {
+                scope.demoteQuery(createBudgets(false));
             }
             scope.epoch = query.getEpoch();
             scope.released = false;

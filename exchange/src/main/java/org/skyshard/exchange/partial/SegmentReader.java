@@ -29,6 +29,7 @@ public final class SegmentReader {
     private final long sectionRowCount;
     private final int paddedRowBytes;
     private long rowCount;
+    private long maximumRowBytes;
     private @Nullable Batch sourceBatch;
 
     /** The first row of {@link #sourceBatch} that no segment has. */
@@ -63,6 +64,11 @@ public final class SegmentReader {
     /** Returns the rows of all segments so far. */
     public long getRowCount() {
         return rowCount;
+    }
+
+    /** Returns the most bytes of strings, arrays and padding in one row so far. A segment exceeds its size by such a row. */
+    public long getMaximumRowBytes() {
+        return maximumRowBytes;
     }
 
     /** Reads until the segment has its size, in which each value counts as 4 bytes at least, and a repeated one for each of its rows. */
@@ -120,10 +126,12 @@ public final class SegmentReader {
                 batch.columns().stream().filter(BytesColumn.class::isInstance).toList();
         long byteCount = 0;
         for (int row = startRow; row < startRow + count && !columns.isEmpty(); row++) {
-            byteCount += paddedRowBytes;
+            long rowBytes = paddedRowBytes;
             for (ColumnVector column : columns) {
-                byteCount += sumValueLengths(column, row, row + 1);
+                rowBytes += sumValueLengths(column, row, row + 1);
             }
+            maximumRowBytes = Math.max(maximumRowBytes, rowBytes);
+            byteCount += rowBytes;
             if (byteCount >= segmentBytes) {
                 return row + 1 - startRow;
             }

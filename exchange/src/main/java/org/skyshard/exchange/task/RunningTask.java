@@ -1,5 +1,6 @@
 package org.skyshard.exchange.task;
 
+import java.util.function.Supplier;
 import com.google.common.base.Throwables;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -50,6 +51,7 @@ public final class RunningTask implements FragmentContext {
     private final Stage stage;
     private final Runnable fencing = this::stopSupersededTask;
     private final QueryScope scope;
+    private final MemoryBudget memory;
     private final SealInterval sealInterval;
     private final long startNanos = System.nanoTime();
     private volatile @Nullable Runnable overrunListener;
@@ -68,6 +70,7 @@ public final class RunningTask implements FragmentContext {
                         || stage.getRoot().getSort().getPartial());
         this.inputs = new TaskInputs(this, executor.getFetcher());
         this.scope = executor.scopes.addTask(request.getQuery(), request.getInteractive(), fencing);
+        this.memory = scope.getMemory();
     }
 
     public TaskRequest getRequest() {
@@ -240,6 +243,11 @@ public final class RunningTask implements FragmentContext {
         events.addBytesRead(byteCount);
     }
 
+    /** Runs a step of a shared scan. While it is blocked, each scan of the node reports only its own progress. */
+    public <T> T runScanStep(Supplier<T> step) {
+        return executor.scanSteps.runStep(step);
+    }
+
     public boolean isStopped() {
         return events.isStopped();
     }
@@ -269,7 +277,7 @@ public final class RunningTask implements FragmentContext {
 
     @Override
     public MemoryBudget getMemory() {
-        return scope.getMemory();
+        return memory;
     }
 
     @Override

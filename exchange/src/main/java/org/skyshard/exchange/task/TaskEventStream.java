@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.exchange.protocol.TaskEvent;
 
-/** The events of one task to its owner. Each also reports the task's cost and progress: that of the node while the task waits for its turn, and otherwise its own. None is sent after {@link #stop}. Thread-safe. */
+/** The events of one task to its owner. Each also reports the task's cost and progress: that of the node while the task waits for its turn and no scan is blocked, and otherwise its own. None is sent after {@link #stop}. Thread-safe. */
 final class TaskEventStream {
     private final TaskExecutor executor;
     private final Consumer<TaskEvent> listener;
@@ -53,6 +53,7 @@ final class TaskEventStream {
 
     /** Shows that a thread of this task is not blocked, although it may be waiting for the permits of other tasks. */
     void recordActivity() {
+        ScanStepMonitor.recordActivity();
         if (!hasUnreportedProgress) {
             hasUnreportedProgress = true;
         }
@@ -94,7 +95,8 @@ final class TaskEventStream {
             if (backlog != null) {
                 event.setBacklogNanos(backlog.getAsLong());
             }
-            if (workingThreadCount.get() == 0 || hasUnreportedProgress || event.hasPartial()) {
+            boolean waitsForTurn = workingThreadCount.get() == 0 && !(scanning && executor.scanSteps.hasBlockedStep());
+            if (waitsForTurn || hasUnreportedProgress || event.hasPartial()) {
                 hasUnreportedProgress = false;
                 progressCount = executor.scanProgressCount.sum() + (scanning ? 0 : executor.otherProgressCount.sum());
             }
@@ -105,6 +107,11 @@ final class TaskEventStream {
 
     boolean isStopped() {
         return stopped;
+    }
+
+    /** Returns the time from {@link #stop} until {@code nanos}, or 0 if the task runs. */
+    long measureStoppedNanos(long nanos) {
+        return stopped ? nanos - eventNanos : 0;
     }
 
     void setStopListener(Runnable newListener) {
@@ -127,6 +134,7 @@ final class TaskEventStream {
             if (lastEvent != null) {
                 sendEvent(lastEvent.setLast(true));
             }
+            eventNanos = System.nanoTime();
             stopped = true;
             action = stopListener;
         }

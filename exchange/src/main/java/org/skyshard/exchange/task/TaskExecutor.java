@@ -1,5 +1,6 @@
 package org.skyshard.exchange.task;
 
+import org.skyshard.cluster.setting.NodeSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -69,12 +70,14 @@ public final class TaskExecutor implements AutoCloseable {
     final AdmissionQueue largeGroupMemory;
 
     final DimensionCache dimensionCache;
+    final ScanStepMonitor scanSteps;
 
     final int coreCount;
     private final InputBuffers inputBuffers;
     private final ChunkTaskRunner chunkRunner;
     private final PartialFetcher fetcher;
     private final int unitThreadCount;
+    private final long diskTimeoutNanos;
     private final Set<RunningTask> tasks = ConcurrentHashMap.newKeySet();
     private final InteractiveSlots interactiveSlots;
     private final StartLimiter scanStarter;
@@ -89,7 +92,10 @@ public final class TaskExecutor implements AutoCloseable {
     private final BackgroundTask scopeExpiry;
     private final FileStore fileStore;
     private final BackgroundTask diskMonitor =
-            new BackgroundTask("task-disk-monitor", Duration.ofMillis(500), this::checkDisks);
+            new BackgroundTask("task-disk-monitor", Duration.ofMillis(500), () -> {
+                checkDisks();
+                checkBlockedTasks();
+            });
 
     /** The disks that did not hang at the last check. Used by the thread of {@link #diskMonitor} only. */
     private List<Path> responsiveDirectories;
@@ -108,6 +114,8 @@ public final class TaskExecutor implements AutoCloseable {
         this.coreCount = configuration.coreCount();
         this.scopes = new QueryScopes(configuration, memory, localNode, membership, channels, fileStore);
         this.tables = tables;
+        this.diskTimeoutNanos = configuration.settings().getValue(NodeSettings.DISK_TIMEOUT).toNanos();
+        this.scanSteps = new ScanStepMonitor(diskTimeoutNanos);
         this.fileStore = fileStore;
         this.responsiveDirectories = fileStore.listDataDirectories();
         this.scanPermits = AdmissionQueue.createForMemory(memory.scanTasks(), memory.scanTaskBytes());
@@ -198,6 +206,17 @@ public final class TaskExecutor implements AutoCloseable {
         }
     }
 
+    /** A task that its owner has abandoned never finishes while its thread is blocked, so it must not keep its permits. */
+    private void checkBlockedTasks() {
+        long nanos = System.nanoTime();
+        scanSteps.checkSteps(nanos);
+        for (RunningTask task : tasks) {
+            if (task.events.measureStoppedNanos(nanos) > diskTimeoutNanos) {
+                task.permits.releaseAllPermits();
+            }
+        }
+    }
+
     /** Only a newer plan is worth a retry, on a replica that has been upgraded. */
     private static void checkPlanVersion(int version) {
         if (version != PlanTypes.FORMAT_VERSION) {
@@ -225,7 +244,7 @@ public final class TaskExecutor implements AutoCloseable {
             if (stage.getKind() == Stage.Kind.CHUNKS && !task.getRequest().getInteractive()) {
                 task.permits.acquireScanPermit();
             } else if (stage.getKind() != Stage.Kind.CHUNKS) {
-                task.permits.reserveTableMemory();
+                task.events.runOwnWork(task.permits::reserveTableMemory);
             }
             if (task.getRequest().getIsolated()) {
                 task.permits.acquireIsolationPermit();
@@ -233,10 +252,11 @@ public final class TaskExecutor implements AutoCloseable {
             }
             task.checkCancelled();
             fragment = Fragments.compile(stage, task);
-            inputBuffers.runWithBuffers(task, false, fragment::prepare);
+            Fragment compiled = fragment;
+            inputBuffers.runWithBuffers(task, false, () -> task.events.runOwnWork(compiled::prepare));
             if (stage.getKind() == Stage.Kind.CHUNKS) {
                 task.events.beginScan();
-                chunkRunner.runTask(task, fragment);
+                task.events.runOwnWork(() -> chunkRunner.runTask(task, compiled));
                 return;
             }
             runUnits(task, fragment);

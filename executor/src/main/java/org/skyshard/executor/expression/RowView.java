@@ -1,5 +1,9 @@
 package org.skyshard.executor.expression;
 
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.ArrayEncoder;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -25,6 +29,12 @@ public class RowView implements RowBatch, DictionaryFunctions.Source {
 
     private final ExpressionGraph graph;
     private Selection selection;
+
+    /** For each column of computed arrays, the longest in batch {@link #arrayBatchNumber}. */
+    private int[] longestArrayBytes = {};
+
+    private long arrayBatchNumber = -1;
+    private long arrayRowBytes;
 
     public RowView(Node condition, List<Node> columns) {
         this(condition.graph, Conditions.getConjuncts(condition), columns.toArray(Node[]::new));
@@ -87,7 +97,31 @@ public class RowView implements RowBatch, DictionaryFunctions.Source {
         if (rows.getCount() == 0) {
             return new ConstantNode(graph, column.type, null).getVector(getRowCount());
         }
-        return column.evaluate(rows);
+        ColumnVector values = column.evaluate(rows);
+        if (column.computesArrays) {
+            checkRowBytes(index, (BytesColumn) values, rows);
+        }
+        return values;
+    }
+
+    /** The consumer may hold all columns at once, and no split of the batch makes one row smaller. */
+    private void checkRowBytes(int index, BytesColumn arrays, Selection rows) {
+        if (arrayBatchNumber != graph.getBatchNumber()) {
+            arrayBatchNumber = graph.getBatchNumber();
+            longestArrayBytes = new int[columns.length];
+            arrayRowBytes = 0;
+        }
+        arrayRowBytes -= longestArrayBytes[index];
+        int[] rowIndexes = rows.getRows();
+        for (int position = 0; position < rows.getCount(); position++) {
+            longestArrayBytes[index] = Math.max(longestArrayBytes[index], arrays.getLength(rowIndexes[position]));
+        }
+        arrayRowBytes += longestArrayBytes[index];
+        if (arrayRowBytes > ArrayEncoder.MAXIMUM_COLUMN_BYTES) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the arrays that the query computes for one row exceed the limit of " + ArrayEncoder.MAXIMUM_COLUMN_BYTES + " bytes");
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.skyshard.planner.syntax;
 
+import org.skyshard.common.DecimalText;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.APPROX_NUMERIC_LITERAL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COMMA;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DECIMAL_NUMERIC_LITERAL;
@@ -131,7 +132,8 @@ public final class QueryText {
         }
         String image = tokens.get(Math.abs(tokenNumber) - 1).image;
         try {
-            return tokenNumber < 0 ? new BigDecimal(image).negate() : new BigDecimal(image);
+            BigDecimal number = DecimalText.parseDecimal(image);
+            return tokenNumber < 0 ? number.negate() : number;
         } catch (NumberFormatException _) {
             throw SqlErrors.create(Math.abs(tokenNumber), "the exponent of " + image + " is out of range");
         }

@@ -1,5 +1,6 @@
 package org.skyshard.planner.typing;
 
+import org.skyshard.common.DecimalText;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -269,7 +270,7 @@ public final class Coercions {
 
     private static boolean hasFraction(Constant text, Constant integer) {
         return text.value() instanceof String digits
-                && new BigDecimal(digits.strip()).compareTo(new BigDecimal(String.valueOf(integer.value()))) != 0;
+                && DecimalText.parseDecimal(digits.strip()).compareTo(new BigDecimal(String.valueOf(integer.value()))) != 0;
     }
 
     private static ValueType toInteger(ValueType type) {

@@ -31,6 +31,9 @@ public final class ResultStreamer implements AutoCloseable {
 
     private static final int MIN_INLINE_SEGMENT_BYTES = 1 << 20;
 
+    /** More than any result that fits in one inline segment. */
+    private static final long MAX_INLINE_STORED_BYTES = 8 << 20;
+
     /** A socket write first copies all of its bytes, however few of them the socket accepts. */
     private static final int MAX_WRITE_BYTES = 512 << 10;
 
@@ -158,6 +161,10 @@ public final class ResultStreamer implements AutoCloseable {
                 INLINE_BYTES_PER_VALUE
                         * result.getRowCount()
                         * result.getColumns().size());
+        // The attempt would read the first row, however long it is, without a reservation.
+        if (result.getByteCount() > MAX_INLINE_STORED_BYTES) {
+            return null;
+        }
         ByteBuffer bytes = tryEncodeInline(result, format, segmentBytes);
         if (bytes == null) {
             return null;

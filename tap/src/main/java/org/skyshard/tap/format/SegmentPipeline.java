@@ -29,6 +29,9 @@ import org.skyshard.tap.http.BufferBudget;
 final class SegmentPipeline implements AutoCloseable {
     private static final int MAX_TASK_COUNT = 10;
 
+    /** The heap for each byte of a long row: the row and its successor, and its text while that is formatted, buffered and written. */
+    private static final int LONG_ROW_BUFFER_RATIO = 16;
+
     /** Called in the order of the result's bytes, one call at a time but on any thread. */
     interface Listener {
         /** The encoder has appended bytes to its buffer. */
@@ -64,7 +67,7 @@ final class SegmentPipeline implements AutoCloseable {
     Run reserveRun(String user, EncodingPlan plan) {
         long requiredBytes = plan.getRequiredBytes();
         if (!plan.hasEnlargedRowGroups()) {
-            return new Run(plan, (plan.interactive() ? interactiveMemory : memory).reserveBytes(user, requiredBytes));
+            return new Run(user, plan, (plan.interactive() ? interactiveMemory : memory).reserveBytes(user, requiredBytes));
         }
         boolean fits = requiredBytes <= memory.getTotalBytes();
         BufferBudget.Reservation reservation =
@@ -76,7 +79,7 @@ final class SegmentPipeline implements AutoCloseable {
                             + (fits ? "other downloads leave of " : "") + "download_memory_bytes="
                             + memory.getTotalBytes() + ": download the files that the job's results/parts lists");
         }
-        return new Run(plan, reservation);
+        return new Run(user, plan, reservation);
     }
 
     /** Blocks until the memory for a result that is encoded in one piece is free. */
@@ -91,8 +94,12 @@ final class SegmentPipeline implements AutoCloseable {
 
     /** The memory of one download, for one thread. */
     final class Run implements AutoCloseable {
+        private final String user;
         private final EncodingPlan plan;
-        private final BufferBudget.Reservation reservation;
+        private BufferBudget.Reservation reservation;
+
+        /** The longest row that the reservation covers. */
+        private long reservedRowBytes;
 
         /** A stack, so that no more buffers are allocated than are in use at once. */
         private final Deque<SegmentEncoder> idleEncoders = new ConcurrentLinkedDeque<>();
@@ -100,10 +107,12 @@ final class SegmentPipeline implements AutoCloseable {
         private int taskCount = EncodingPlan.MIN_TASK_COUNT;
         private int passIndex;
 
-        /** The rows that this run has encoded in earlier passes. */
+        /** The rows that this run has started to encode, in all passes. */
         private long precedingRowCount;
 
-        private Run(EncodingPlan plan, BufferBudget.Reservation reservation) {
+        private Run(String user, EncodingPlan plan, BufferBudget.Reservation reservation) {
+            this.user = user;
+            this.reservedRowBytes = plan.getRequiredBytes() / LONG_ROW_BUFFER_RATIO;
             this.plan = plan;
             this.reservation = reservation;
             while (!plan.interactive() && taskCount < maxTaskCount && reservation.tryGrowBy(plan.taskBytes())) {
@@ -121,18 +130,34 @@ final class SegmentPipeline implements AutoCloseable {
                 Listener listener)
                 throws IOException {
             long passRowCount = Math.max(1, result.getRowCount());
+            long rowBytes = result.getByteCount() / passRowCount;
             precedingRowCount = 0;
             do {
+                if (rowBytes > reservedRowBytes) {
+                    reserveLongRows(rowBytes);
+                }
                 long row = firstRow + precedingRowCount;
                 long count = Math.min(rowCount - precedingRowCount, passRowCount - row % passRowCount);
                 passIndex = (int) (row / passRowCount);
                 idleEncoders.clear();
-                encodePass(result, row % passRowCount, count, encoder, output, listener);
-                precedingRowCount += count;
+                rowBytes = encodePass(result, row % passRowCount, count, encoder, output, listener);
             } while (precedingRowCount < rowCount);
         }
 
-        private void encodePass(
+        /** Waits without any memory, so that two downloads cannot deadlock. A part of each budget stays free for other downloads. */
+        private void reserveLongRows(long rowBytes) {
+            idleEncoders.clear();
+            reservation.close();
+            reservedRowBytes = Math.max(rowBytes + rowBytes / 4, 2 * reservedRowBytes);
+            taskCount = 1;
+            long byteCount = LONG_ROW_BUFFER_RATIO * reservedRowBytes;
+            reservation = plan.interactive() && byteCount <= interactiveMemory.getTotalBytes() / 2
+                    ? interactiveMemory.reserveBytes(user, byteCount)
+                    : memory.reserveBytes(user, Math.max(plan.getRequiredBytes(), Math.min(byteCount, memory.getTotalBytes() * 3 / 4)));
+        }
+
+        /** Stops before a segment with a row that the reservation does not cover. Returns the bytes of the longest row that it has read. */
+        private long encodePass(
                 QueryResult result,
                 long firstRow,
                 long rowCount,
@@ -153,6 +178,7 @@ final class SegmentPipeline implements AutoCloseable {
                     last = startSegment(reader, result.getColumns().size(), encoder, writer, listener);
                 }
                 writer.waitForWrites(0);
+                return reader.getMaximumRowBytes();
             }
         }
 
@@ -164,7 +190,7 @@ final class SegmentPipeline implements AutoCloseable {
             return taskCount;
         }
 
-        /** Returns true for the last segment. */
+        /** Returns true for the last segment, and without starting it for one that needs a larger reservation. */
         private boolean startSegment(
                 SegmentReader reader,
                 int columnCount,
@@ -172,18 +198,22 @@ final class SegmentPipeline implements AutoCloseable {
                 BackgroundWriter writer,
                 Listener listener)
                 throws IOException {
-            boolean first = reader.getRowCount() == 0;
+            long previousRowCount = reader.getRowCount();
             Segment segment;
             try {
                 segment = reader.readSegment();
             } catch (RuntimeException failure) {
-                if (!first) {
+                if (precedingRowCount > 0) {
                     writer.startWrite(() -> listener.handleReadFailure(
                             SkyshardException.classify(failure).getMessage()));
                 }
                 throw failure;
             }
-            long rowCount = precedingRowCount + reader.getRowCount();
+            if (reader.getMaximumRowBytes() > reservedRowBytes) {
+                return true;
+            }
+            precedingRowCount += reader.getRowCount() - previousRowCount;
+            long rowCount = precedingRowCount;
             for (int taskIndex = 0; taskIndex < plan.tasksPerSegment(); taskIndex++) {
                 int firstColumn = columnCount * taskIndex / plan.tasksPerSegment();
                 int endColumn = columnCount * (taskIndex + 1) / plan.tasksPerSegment();

@@ -1,5 +1,6 @@
 package org.skyshard.tap.http;
 
+import org.skyshard.cluster.rpc.DiskBoundCalls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
@@ -162,7 +163,7 @@ public final class RequestParameters {
         }
         try (BufferBudget.Reservation _ = textMemory.reserveBytes(user, TEXT_COPY_COUNT * part.getLength())) {
             return UTF_8.newDecoder()
-                    .decode(Content.Source.asByteBuffer(part.createContentSource()))
+                    .decode(StoredParts.readPart(part))
                     .toString();
         } catch (CharacterCodingException e) {
             throw new SkyshardException(
@@ -190,7 +191,7 @@ public final class RequestParameters {
 
     void releaseParts() {
         if (parts != null) {
-            parts.close();
+            StoredParts.closeParts(parts);
         }
         reservations.forEach(BufferBudget.Reservation::close);
     }
@@ -230,7 +231,7 @@ public final class RequestParameters {
         }
         if (length > MAX_MEMORY_PART_BYTES
                 && length <= settings.bodyMemory().getTotalBytes()
-                && (settings.temporaryDirectory().toFile().getUsableSpace() < 2 * length
+                && DiskBoundCalls.executeCall(() -> settings.temporaryDirectory().toFile().getUsableSpace() < 2 * length
                         || !Files.isWritable(settings.temporaryDirectory()))) {
             reservations.add(settings.bodyMemory().reserveBytes(user, length));
             stallWatch = StalledBodies.watchBody(request, reservations.getLast(), settings.stallTimeout());
@@ -247,7 +248,7 @@ public final class RequestParameters {
         // astroquery's boundary contains equals signs, which Jetty accepts only in quotes.
         String quotedType = contentType.replaceFirst("(?i)boundary=([^\";\\s]+)", "boundary=\"$1\"");
         try (Subscription _ = stallWatch) {
-            parts = MultiPartFormData.getParts(request, request, quotedType, config);
+            parts = inMemory ? MultiPartFormData.getParts(request, request, quotedType, config) : StoredParts.receiveParts(request, quotedType, config);
         }
         Set<MultiPart.Part> tableParts = findTableParts(parts);
         for (MultiPart.Part part : parts) {
@@ -265,7 +266,7 @@ public final class RequestParameters {
         List<String> uploads = new ArrayList<>(getValues("UPLOAD"));
         for (MultiPart.Part part : allParts) {
             if ("UPLOAD".equalsIgnoreCase(part.getName()) && part.getLength() <= MAX_MEMORY_PART_BYTES_IN_LARGE_BODY) {
-                uploads.add(UTF_8.decode(Content.Source.asByteBuffer(part.createContentSource()))
+                uploads.add(UTF_8.decode(StoredParts.readPart(part))
                         .toString());
             }
         }

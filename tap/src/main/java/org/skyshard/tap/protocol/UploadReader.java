@@ -1,10 +1,10 @@
 package org.skyshard.tap.protocol;
 
+import org.eclipse.jetty.util.BufferUtil;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Lists;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -204,10 +204,9 @@ public final class UploadReader implements AutoCloseable {
             throw createError("upload " + name + " needs a multipart/form-data part named '" + partName + "'");
         }
         DecoderPool pool = part.getLength() <= MAX_SMALL_FILE_BYTES ? smallFilePool : largeFilePool;
-        try (InputStream content = Content.Source.asInputStream(part.createContentSource())) {
-            TableFile file = part instanceof MultiPart.PathPart stored
-                    ? new TableFile(stored.getPath(), "upload " + name)
-                    : TableFile.wrapBytes(content.readAllBytes(), "upload " + name);
+        TableFile file = part instanceof MultiPart.PathPart stored
+                ? new TableFile(stored.getPath(), "upload " + name)
+                : TableFile.wrapBytes(BufferUtil.toArray(Content.Source.asByteBuffer(part.createContentSource())), "upload " + name);
             return new OpenUpload(
                     name,
                     new TableDecoder(file.withFileName(part.getFileName())
@@ -215,7 +214,6 @@ public final class UploadReader implements AutoCloseable {
                             .withSpillContext(new UploadResources(call.getTemporaryDirectory()))
                             .withLimits(DecodingLimits.createForUpload(maxBytes, maxRows))),
                     pool);
-        }
     }
 
     private static SkyshardException createError(String message) {

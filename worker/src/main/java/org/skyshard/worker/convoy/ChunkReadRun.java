@@ -1,5 +1,6 @@
 package org.skyshard.worker.convoy;
 
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,11 @@ final class ChunkReadRun {
                 selectedRows = Objects.requireNonNull(task.late).takeRows(chunkNumber);
             }
         }
+    }
+
+    /** Runs a step of this chunk read, so that the worker notices if it blocks. */
+    <T> T runStep(Supplier<T> step) {
+        return attachedScans.getFirst().getTask().running.runScanStep(step);
     }
 
     boolean isShared() {

@@ -300,7 +300,7 @@ public final class ConvoyScheduler implements AutoCloseable {
     }
 
     private Work createCloseWork(ScheduledChunkRead chunkRead, ChunkReadRun run) {
-        return _ -> {
+        return _ -> run.runStep(() -> {
             run.closeScan();
             counters.chunkReads().increment();
             SkyshardException failure = run.failure;
@@ -310,14 +310,14 @@ public final class ConvoyScheduler implements AutoCloseable {
                 completer.failChunk(task, task.numbers.getId(chunkRead.chunk), failure);
             }
             return () -> finishChunkRead(chunkRead, run);
-        };
+        });
     }
 
     /** Returns the completion that {@code step} returns. If it throws, the chunk read is aborted and {@code failedCompletion} runs. */
     private Runnable performStep(
             ScheduledChunkRead chunkRead, ChunkReadRun run, Runnable failedCompletion, Supplier<Runnable> step) {
         try {
-            return step.get();
+            return run.runStep(step);
         } catch (RuntimeException | Error e) {
             run.failure = SkyshardException.classify(e);
             return () -> {

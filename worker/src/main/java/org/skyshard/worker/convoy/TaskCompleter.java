@@ -25,7 +25,7 @@ final class TaskCompleter {
         InstanceFlusher flusher = new InstanceFlusher(partial, instances.size());
         return instances.stream()
                 .<Runnable>map(instance -> () -> {
-                    if (flusher.flushInstance(instance)) {
+                    if (partial.task.running.runScanStep(() -> flusher.flushInstance(instance))) {
                         sendPartial(partial);
                     }
                 })

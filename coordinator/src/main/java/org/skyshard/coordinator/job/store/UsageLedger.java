@@ -94,28 +94,28 @@ public final class UsageLedger {
         }
     }
 
+    /** Reads the backlog once. Each commit increments the version of the base, so the next fails if another merge intervenes. */
     private boolean mergeChanges(String user) {
-        while (true) {
-            Snapshot snapshot = readSnapshot(user);
-            if (snapshot.changes().isEmpty()) {
-                return true;
-            }
-            if (isRecounting(snapshot.base()) || recountsByUser.containsKey(user)) {
-                return false;
-            }
-            List<JobUsageChange> changes =
-                    Lists.partition(snapshot.changes(), CHANGES_PER_MERGE).getFirst();
-            UserUsage base = snapshot.base().getCountTime() == 0 || hasOutdatedCoordinator.getAsBoolean()
-                    ? UserUsage.getDefaultInstance()
-                    : UsageChanges.applyChanges(snapshot.base(), changes);
-            if (!tryReplaceBase(user, snapshot.version(), base, changes)) {
-                return false;
-            }
-            if (changes.size() == snapshot.changes().size()) {
-                startRecountIfDue(user, base);
-                return true;
-            }
+        Snapshot snapshot = readSnapshot(user);
+        if (snapshot.changes().isEmpty()) {
+            return true;
         }
+        UserUsage base = snapshot.base();
+        Optional<Integer> version = snapshot.version();
+        for (List<JobUsageChange> changes : Lists.partition(snapshot.changes(), CHANGES_PER_MERGE)) {
+            if (isRecounting(base) || recountsByUser.containsKey(user)) {
+                return false;
+            }
+            base = base.getCountTime() == 0 || hasOutdatedCoordinator.getAsBoolean()
+                    ? UserUsage.getDefaultInstance()
+                    : UsageChanges.applyChanges(base, changes);
+            if (!tryReplaceBase(user, version, base, changes)) {
+                return false;
+            }
+            version = Optional.of(version.orElse(-1) + 1);
+        }
+        startRecountIfDue(user, base);
+        return true;
     }
 
     private static boolean isRecounting(UserUsage base) {

@@ -10,11 +10,21 @@ import org.skyshard.plan.Function;
 /** CASE, whose arguments are (condition, result, ..., default). Each is evaluated only at the rows that reach it. */
 public final class CaseNode extends Node {
 
-    private final VectorAssembler assembler;
+    private VectorAssembler assembler;
 
     public CaseNode(ExpressionGraph graph, Node[] arguments) {
         super(graph, Function.CASE, arguments[1].type, arguments, 2 * Operation.SIMD_NANOS, false);
-        assembler = new VectorAssembler(type, buffer, arguments.length / 2 + 1);
+        assembler = createAssembler();
+    }
+
+    private VectorAssembler createAssembler() {
+        return new VectorAssembler(type, buffer, arguments.length / 2 + 1);
+    }
+
+    @Override
+    void discardResult() {
+        super.discardResult();
+        assembler = createAssembler();
     }
 
     @Override

@@ -40,6 +40,8 @@ public final class ExpressionGraph {
     /** By the node that looks the rows up. */
     final Map<Node, RowTests> rowTests = new HashMap<>();
 
+    final LongArrayResults longArrays = new LongArrayResults();
+
     private final List<DictionaryResults> dictionaryResults = new ArrayList<>();
     private final long maximumDictionaryBytes;
     private long dictionaryBytes;
@@ -166,7 +168,7 @@ public final class ExpressionGraph {
         dictionaryBytes = 0;
     }
 
-    long getBatchNumber() {
+    public long getBatchNumber() {
         return batchNumber;
     }
 

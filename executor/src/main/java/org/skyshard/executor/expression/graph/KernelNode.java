@@ -103,6 +103,12 @@ public class KernelNode extends Node {
         return computeCompact(values, rows, previous, previous == null);
     }
 
+    @Override
+    void discardResult() {
+        super.discardResult();
+        assembler = null;
+    }
+
     private boolean isMaskedTest() {
         return type == DataType.BOOLEAN
                 && dictionaryResults != null

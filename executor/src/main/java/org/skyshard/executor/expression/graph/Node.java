@@ -34,6 +34,7 @@ public abstract class Node {
     public final Node[] arguments;
     public final VectorBuffer buffer;
     public final boolean canFail;
+    public final boolean computesArrays;
     /** An estimate for this node without its arguments. */
     public final double ownNanosPerRow;
 
@@ -72,6 +73,7 @@ public abstract class Node {
         this.type = type;
         this.arguments = arguments;
         inputs = arguments;
+        computesArrays = type.isArray() && arguments.length > 0;
         buffer = new VectorBuffer(graph.pool);
         boolean anyCanFail = canFail;
         double totalNanos = nanos;
@@ -136,8 +138,14 @@ public abstract class Node {
         }
         result = null;
         complete = required.getCount() == availableRowCount;
+        if (computesArrays) {
+            graph.longArrays.removeResult(this);
+        }
         ColumnVector values = compute(required, previous);
         result = values;
+        if (computesArrays) {
+            graph.longArrays.addResult(this, values);
+        }
         if (complete) {
             releasePrivateArguments();
             if (siblingTests != null) {
@@ -232,6 +240,12 @@ public abstract class Node {
     public void release() {
         result = null;
         buffer.release();
+    }
+
+    /** Drops all references to a result of arrays. Unlike after {@link #release}, it stays valid for callers that hold it. */
+    void discardResult() {
+        result = null;
+        buffer.detachInts();
     }
 
     /** Returns the fraction of rows from which a kernel is faster on all rows than on a compact copy. */

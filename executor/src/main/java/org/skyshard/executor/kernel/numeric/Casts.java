@@ -1,5 +1,6 @@
 package org.skyshard.executor.kernel.numeric;
 
+import org.skyshard.common.DecimalText;
 import static org.skyshard.executor.kernel.Operation.SCALAR_NANOS;
 import static org.skyshard.executor.kernel.Operation.SIMD_NANOS;
 
@@ -108,7 +109,7 @@ public final class Casts {
 
     private static Object convertToInteger(Object input, DataType target) {
         BigDecimal number = switch (input) {
-            case String text -> new BigDecimal(text.strip());
+            case String text -> DecimalText.parseDecimal(text.strip());
             case Float _, Double _ -> new BigDecimal(((Number) input).doubleValue());
             default -> new BigDecimal(toBigInteger(input));
         };

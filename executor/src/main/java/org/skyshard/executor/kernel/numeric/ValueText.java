@@ -1,5 +1,6 @@
 package org.skyshard.executor.kernel.numeric;
 
+import org.skyshard.common.DecimalText;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -79,7 +80,7 @@ final class ValueText {
             case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
             case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
             case "nan", "+nan", "-nan" -> Double.NaN;
-            default -> new BigDecimal(text.strip());
+            default -> DecimalText.parseDecimal(text.strip());
         };
     }
 }
