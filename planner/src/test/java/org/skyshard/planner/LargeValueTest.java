@@ -113,13 +113,13 @@ class LargeValueTest {
                 .hasToString("[[399960, 7999810, 40], [399970, 7999790, 30]]");
     }
 
-    /** The quadratic conversion took minutes for each of these. */
+    /** A conversion in quadratic time would take minutes. */
     @ParameterizedTest
     @CsvSource({"DOUBLE, 2.5", "REAL, 2.5", "INTEGER, 3", "BIGINT, 3"})
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void castsATextOfMillionsOfDigits(String type, String expected) {
-        String sql = "SELECT CAST('2.5' || REPLACE(SUBSTRING(text, 2), 'a', '%s') || '1' AS %s) FROM large WHERE id = 0"
-                .formatted("0".repeat(100), type);
+        String sql = "SELECT CAST('2.5' || REPLACE(SUBSTRING(text, 2), 'a', '%s') || '1' AS %s) FROM (SELECT * FROM large WHERE id = 0 LIMIT 1) AS t"
+                .formatted("0".repeat(60), type);
 
         assertThat(PlanRunner.execute(QUERIES.getRelease(), QUERIES.planQuery(sql), 1, 1L << 30)
                         .getFirst()

@@ -1,5 +1,6 @@
 package org.skyshard.tap;
 
+import java.net.http.HttpResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -27,8 +28,7 @@ class UploadThreadTest extends ServerFixture {
         startServer(null);
         String part = "--b\r\nContent-Disposition: form-data; name=\"%s\"\r\n\r\n%s\r\n";
         byte[] body = (part.formatted("QUERY", "upload")
-                        + part.formatted("RELEASE", "dr0" + " ".repeat(20_000))
-                        + part.formatted("UPLOAD", "a,param:file")
+                        + part.formatted("UPLOAD", "a,param:file" + ";".repeat(20_000))
                         + part.formatted("file", "id\n" + "123456789\n".repeat(100_000))
                         + "--b--\r\n")
                 .getBytes(StandardCharsets.UTF_8);
@@ -43,7 +43,8 @@ class UploadThreadTest extends ServerFixture {
                     .header("Content-Type", "multipart/form-data; boundary=b")
                     .POST(isChunked ? BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)) : BodyPublishers.ofByteArray(body))
                     .build();
-            assertThat(http.send(request, BodyHandlers.ofString()).statusCode()).isEqualTo(200);
+            HttpResponse<String> response = http.send(request, BodyHandlers.ofString());
+ assertThat(response.statusCode()).as(response::body).isEqualTo(200);
             recording.dump(recordingFile);
         }
 

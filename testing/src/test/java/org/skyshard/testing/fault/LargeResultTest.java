@@ -1,5 +1,7 @@
 package org.skyshard.testing.fault;
 
+import org.skyshard.tap.http.Json;
+import org.skyshard.common.client.ResultPartList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -110,6 +112,17 @@ class LargeResultTest {
                 .getDataDirectory()
                 .resolve("files/jobs")
                 .resolve(jobId));
+    }
+
+    /** The rows share one array of 80 kB, which each has in a downloaded file. */
+    @Test
+    void dividesAResultByTheSizeOfItsRepeatedValues() throws IOException {
+        String jobId = runJob(new TapQuery(
+                "SELECT d.mjd, a.times FROM (SELECT TOP 4000 mjd FROM detection) AS d, (SELECT ARRAY_AGG(mjd) AS times FROM (SELECT TOP 10000 mjd FROM detection) AS t) AS a",
+                "parquet"));
+
+        assertThat(Json.MAPPER.readValue(client.getPartListJson(jobId, "parquet"), ResultPartList.class).parts())
+                .allSatisfy(part -> assertThat(part.rowCount() * 80_000).isLessThanOrEqualTo(256 << 20));
     }
 
     @Test
