@@ -175,6 +175,7 @@ final class FakeJobService implements JobService {
                 job.result == null ? "" : job.result.getRelease(),
                 job.result == null ? 0 : job.result.getRowCount(),
                 job.result == null ? 0 : job.result.getRowCount() * STORED_ROW_BYTES,
+                job.result == null ? 0 : job.result.getRowCount() * STORED_ROW_BYTES,
                 job.error);
     }
 

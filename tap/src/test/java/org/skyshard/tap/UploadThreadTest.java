@@ -26,9 +26,10 @@ class UploadThreadTest extends ServerFixture {
     void accessesTheFilesOfARequestOnlyOnPlatformThreads(boolean isChunked, @TempDir Path outputDirectory)
             throws Exception {
         startServer(null);
+        String query = "x".repeat(20_000);
         String part = "--b\r\nContent-Disposition: form-data; name=\"%s\"\r\n\r\n%s\r\n";
-        byte[] body = (part.formatted("QUERY", "upload")
-                        + part.formatted("UPLOAD", "a,param:file" + ";".repeat(20_000))
+        byte[] body = (part.formatted("QUERY", query)
+                        + part.formatted("UPLOAD", "a,param:file")
                         + part.formatted("file", "id\n" + "123456789\n".repeat(100_000))
                         + "--b--\r\n")
                 .getBytes(StandardCharsets.UTF_8);
@@ -44,7 +45,8 @@ class UploadThreadTest extends ServerFixture {
                     .POST(isChunked ? BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)) : BodyPublishers.ofByteArray(body))
                     .build();
             HttpResponse<String> response = http.send(request, BodyHandlers.ofString());
- assertThat(response.statusCode()).as(response::body).isEqualTo(200);
+ assertThat(response.body()).contains("cannot parse xxx");
+ assertThat(backend.lastRequest.uploads()).hasSize(1);
             recording.dump(recordingFile);
         }
 

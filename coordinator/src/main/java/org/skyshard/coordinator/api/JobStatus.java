@@ -16,6 +16,7 @@ import org.skyshard.common.SkyshardException;
  * @param release empty until the query is planned, and if it reads no release
  * @param rowCount defined once COMPLETED
  * @param byteCount the stored size of one replica of the result; 0 if unknown
+ * @param expandedByteCount at least {@code byteCount}; a repeated string or array counts for each of its rows
  * @param error present in phase ERROR
  */
 public record JobStatus(
@@ -32,6 +33,7 @@ public record JobStatus(
         String release,
         long rowCount,
         long byteCount,
+        long expandedByteCount,
         @Nullable SkyshardException error) {
     public JobStatus withParameters(Map<String, String> allParameters) {
         return new JobStatus(
@@ -48,6 +50,7 @@ public record JobStatus(
                 release,
                 rowCount,
                 byteCount,
+                expandedByteCount,
                 error);
     }
 }

@@ -199,6 +199,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
                         stored.getParts(index).getSizeBytes(),
                         stored.getPartIndexes(index).getDecodedByteCount()))
                 .sum();
+        long expandedByteCount = output.estimateExpandedByteCount();
         boolean prefersFile = tableChange != null || !storage.store().hasQuota(query.user());
         Payload result = storage.files().writeResult(lease.key().getId(), stored, prefersFile);
         boolean hasOutdatedCoordinator = storage.membership().listRecentOutdatedNodes().stream()
@@ -209,6 +210,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
                 .setResult(result)
                 .clearOpenWriteSequences()
                 .setByteCount(byteCount)
+                .setExpandedByteCount(expandedByteCount > byteCount ? expandedByteCount : 0)
                 .clearSegmentSequences()
                 .setRowCount(output.rowCount())
                 .setRelease(query.releaseName())

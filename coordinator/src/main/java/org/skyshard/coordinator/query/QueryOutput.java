@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.query;
 
+import java.util.function.ToLongFunction;
 import java.util.List;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.exchange.partial.Partials;
@@ -17,12 +18,21 @@ public record QueryOutput(List<ColumnSchema> columns, List<Partial> partials, lo
 
     /** Of a partial that the row limit cuts, counts the share of its decoded bytes that its remaining rows have. */
     public long estimateByteCount() {
+        return sumByteCounts(Partials::getDecodedByteCount);
+    }
+
+    /** Returns the size of the strings and arrays if each row had its own, as in a downloaded file. */
+    public long estimateExpandedByteCount() {
+        return sumByteCounts(Partial::getExpandedByteCount);
+    }
+
+    private long sumByteCounts(ToLongFunction<Partial> partialBytes) {
         long byteCount = 0;
         long remainingCount = rowCount;
         for (Partial partial : partials) {
             byteCount += partial.getRowCount() <= remainingCount
-                    ? Partials.getDecodedByteCount(partial)
-                    : Math.round((double) Partials.getDecodedByteCount(partial)
+                    ? partialBytes.applyAsLong(partial)
+                    : Math.round((double) partialBytes.applyAsLong(partial)
                             * (double) remainingCount
                             / (double) partial.getRowCount());
             remainingCount -= partial.getRowCount();

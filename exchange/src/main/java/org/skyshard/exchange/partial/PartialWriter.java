@@ -1,5 +1,6 @@
 package org.skyshard.exchange.partial;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.io.Closeables;
 import com.google.protobuf.ByteString;
 import java.io.BufferedOutputStream;
@@ -68,6 +69,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
     private final QueryScope scope;
     private final MemoryBudget memory;
     private final MemoryBudget fileMemory;
+    private final AtomicLong expandedByteCount = new AtomicLong();
     private final long bufferBytes;
     private final boolean computesRowChecksum;
     private final boolean packsFrames;
@@ -118,6 +120,9 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
 
     @Override
     public void write(int partition, Batch batch) {
+        if (!packsFrames) {
+            batch.columns().forEach(column -> expandedByteCount.addAndGet(SegmentReader.sumValueLengths(column, 0, batch.rowCount())));
+        }
         if (batch.rowCount() > 0 && rowGroups != null) {
             rowGroups.addBatch(batch);
         } else if (batch.rowCount() > 0) {
@@ -232,6 +237,7 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
             sealsInMemory = resident && byteCount > 0;
             partial.setRowCount(partial.getRowCount() + rowCount)
                     .setRowChecksum(partial.getRowChecksum() + rowChecksum)
+                    .setExpandedByteCount(partial.getExpandedByteCount() + expandedByteCount.get())
                     .setByteCount(byteCount);
         }
         fileLock.lock();

@@ -70,6 +70,7 @@ public final class Partials {
                 .setUnits(UnitSets.encode(units))
                 .setRowCount(first.getRowCount() + second.getRowCount())
                 .setByteCount(first.getByteCount() + second.getByteCount())
+                .setExpandedByteCount(first.getExpandedByteCount() + second.getExpandedByteCount())
                 .setRowChecksum(first.getRowChecksum() + second.getRowChecksum())
                 .setExecutionNanos(first.getExecutionNanos() + second.getExecutionNanos())
                 .setPartitionCount(Math.max(first.getPartitionCount(), second.getPartitionCount()))

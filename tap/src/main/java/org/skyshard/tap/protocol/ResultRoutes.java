@@ -159,8 +159,8 @@ public final class ResultRoutes implements Routes {
         int partCount = format == ResultFormat.PARQUET
                         && Boolean.parseBoolean(call.getParameters().getValue("LINKS"))
                         && backend.findLinkIssuer().isPresent()
-                ? ResultPart.chooseMinimumCount(job.byteCount(), job.rowCount())
-                : ResultPart.chooseCount(job.byteCount(), job.rowCount());
+                ? ResultPart.chooseMinimumCount(job.expandedByteCount(), job.rowCount())
+                : ResultPart.chooseCount(job.expandedByteCount(), job.rowCount());
         sendOrForward(call, () -> {
             try (QueryResult result = openResult(job)) {
                 List<ResultPartList.Part> parts = new ArrayList<>();

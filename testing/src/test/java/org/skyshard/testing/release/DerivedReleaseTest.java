@@ -181,6 +181,28 @@ class DerivedReleaseTest {
     }
 
     @Test
+    void appendsWhileEachReplicaOfAUnitLacksAnotherFile() throws IOException {
+        List<String> tables = List.of("object", "detection", "flag");
+        loadFiles("release", "damaged", Map.of("object", writeRows("object"), "detection", writeRows("detection"), "flag", writeRows("flag")));
+        String lineage = releases.listReleases().stream()
+                .filter(ReleaseStatus::current)
+                .findFirst()
+                .orElseThrow()
+                .lineage();
+        String query = "SELECT COUNT(*) FROM %s.detection";
+        long baseRowCount = Long.parseLong(client.fetchRows(query.formatted("damaged")).getFirst().getFirst());
+        for (int index = 0; index < tables.size(); index++) {
+            MoreFiles.deleteRecursively(cluster.getDirectory().resolve("data/worker-" + index + "/files/" + lineage + "/" + tables.get(index)));
+        }
+        String flags = writeRows("flag");
+
+        loadManifest("release: repaired\nbase: damaged\ntables: [" + formatTable("flag", "mode: append", flags) + "]");
+
+        assertThat(client.fetchRows(query.formatted("repaired"))).containsExactly(List.of(Long.toString(baseRowCount)));
+        List.of("damaged", "repaired").forEach(releases::dropRelease);
+    }
+
+    @Test
     void findsAValueAddedRowWhoseIdOnlyADroppedChildTableHad() throws IOException {
         String detections = writeRows("detection");
         loadFiles("release", "with_child", Map.of("object", writeRows("object"), "detection", detections));

@@ -1,5 +1,7 @@
 package org.skyshard.testing.release;
 
+import com.google.common.collect.ObjectArrays;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -37,6 +39,21 @@ class LargePageLoadTest {
                 PARENT_TABLE + ", {name: c, kind: child, parent: t, files: [c.csv], parent_id_column: id}",
                 "SELECT COUNT(*), SUM(flux) FROM dr1.t LEFT JOIN dr1.c USING (id)",
                 List.of("16000000", "1.5"));
+    }
+
+    /** The IDs and positions of one chunk's parents exceed the heap. */
+    @Test
+    @ExpectedToFail(value = "N14", withExceptions = AssertionError.class)
+    void loadsAChunkOfARequestedSizeOnASmallWorker(@TempDir Path directory) throws Exception {
+        executeInDuckDb("""
+                COPY (SELECT i AS id, (40 + i %% 1009 / 100)::FLOAT AS ra, (40 + i %% 1013 / 100)::FLOAT AS dec FROM range(6000000) AS t(i))
+                TO '%s'""".formatted(directory.resolve("t.parquet")));
+        Files.writeString(directory.resolve("c.csv"), "id,flux\n7,1.5\n");
+        runLoad(
+                directory,
+                PARENT_TABLE + ", {name: c, kind: child, parent: t, files: [c.csv], parent_id_column: id}",
+                (load, _) -> assertThat(load.exitStatus()).as(load.errorOutput()).isZero(),
+                "--grid-order=0");
     }
 
     /** Version 2 has the delta and byte-stream-split encodings. */
@@ -83,7 +100,7 @@ class LargePageLoadTest {
     }
 
     private static void runLoad(
-            Path directory, String tables, BiConsumer<ProcessCluster.CommandResult, TapClient> checkResult)
+            Path directory, String tables, BiConsumer<ProcessCluster.CommandResult, TapClient> checkResult, String... options)
             throws Exception {
         Path manifest = Files.writeString(directory.resolve("release.yaml"), "release: dr1\ntables: [" + tables + "]");
         try (ProcessCluster cluster = ProcessCluster.startCluster(
@@ -97,7 +114,7 @@ class LargePageLoadTest {
                         "-XX:NewSize=32m");
                 TapClient client = new TapClient(cluster.getUrl(0))) {
             ProcessCluster.CommandResult load =
-                    ProcessCluster.runCommand("release", "load", manifest.toString(), "--url", client.getBaseUrl());
+                    ProcessCluster.runCommand(ObjectArrays.concat(new String[] {"release", "load", manifest.toString(), "--url", client.getBaseUrl()}, options, String.class));
             checkResult.accept(load, client);
         }
     }

@@ -30,6 +30,7 @@ public record JobViews(JobFiles files) {
                 record.getRelease(),
                 getRowCount(record),
                 getStoredBytes(record),
+                Math.max(getStoredBytes(record), record.getExpandedByteCount()),
                 record.hasError() ? Failures.toException(record.getError()) : null);
     }
 
