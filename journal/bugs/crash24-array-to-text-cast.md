@@ -13,5 +13,14 @@
 - **Cause:** A batch holds a repeated array once, so its size did not bound results that differ by row. Each could take an eighth of the heap.
 - **Fix:** `ArrayBatchSplitter` divides a batch so that the functions that copy arrays read about 1 MiB for each part. A filter, projection or join condition with
   such a function gets those parts. The text of a batch of arrays therefore no longer meets the limit on strings.
-- **Cost:** Scans no longer share such a filter or projection, and a join above it builds a hash table. Not measured. One row is never divided: each call may still copy 8 MB of it.
+- **Cost:** Scans no longer share such a filter or projection, and a join above it builds a hash table. Not measured.
 - **Tests:** `LargeValueTest.staysWithinASmallHeap` fails without the fix, and no longer accepts a refusal for an array. `splitsABatchWhoseComputedArraysAreLarge` checks the answers.
+
+## Many functions of one long array
+
+- **Found by** reading the previous fix. A hundred slices of one array of 400,000 elements, each inside a `CASE`, exhausted a heap of 160 MB.
+- **Cause:** One row is never divided, and each node of the expression graph kept its result.
+- **Fix:** `LongArrayResults` keeps at most 16 MiB of long arrays in a graph, and a discarded result is computed again. The output columns cannot be discarded,
+  so the arrays that one row selects have the limit that one column already had, an eighth of the heap.
+- **Cost:** A shared subexpression can be computed repeatedly, and a row above that limit is refused. Such rows are in no budget, so several queries near the limit can still exhaust a heap together.
+- **Tests:** `LargeValueTest.staysWithinASmallHeap`; `computesManyFunctionsOfALongArray` checks the answers.

@@ -6,5 +6,20 @@
 - **Fix:** `SegmentReader` counts each row's value and padding, and cuts a batch at the row that fills a segment. The cut does not depend on earlier rows, so a range request forms the same segments.
 - **Cost:** Parquet row groups, Arrow record batches and the lines of BINARY2 end at other rows, so the encoding version is 8. A job's record now has the version with which all coordinators
   send it, and an unconditional resumption is refused for any other, except in CSV and TSV.
-- **Not covered:** The number of parts still follows the stored size, so a part with repeated values can exceed 256 MiB.
 - **Tests:** `SegmentReaderTest.countsARepeatedValueForEachRowAndResumesAtAnySegment`.
+
+## The size of parts
+
+- **Cause:** The number of parts followed the stored size, so 4,000 rows that shared one array of 80 kB were one part of 320 MB.
+- **Fix:** Each partial and the job's record also have the size of the strings and arrays if each row had its own. The parts follow the larger size, and quotas the stored one.
+- **Cost:** One pass over the codes of each such column. A job of an earlier version keeps its parts. Parts have equal row counts, so one with unusually long rows is still larger.
+- **Test:** `LargeResultTest.dividesAResultByTheSizeOfItsRepeatedValues`.
+
+## Rows of several megabytes
+
+- **Found by** [a soak test](verdicts-of-crash-leads.md), in which four downloads of rows of 11 MB delayed lookups by up to 8 s, and ended the coordinator after five minutes.
+- **Cause:** A segment has at least one row. A download reserved 4 MiB for each of up to ten segments, whatever their rows were.
+- **Fix:** If the mean row, or any that it reads, exceeds a sixteenth of its reservation, a download drops that segment, releases its memory, waits for about 20 times the row's size, and continues from there with one task.
+  The bytes of the file are the same. A result above 8 MiB is no longer tried inline, which read its first row without a reservation.
+- **Cost:** Rows above 768 KiB are encoded on one thread, and such a download can queue after its headers.
+- **Test:** `ResultStreamerTest.reservesMemoryForARowThatExceedsASegment`.

@@ -9,3 +9,21 @@
 - **Cost:** One thread hand-off for each write on a worker with several disks; its time was not measured. Tasks that did not use the hung disk move once too.
   A thread that is blocked in a read stays blocked, and the worker then counts as one with hung scans.
 - **Tests:** `HungDisksTest`, `BlockedTaskTest`.
+
+## A scan that is blocked on one file
+
+- **Found by** reading the first fix. A debugger that suspends one scan thread reproduced it: the job never ended while other scans arrived.
+- **Cause:** A task in a convoy always reported the node's progress, because it may wait for its turn for any length of time.
+- **Fix:** `ScanStepMonitor` watches each step of a shared scan. While one has been silent for `disk.timeout`, every scan of the worker reports only its own progress, and its owner moves it after `query.progress_timeout`.
+  Judging only the step's own tasks was rejected: the step also keeps a read slot, buffers and a thread, for which other scans wait.
+  A task also reports only its own progress while it sizes its tables, prepares, joins a convoy or runs a lookup. A stopped task that has not finished after `disk.timeout` gives up its permits.
+- **Cost:** A set entry and a scoped value for each step; not measured. While a thread stays blocked, a scan that waits for its turn for `query.progress_timeout` moves too. Only a restart frees that thread.
+- **Tests:** `HungWorkerTest.movesABlockedScanWhileOtherScansOfItsWorkerProgress`, `BlockedTaskTest`. The release of the permits has none.
+
+## Uploads on carriers
+
+- **Cause:** Jetty's parser stored a multipart body on the request's virtual thread, and a chunked one on a carrier of lookups.
+- **Fix:** `StoredParts` parses, reads and deletes the parts on platform threads, none of which waits for the client.
+- **Cost:** One thread hand-off for each wait for the network; not measured.
+- **Not covered:** A coordinator's other disk calls, such as the spills of its own stages, were not audited. With a hung disk it leaves the membership ([HANG10](hang10-hung-disks-of-coordinators.md)).
+- **Test:** `UploadThreadTest`, from the JDK's events of file reads and writes.

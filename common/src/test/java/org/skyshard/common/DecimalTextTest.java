@@ -13,7 +13,23 @@ class DecimalTextTest {
     private static final String ZEROS = "0".repeat(1000);
 
     @ParameterizedTest
-    @ValueSource(strings = {"#", "-#.", ".#", "+#12.5#", "2.5#1", "-2.5#1", "1#e-1000", "1#1E-999", "0.#25e+1002", "1e#2", "9007199254740993.#", "9007199254740993.#1", "16777217.#1", "1#"})
+    @ValueSource(
+            strings = {
+                "#",
+                "-#.",
+                ".#",
+                "+#12.5#",
+                "2.5#1",
+                "-2.5#1",
+                "1#e-1000",
+                "1#1E-999",
+                "0.#25e+1002",
+                "1e#2",
+                "9007199254740993.#",
+                "9007199254740993.#1",
+                "16777217.#1",
+                "1#"
+            })
     void roundsLikeTheExactNumber(String pattern) {
         String text = pattern.replace("#", ZEROS);
         BigDecimal expected = new BigDecimal(text);
@@ -29,6 +45,7 @@ class DecimalTextTest {
     @ParameterizedTest
     @ValueSource(strings = {"#x", "1.#.", "e#", "-.e#", "#e", "--#", "1# 1", "1e1#"})
     void refusesAnInvalidNumber(String pattern) {
-        assertThatThrownBy(() -> DecimalText.parseDecimal(pattern.replace("#", ZEROS))).isInstanceOf(NumberFormatException.class);
+        assertThatThrownBy(() -> DecimalText.parseDecimal(pattern.replace("#", ZEROS)))
+                .isInstanceOf(NumberFormatException.class);
     }
 }

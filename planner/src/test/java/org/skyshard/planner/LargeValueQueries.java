@@ -169,8 +169,10 @@ final class LargeValueQueries {
             try {
                 var _ = PlanRunner.execute(queries.release, queries.planQuery(sql), 1, MEMORY_BYTES);
             } catch (SkyshardException failure) {
-                // Only a text that differs by row may exceed the limit of one batch, and only selected arrays that of one row.
-                if (failure.getCode() != ErrorCode.LIMIT_EXCEEDED || !(sql.contains("(text, n") || sql.contains(WIDE_ROW_ALIAS))) {
+                // Only a text that differs by row may exceed the limit of one batch, and only selected arrays that of
+                // one row.
+                if (failure.getCode() != ErrorCode.LIMIT_EXCEEDED
+                        || !(sql.contains("(text, n") || sql.contains(WIDE_ROW_ALIAS))) {
                     throw failure;
                 }
                 System.out.println(failure.getMessage());
@@ -189,13 +191,16 @@ final class LargeValueQueries {
                                 .mapToObj("SUM(ARRAY_MAX(ARRAY_SLICE(numbers, n + %d, n + 2000)))"::formatted)
                                 .collect(Collectors.joining(", ")),
                         repeatedRows));
-        String longArray = "(SELECT ARRAY_AGG(a.n * 100 + b.n + 0.5) AS numbers FROM measurement AS a, measurement AS b WHERE b.n < 50) AS t";
+        String longArray =
+                "(SELECT ARRAY_AGG(a.n * 100 + b.n + 0.5) AS numbers FROM measurement AS a, measurement AS b WHERE b.n < 50) AS t";
         for (String call : List.of(
                 "CARDINALITY(ARRAY_SLICE(numbers, %d, -1))",
                 "CARDINALITY(CASE WHEN numbers[1] > 0 THEN ARRAY_SLICE(numbers, %d, -1) END)",
                 "ARRAY_SLICE(numbers, %d, -1) AS " + WIDE_ROW_ALIAS)) {
             queries.add("SELECT %s FROM %s"
-                    .formatted(IntStream.range(1, 101).mapToObj(call::formatted).collect(Collectors.joining(", ")), longArray));
+                    .formatted(
+                            IntStream.range(1, 101).mapToObj(call::formatted).collect(Collectors.joining(", ")),
+                            longArray));
         }
         TEXT_CALLS.forEach(call -> queries.add(
                 "SELECT COUNT(v) FROM (SELECT %s AS v FROM %s GROUP BY n) AS t".formatted(call, repeatedRows)));

@@ -1,8 +1,5 @@
 package org.skyshard.planner;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Timeout;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,10 +11,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.ErrorCode;
@@ -105,9 +105,10 @@ class LargeValueTest {
                 .mapToObj("CARDINALITY(ARRAY_SLICE(numbers, id + %d, -1))"::formatted)
                 .collect(Collectors.joining(" + "));
         String shared = "CASE WHEN id = 1 THEN ARRAY_SLICE(numbers, id + 30, -1) ELSE ARRAY_SLICE(numbers, 41, -1) END";
-        String sql = "SELECT CARDINALITY(%s), %s, (%s)[1] FROM large CROSS JOIN (SELECT ARRAY_AGG(a.n * 50 + b.n ORDER BY a.n, b.n) AS numbers FROM measurement AS a, measurement AS b WHERE b.n < 50) AS t WHERE id < 2 ORDER BY id"
-                .formatted(shared, terms, shared)
-                .replace("(numbers", "(t.numbers");
+        String sql =
+                "SELECT CARDINALITY(%s), %s, (%s)[1] FROM large CROSS JOIN (SELECT ARRAY_AGG(a.n * 50 + b.n ORDER BY a.n, b.n) AS numbers FROM measurement AS a, measurement AS b WHERE b.n < 50) AS t WHERE id < 2 ORDER BY id"
+                        .formatted(shared, terms, shared)
+                        .replace("(numbers", "(t.numbers");
 
         assertThat(PlanRunner.execute(QUERIES.getRelease(), QUERIES.planQuery(sql), 1, 1L << 30))
                 .hasToString("[[399960, 7999810, 40], [399970, 7999790, 30]]");
@@ -118,8 +119,9 @@ class LargeValueTest {
     @CsvSource({"DOUBLE, 2.5", "REAL, 2.5", "INTEGER, 3", "BIGINT, 3"})
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void castsATextOfMillionsOfDigits(String type, String expected) {
-        String sql = "SELECT CAST('2.5' || REPLACE(SUBSTRING(text, 2), 'a', '%s') || '1' AS %s) FROM (SELECT * FROM large WHERE id = 0 LIMIT 1) AS t"
-                .formatted("0".repeat(60), type);
+        String sql =
+                "SELECT CAST('2.5' || REPLACE(SUBSTRING(text, 2), 'a', '%s') || '1' AS %s) FROM (SELECT * FROM large WHERE id = 0 LIMIT 1) AS t"
+                        .formatted("0".repeat(60), type);
 
         assertThat(PlanRunner.execute(QUERIES.getRelease(), QUERIES.planQuery(sql), 1, 1L << 30)
                         .getFirst()

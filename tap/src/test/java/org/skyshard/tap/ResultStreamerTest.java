@@ -1,26 +1,26 @@
 package org.skyshard.tap;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.LongSummaryStatistics;
-import java.nio.charset.StandardCharsets;
-import java.nio.channels.WritableByteChannel;
-import java.nio.channels.Channels;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.WritableByteChannel;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.skyshard.common.DataType;
 import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.tap.format.ResultFormat;
@@ -72,7 +72,10 @@ class ResultStreamerTest {
         FakeResult longRow = SampleResults.createSingleColumn(DataType.VARCHAR, "b".repeat(rowBytes), "c");
         FakeResult result = new FakeResult(
                 shortRows.columns(),
-                List.of(shortRows.batches().getFirst(), longRow.batches().getFirst(), shortRows.batches().getFirst()));
+                List.of(
+                        shortRows.batches().getFirst(),
+                        longRow.batches().getFirst(),
+                        shortRows.batches().getFirst()));
         MemoryPool downloads = MemoryPool.createStandalone(288 << 20);
         MemoryPool interactiveResults = MemoryPool.createStandalone(192 << 20);
         LongSummaryStatistics reservedBytes = new LongSummaryStatistics();
@@ -88,7 +91,8 @@ class ResultStreamerTest {
         }
 
         assertThat(reservedBytes.getMax()).isGreaterThan(10L * rowBytes);
-        assertThat(downloads.getReservedBytes() + interactiveResults.getReservedBytes()).isZero();
+        assertThat(downloads.getReservedBytes() + interactiveResults.getReservedBytes())
+                .isZero();
         if (format == ResultFormat.CSV) {
             assertThat(file.toString(StandardCharsets.UTF_8).lines().skip(1).map(String::length))
                     .containsExactly(300_000, 300_000, 300_000, rowBytes, 1, 300_000, 300_000, 300_000);

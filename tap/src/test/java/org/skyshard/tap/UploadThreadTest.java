@@ -1,6 +1,5 @@
 package org.skyshard.tap;
 
-import java.net.http.HttpResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -8,6 +7,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -42,11 +42,14 @@ class UploadThreadTest extends ServerFixture {
             recording.start();
             HttpRequest request = HttpRequest.newBuilder(URI.create(server.getUrl() + "/tap/sync"))
                     .header("Content-Type", "multipart/form-data; boundary=b")
-                    .POST(isChunked ? BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)) : BodyPublishers.ofByteArray(body))
+                    .POST(
+                            isChunked
+                                    ? BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body))
+                                    : BodyPublishers.ofByteArray(body))
                     .build();
             HttpResponse<String> response = http.send(request, BodyHandlers.ofString());
- assertThat(response.body()).contains("cannot parse xxx");
- assertThat(backend.lastRequest.uploads()).hasSize(1);
+            assertThat(response.body()).contains("cannot parse xxx");
+            assertThat(backend.lastRequest.uploads()).hasSize(1);
             recording.dump(recordingFile);
         }
 
@@ -54,6 +57,9 @@ class UploadThreadTest extends ServerFixture {
                 .filter(event -> String.valueOf(event.getString("path")).startsWith(directory.toString()))
                 .toList();
         assertThat(events).isNotEmpty();
-        assertThat(events.stream().filter(event -> event.getThread().isVirtual()).limit(1)).isEmpty();
+        assertThat(events.stream()
+                        .filter(event -> event.getThread().isVirtual())
+                        .limit(1))
+                .isEmpty();
     }
 }

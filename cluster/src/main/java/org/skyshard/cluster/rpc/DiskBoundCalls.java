@@ -1,16 +1,16 @@
 package org.skyshard.cluster.rpc;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.base.Throwables;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.Objects;
-import java.io.IOException;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 
 /** Platform threads for the methods that access a disk in a service that runs on virtual threads, whose carriers a hung disk would occupy. */
 public final class DiskBoundCalls {

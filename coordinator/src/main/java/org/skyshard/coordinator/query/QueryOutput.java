@@ -1,7 +1,7 @@
 package org.skyshard.coordinator.query;
 
-import java.util.function.ToLongFunction;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.exchange.partial.Partials;
 import org.skyshard.exchange.protocol.Partial;

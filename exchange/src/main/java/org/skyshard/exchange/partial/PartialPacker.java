@@ -1,10 +1,10 @@
 package org.skyshard.exchange.partial;
 
-import java.util.concurrent.TimeUnit;
-import io.grpc.Context;
 import com.google.protobuf.ByteString;
+import io.grpc.Context;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.skyshard.cluster.file.FileInfo;
@@ -42,9 +42,11 @@ public final class PartialPacker {
         QueryScope scope = scopes.addTask(request.getQuery(), false, cancellation);
         try {
             while (!permits.tryAcquire(PERMIT_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
-                // Writes that hang keep their permits, and the coordinator packs the partials itself after its deadline.
+                // Writes that hang keep their permits, and the coordinator packs the partials itself after its
+                // deadline.
                 if (Context.current().isCancelled()) {
-                    throw new SkyshardException(ErrorCode.CANCELLED, "the call was cancelled while it waited for a permit");
+                    throw new SkyshardException(
+                            ErrorCode.CANCELLED, "the call was cancelled while it waited for a permit");
                 }
             }
             try {

@@ -1,6 +1,5 @@
 package org.skyshard.exchange.partial;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.io.Closeables;
 import com.google.protobuf.ByteString;
 import java.io.BufferedOutputStream;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -121,7 +121,9 @@ public final class PartialWriter implements OutputSink, AutoCloseable {
     @Override
     public void write(int partition, Batch batch) {
         if (!packsFrames) {
-            batch.columns().forEach(column -> expandedByteCount.addAndGet(SegmentReader.sumValueLengths(column, 0, batch.rowCount())));
+            batch.columns()
+                    .forEach(column ->
+                            expandedByteCount.addAndGet(SegmentReader.sumValueLengths(column, 0, batch.rowCount())));
         }
         if (batch.rowCount() > 0 && rowGroups != null) {
             rowGroups.addBatch(batch);

@@ -63,12 +63,7 @@ public final class QueryScope {
         }
     }
 
-    QueryScope(
-            QueryScopes owner,
-            String queryId,
-            boolean isJob,
-            Budgets budgets,
-            MemoryBudget residentMemory) {
+    QueryScope(QueryScopes owner, String queryId, boolean isJob, Budgets budgets, MemoryBudget residentMemory) {
         this.isJob = isJob;
         this.series = owner.createSeries();
         this.budgets = budgets;

@@ -128,7 +128,8 @@ public final class QueryScopes {
     }
 
     private QueryScope.Budgets createBudgets(boolean interactive) {
-        return new QueryScope.Budgets(createShare(interactive, scanMemory), createShare(interactive, outputMemory), interactive);
+        return new QueryScope.Budgets(
+                createShare(interactive, scanMemory), createShare(interactive, outputMemory), interactive);
     }
 
     /** No query can take all the memory. */

@@ -1,10 +1,10 @@
 package org.skyshard.exchange.task;
 
-import java.util.function.Supplier;
 import com.google.common.base.Throwables;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.common.ErrorCode;

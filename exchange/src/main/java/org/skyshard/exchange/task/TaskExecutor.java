@@ -1,6 +1,5 @@
 package org.skyshard.exchange.task;
 
-import org.skyshard.cluster.setting.NodeSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +21,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.rpc.RpcChannels;
+import org.skyshard.cluster.setting.NodeSettings;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.AdmissionQueue;
@@ -91,11 +91,10 @@ public final class TaskExecutor implements AutoCloseable {
             () -> tasks.forEach(task -> task.events.sendHeartbeat(HEARTBEAT_SILENCE_NANOS)));
     private final BackgroundTask scopeExpiry;
     private final FileStore fileStore;
-    private final BackgroundTask diskMonitor =
-            new BackgroundTask("task-disk-monitor", Duration.ofMillis(500), () -> {
-                checkDisks();
-                checkBlockedTasks();
-            });
+    private final BackgroundTask diskMonitor = new BackgroundTask("task-disk-monitor", Duration.ofMillis(500), () -> {
+        checkDisks();
+        checkBlockedTasks();
+    });
 
     /** The disks that did not hang at the last check. Used by the thread of {@link #diskMonitor} only. */
     private List<Path> responsiveDirectories;
@@ -114,7 +113,8 @@ public final class TaskExecutor implements AutoCloseable {
         this.coreCount = configuration.coreCount();
         this.scopes = new QueryScopes(configuration, memory, localNode, membership, channels, fileStore);
         this.tables = tables;
-        this.diskTimeoutNanos = configuration.settings().getValue(NodeSettings.DISK_TIMEOUT).toNanos();
+        this.diskTimeoutNanos =
+                configuration.settings().getValue(NodeSettings.DISK_TIMEOUT).toNanos();
         this.scanSteps = new ScanStepMonitor(diskTimeoutNanos);
         this.fileStore = fileStore;
         this.responsiveDirectories = fileStore.listDataDirectories();

@@ -12,19 +12,18 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.file.FileStore;
-import org.skyshard.cluster.node.NodeConfiguration;
-import org.skyshard.exchange.memory.WorkerMemory;
-import java.util.concurrent.TimeUnit;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.Counters;
+import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
+import org.skyshard.exchange.memory.WorkerMemory;
 import org.skyshard.exchange.protocol.PackPartialsRequest;
 import org.skyshard.exchange.protocol.QueryKey;
-
 
 class PartialPackerTest {
     private static final PackPartialsRequest REQUEST = PackPartialsRequest.newBuilder()
@@ -44,9 +43,15 @@ class PartialPackerTest {
         });
         NodeConfiguration configuration =
                 NodeConfiguration.createLocal("worker-0", NodeRole.WORKER, directory, "", new Settings(Map.of()));
-        QueryScopes scopes =
-                new QueryScopes(configuration, new WorkerMemory(configuration).tasks, new NodeInfo("worker-0", NodeRole.WORKER, 1, "127.0.0.1", 0, "", 2, 0, ""), null, null, hungStore);
-        PartialPacker packer = new PartialPacker(scopes, new PartialFetcher(configuration, new Counters(), null, null, null, scopes), new Counters());
+        QueryScopes scopes = new QueryScopes(
+                configuration,
+                new WorkerMemory(configuration).tasks,
+                new NodeInfo("worker-0", NodeRole.WORKER, 1, "127.0.0.1", 0, "", 2, 0, ""),
+                null,
+                null,
+                hungStore);
+        PartialPacker packer = new PartialPacker(
+                scopes, new PartialFetcher(configuration, new Counters(), null, null, null, scopes), new Counters());
         ExecutorService threads = Executors.newCachedThreadPool();
         try (Context.CancellableContext call = Context.current().withCancellation()) {
             var _ = threads.submit(() -> packer.packPartials(REQUEST));

@@ -1,8 +1,5 @@
 package org.skyshard.exchange.task;
 
-import org.skyshard.exchange.memory.TaskMemory;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -12,8 +9,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +28,7 @@ import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.exchange.Failures;
+import org.skyshard.exchange.memory.TaskMemory;
 import org.skyshard.exchange.memory.WorkerMemory;
 import org.skyshard.exchange.protocol.LeaseRequest;
 import org.skyshard.exchange.protocol.LeaseResponse;
@@ -134,8 +134,8 @@ class BlockedTaskTest {
 
     @Test
     void reservesTheMemoryOfADemotedQueryOutsideThePoolOfLookups() {
-        RunningTask lookup =
-                new RunningTask(executor, REQUEST.toBuilder().setInteractive(true).build(), _ -> {});
+        RunningTask lookup = new RunningTask(
+                executor, REQUEST.toBuilder().setInteractive(true).build(), _ -> {});
         RunningTask scan = new RunningTask(executor, REQUEST, _ -> {});
 
         lookup.getMemory().forceReserve(1000);

@@ -1,14 +1,14 @@
 package org.skyshard.executor.expression;
 
-import org.skyshard.common.vector.BytesColumn;
-import org.skyshard.common.vector.ArrayEncoder;
-import org.skyshard.common.SkyshardException;
-import org.skyshard.common.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.DictionaryCodes;
+import org.skyshard.common.vector.ArrayEncoder;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.expression.graph.ConstantNode;
 import org.skyshard.executor.expression.graph.ExpressionGraph;
@@ -120,7 +120,8 @@ public class RowView implements RowBatch, DictionaryFunctions.Source {
         if (arrayRowBytes > ArrayEncoder.MAXIMUM_COLUMN_BYTES) {
             throw new SkyshardException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "the arrays that the query computes for one row exceed the limit of " + ArrayEncoder.MAXIMUM_COLUMN_BYTES + " bytes");
+                    "the arrays that the query computes for one row exceed the limit of "
+                            + ArrayEncoder.MAXIMUM_COLUMN_BYTES + " bytes");
         }
     }
 

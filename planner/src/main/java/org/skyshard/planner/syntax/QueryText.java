@@ -1,6 +1,5 @@
 package org.skyshard.planner.syntax;
 
-import org.skyshard.common.DecimalText;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.APPROX_NUMERIC_LITERAL;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.COMMA;
 import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.DECIMAL_NUMERIC_LITERAL;
@@ -37,6 +36,7 @@ import org.apache.calcite.sql.parser.impl.SqlParserImplTokenManager;
 import org.apache.calcite.sql.parser.impl.Token;
 import org.apache.calcite.sql.parser.impl.TokenMgrError;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DecimalText;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 

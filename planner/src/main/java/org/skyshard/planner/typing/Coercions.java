@@ -1,11 +1,11 @@
 package org.skyshard.planner.typing;
 
-import org.skyshard.common.DecimalText;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DecimalText;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Call;
@@ -270,7 +270,8 @@ public final class Coercions {
 
     private static boolean hasFraction(Constant text, Constant integer) {
         return text.value() instanceof String digits
-                && DecimalText.parseDecimal(digits.strip()).compareTo(new BigDecimal(String.valueOf(integer.value()))) != 0;
+                && DecimalText.parseDecimal(digits.strip()).compareTo(new BigDecimal(String.valueOf(integer.value())))
+                        != 0;
     }
 
     private static ValueType toInteger(ValueType type) {

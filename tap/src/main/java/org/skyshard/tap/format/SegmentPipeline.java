@@ -67,7 +67,8 @@ final class SegmentPipeline implements AutoCloseable {
     Run reserveRun(String user, EncodingPlan plan) {
         long requiredBytes = plan.getRequiredBytes();
         if (!plan.hasEnlargedRowGroups()) {
-            return new Run(user, plan, (plan.interactive() ? interactiveMemory : memory).reserveBytes(user, requiredBytes));
+            return new Run(
+                    user, plan, (plan.interactive() ? interactiveMemory : memory).reserveBytes(user, requiredBytes));
         }
         boolean fits = requiredBytes <= memory.getTotalBytes();
         BufferBudget.Reservation reservation =
@@ -153,7 +154,9 @@ final class SegmentPipeline implements AutoCloseable {
             long byteCount = LONG_ROW_BUFFER_RATIO * reservedRowBytes;
             reservation = plan.interactive() && byteCount <= interactiveMemory.getTotalBytes() / 2
                     ? interactiveMemory.reserveBytes(user, byteCount)
-                    : memory.reserveBytes(user, Math.max(plan.getRequiredBytes(), Math.min(byteCount, memory.getTotalBytes() * 3 / 4)));
+                    : memory.reserveBytes(
+                            user,
+                            Math.max(plan.getRequiredBytes(), Math.min(byteCount, memory.getTotalBytes() * 3 / 4)));
         }
 
         /** Stops before a segment with a row that the reservation does not cover. Returns the bytes of the longest row that it has read. */

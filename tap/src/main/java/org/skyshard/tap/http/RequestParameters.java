@@ -1,6 +1,5 @@
 package org.skyshard.tap.http;
 
-import org.skyshard.cluster.rpc.DiskBoundCalls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
@@ -39,6 +38,7 @@ import org.eclipse.jetty.util.Fields;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.file.LocalFileStore;
+import org.skyshard.cluster.rpc.DiskBoundCalls;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.AdmissionQueue;
@@ -162,9 +162,7 @@ public final class RequestParameters {
             var _ = textReservation.apply(part.getLength());
         }
         try (BufferBudget.Reservation _ = textMemory.reserveBytes(user, TEXT_COPY_COUNT * part.getLength())) {
-            return UTF_8.newDecoder()
-                    .decode(StoredParts.readPart(part))
-                    .toString();
+            return UTF_8.newDecoder().decode(StoredParts.readPart(part)).toString();
         } catch (CharacterCodingException e) {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT, "parameter " + part.getName() + " is not valid UTF-8", e);
@@ -231,8 +229,9 @@ public final class RequestParameters {
         }
         if (length > MAX_MEMORY_PART_BYTES
                 && length <= settings.bodyMemory().getTotalBytes()
-                && DiskBoundCalls.executeCall(() -> settings.temporaryDirectory().toFile().getUsableSpace() < 2 * length
-                        || !Files.isWritable(settings.temporaryDirectory()))) {
+                && DiskBoundCalls.executeCall(
+                        () -> settings.temporaryDirectory().toFile().getUsableSpace() < 2 * length
+                                || !Files.isWritable(settings.temporaryDirectory()))) {
             reservations.add(settings.bodyMemory().reserveBytes(user, length));
             stallWatch = StalledBodies.watchBody(request, reservations.getLast(), settings.stallTimeout());
             inMemory = true;
@@ -248,7 +247,9 @@ public final class RequestParameters {
         // astroquery's boundary contains equals signs, which Jetty accepts only in quotes.
         String quotedType = contentType.replaceFirst("(?i)boundary=([^\";\\s]+)", "boundary=\"$1\"");
         try (Subscription _ = stallWatch) {
-            parts = inMemory ? MultiPartFormData.getParts(request, request, quotedType, config) : StoredParts.receiveParts(request, quotedType, config);
+            parts = inMemory
+                    ? MultiPartFormData.getParts(request, request, quotedType, config)
+                    : StoredParts.receiveParts(request, quotedType, config);
         }
         Set<MultiPart.Part> tableParts = findTableParts(parts);
         for (MultiPart.Part part : parts) {
@@ -266,8 +267,7 @@ public final class RequestParameters {
         List<String> uploads = new ArrayList<>(getValues("UPLOAD"));
         for (MultiPart.Part part : allParts) {
             if ("UPLOAD".equalsIgnoreCase(part.getName()) && part.getLength() <= MAX_MEMORY_PART_BYTES_IN_LARGE_BODY) {
-                uploads.add(UTF_8.decode(StoredParts.readPart(part))
-                        .toString());
+                uploads.add(UTF_8.decode(StoredParts.readPart(part)).toString());
             }
         }
         return uploads.stream()

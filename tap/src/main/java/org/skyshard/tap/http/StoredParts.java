@@ -22,7 +22,8 @@ final class StoredParts {
         Request body = new Request.Wrapper(request) {
             @Override
             public void demand(Runnable parser) {
-                super.demand(Invocable.from(Invocable.InvocationType.NON_BLOCKING, () -> DiskBoundCalls.startAction(parser)));
+                super.demand(Invocable.from(
+                        Invocable.InvocationType.NON_BLOCKING, () -> DiskBoundCalls.startAction(parser)));
             }
         };
         CompletableFuture<MultiPartFormData.Parts> parts = new CompletableFuture<>();
@@ -45,7 +46,8 @@ final class StoredParts {
     /** Returns once the parts' files are deleted. */
     static void closeParts(MultiPartFormData.Parts parts) {
         if (Streams.stream(parts).anyMatch(MultiPart.PathPart.class::isInstance)) {
-            CompletableFuture.runAsync(parts::close, DiskBoundCalls::startAction).join();
+            CompletableFuture.runAsync(parts::close, DiskBoundCalls::startAction)
+                    .join();
         } else {
             parts.close();
         }

@@ -1,6 +1,5 @@
 package org.skyshard.tap.protocol;
 
-import org.eclipse.jetty.util.BufferUtil;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Lists;
@@ -21,6 +20,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import org.eclipse.jetty.http.MultiPart;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.util.BufferUtil;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AttachedTable;
@@ -206,14 +206,15 @@ public final class UploadReader implements AutoCloseable {
         DecoderPool pool = part.getLength() <= MAX_SMALL_FILE_BYTES ? smallFilePool : largeFilePool;
         TableFile file = part instanceof MultiPart.PathPart stored
                 ? new TableFile(stored.getPath(), "upload " + name)
-                : TableFile.wrapBytes(BufferUtil.toArray(Content.Source.asByteBuffer(part.createContentSource())), "upload " + name);
-            return new OpenUpload(
-                    name,
-                    new TableDecoder(file.withFileName(part.getFileName())
-                            .withOptions(upload.options())
-                            .withSpillContext(new UploadResources(call.getTemporaryDirectory()))
-                            .withLimits(DecodingLimits.createForUpload(maxBytes, maxRows))),
-                    pool);
+                : TableFile.wrapBytes(
+                        BufferUtil.toArray(Content.Source.asByteBuffer(part.createContentSource())), "upload " + name);
+        return new OpenUpload(
+                name,
+                new TableDecoder(file.withFileName(part.getFileName())
+                        .withOptions(upload.options())
+                        .withSpillContext(new UploadResources(call.getTemporaryDirectory()))
+                        .withLimits(DecodingLimits.createForUpload(maxBytes, maxRows))),
+                pool);
     }
 
     private static SkyshardException createError(String message) {

@@ -1,7 +1,5 @@
 package org.skyshard.testing.fault;
 
-import org.skyshard.tap.http.Json;
-import org.skyshard.common.client.ResultPartList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -43,12 +41,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.cli.release.ReleaseClient;
+import org.skyshard.common.client.ResultPartList;
 import org.skyshard.common.client.ResultSegment;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.common.client.TapResult;
 import org.skyshard.coordinator.release.GenerateRequest;
 import org.skyshard.coordinator.release.LoadOptions;
+import org.skyshard.tap.http.Json;
 import org.skyshard.testing.ProcessCluster;
 
 /** Results of several blocks and parts on real processes. */
@@ -121,7 +121,9 @@ class LargeResultTest {
                 "SELECT d.mjd, a.times FROM (SELECT TOP 4000 mjd FROM detection) AS d, (SELECT ARRAY_AGG(mjd) AS times FROM (SELECT TOP 10000 mjd FROM detection) AS t) AS a",
                 "parquet"));
 
-        assertThat(Json.MAPPER.readValue(client.getPartListJson(jobId, "parquet"), ResultPartList.class).parts())
+        assertThat(Json.MAPPER
+                        .readValue(client.getPartListJson(jobId, "parquet"), ResultPartList.class)
+                        .parts())
                 .allSatisfy(part -> assertThat(part.rowCount() * 80_000).isLessThanOrEqualTo(256 << 20));
     }
 

@@ -183,16 +183,21 @@ class DerivedReleaseTest {
     @Test
     void appendsWhileEachReplicaOfAUnitLacksAnotherFile() throws IOException {
         List<String> tables = List.of("object", "detection", "flag");
-        loadFiles("release", "damaged", Map.of("object", writeRows("object"), "detection", writeRows("detection"), "flag", writeRows("flag")));
+        loadFiles(
+                "release",
+                "damaged",
+                Map.of("object", writeRows("object"), "detection", writeRows("detection"), "flag", writeRows("flag")));
         String lineage = releases.listReleases().stream()
                 .filter(ReleaseStatus::current)
                 .findFirst()
                 .orElseThrow()
                 .lineage();
         String query = "SELECT COUNT(*) FROM %s.detection";
-        long baseRowCount = Long.parseLong(client.fetchRows(query.formatted("damaged")).getFirst().getFirst());
+        long baseRowCount = Long.parseLong(
+                client.fetchRows(query.formatted("damaged")).getFirst().getFirst());
         for (int index = 0; index < tables.size(); index++) {
-            MoreFiles.deleteRecursively(cluster.getDirectory().resolve("data/worker-" + index + "/files/" + lineage + "/" + tables.get(index)));
+            MoreFiles.deleteRecursively(cluster.getDirectory()
+                    .resolve("data/worker-" + index + "/files/" + lineage + "/" + tables.get(index)));
         }
         String flags = writeRows("flag");
 

@@ -1,9 +1,8 @@
 package org.skyshard.testing.release;
 
-import com.google.common.collect.ObjectArrays;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.coordinator.release.GenerateRequest;
@@ -52,7 +52,8 @@ class LargePageLoadTest {
         runLoad(
                 directory,
                 PARENT_TABLE + ", {name: c, kind: child, parent: t, files: [c.csv], parent_id_column: id}",
-                (load, _) -> assertThat(load.exitStatus()).as(load.errorOutput()).isZero(),
+                (load, _) ->
+                        assertThat(load.exitStatus()).as(load.errorOutput()).isZero(),
                 "--grid-order=0");
     }
 
@@ -100,7 +101,10 @@ class LargePageLoadTest {
     }
 
     private static void runLoad(
-            Path directory, String tables, BiConsumer<ProcessCluster.CommandResult, TapClient> checkResult, String... options)
+            Path directory,
+            String tables,
+            BiConsumer<ProcessCluster.CommandResult, TapClient> checkResult,
+            String... options)
             throws Exception {
         Path manifest = Files.writeString(directory.resolve("release.yaml"), "release: dr1\ntables: [" + tables + "]");
         try (ProcessCluster cluster = ProcessCluster.startCluster(
@@ -113,8 +117,10 @@ class LargePageLoadTest {
                         "-XX:InitialHeapSize=64m",
                         "-XX:NewSize=32m");
                 TapClient client = new TapClient(cluster.getUrl(0))) {
-            ProcessCluster.CommandResult load =
-                    ProcessCluster.runCommand(ObjectArrays.concat(new String[] {"release", "load", manifest.toString(), "--url", client.getBaseUrl()}, options, String.class));
+            ProcessCluster.CommandResult load = ProcessCluster.runCommand(ObjectArrays.concat(
+                    new String[] {"release", "load", manifest.toString(), "--url", client.getBaseUrl()},
+                    options,
+                    String.class));
             checkResult.accept(load, client);
         }
     }

@@ -1,6 +1,5 @@
 package org.skyshard.executor.kernel.numeric;
 
-import org.skyshard.common.DecimalText;
 import static org.skyshard.executor.kernel.Operation.SCALAR_NANOS;
 import static org.skyshard.executor.kernel.Operation.SIMD_NANOS;
 
@@ -9,6 +8,7 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
 import org.skyshard.common.DataType;
+import org.skyshard.common.DecimalText;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Bitmaps;

@@ -1,6 +1,5 @@
 package org.skyshard.executor.kernel.numeric;
 
-import org.skyshard.common.DecimalText;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -12,6 +11,7 @@ import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import org.skyshard.common.DecimalText;
 
 /** The text forms of values in CAST. A parser throws IllegalArgumentException or DateTimeException on invalid text. */
 final class ValueText {
