@@ -29,7 +29,7 @@ public final class DiskBoundCalls {
         FutureTask<T> task = new FutureTask<>(call);
         THREADS.execute(task);
         try {
-            return Uninterruptibles.getUninterruptibly(task);
+            return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(task));
         } catch (ExecutionException failure) {
             Throwable cause = Objects.requireNonNull(failure.getCause());
             Throwables.throwIfInstanceOf(cause, IOException.class);
