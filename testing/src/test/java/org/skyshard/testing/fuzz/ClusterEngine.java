@@ -124,6 +124,9 @@ final class ClusterEngine implements FuzzEngine {
         };
         List<String> orderColumns = catalog.getOrderColumns(table);
         role += orderColumns.isEmpty() ? "" : ", order_by: " + orderColumns;
+        if (table.findColumn(FuzzCatalog.GEOMETRY_COLUMN) >= 0) {
+            role += ", columns: [{name: " + FuzzCatalog.GEOMETRY_COLUMN + ", type: REGION}]";
+        }
         role += ", indexes: " + catalog.listIndexes(table);
         return role + (catalog.declaresPosition(table) ? ", ra_column: ra, dec_column: dec" : "");
     }

@@ -27,10 +27,13 @@ import org.skyshard.common.sky.SkyPosition;
  */
 public final class FuzzCatalog {
     public static final int HEALPIX_ORDER = 12;
+
+    /** The name of the columns whose text is stored as a REGION. */
+    static final String GEOMETRY_COLUMN = "outline";
     /** The domain of ranks and row numbers, which no table stores. */
     static final String RANK_DOMAIN = "rank";
 
-    /** Values are Boolean, Integer, Long, Float, Double, String or LocalDateTime. The first column is unique. */
+    /** Values are Boolean, Integer, Long, Float, Double, String, LocalDateTime or List. The first column is unique. */
     public record Table(String name, TableKind kind, List<ColumnSchema> columns, List<List<Object>> rows) {
         public int findColumn(String columnName) {
             return columns.stream().map(ColumnSchema::name).toList().indexOf(columnName);
@@ -137,6 +140,34 @@ public final class FuzzCatalog {
         });
     }
 
+    /** Adds the partitioned table {@code footprint} and the replicated {@code field}, whose rows have a circle and an array. */
+    void addFootprints() {
+        define("footprint_id", DataType.BIGINT, 0, () -> null);
+        define("extent", DataType.DOUBLE, 0, () -> null);
+        define(GEOMETRY_COLUMN, DataType.VARCHAR, 0, () -> null);
+        define("colors", DataType.DOUBLE_ARRAY, 10, () -> random.ints(random.nextInt(10) == 0 ? 60 : random.nextInt(4), -5, 5)
+                .mapToObj(value -> value == -5 ? null : (Double) (value / 4.0))
+                .toList());
+        double maximumExponent = random.nextDouble(-2, 1.2);
+        IntFunction<Map<String, Object>> createFootprint = _ -> {
+            SkyPosition center = createPosition();
+            Map<String, Object> row = createRow("footprint_id", createId(), center);
+            if (random.nextInt(12) > 0) {
+                double extent = Math.pow(10, random.nextDouble(-4, maximumExponent));
+                row.put("extent", extent);
+                row.put(GEOMETRY_COLUMN, "CIRCLE ICRS " + center.ra() + " " + center.dec() + " " + extent);
+            }
+            return row;
+        };
+        String columnNames = "footprint_id ra dec extent outline colors tract";
+        addTable("footprint", TableKind.PARTITIONED, columnNames, 200, createFootprint);
+        addTable("field", TableKind.REPLICATED, columnNames, 80, createFootprint);
+    }
+
+    boolean hasFootprints() {
+        return definitions.containsKey(GEOMETRY_COLUMN);
+    }
+
     public List<Table> getTables() {
         return tables;
     }
@@ -157,7 +188,7 @@ public final class FuzzCatalog {
 
     /** Returns the column names of each key that the table has an index on in some rounds. */
     List<List<String>> listKeys(Table table) {
-        return KEYS_BY_TABLE.get(table.name()).stream()
+        return KEYS_BY_TABLE.getOrDefault(table.name(), List.of("tract")).stream()
                 .map(key -> List.of(key.split(" ")))
                 .toList();
     }

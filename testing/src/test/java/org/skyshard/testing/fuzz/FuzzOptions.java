@@ -8,8 +8,12 @@ package org.skyshard.testing.fuzz;
 record FuzzOptions(long firstSeed, int roundCount, int queriesPerRound, int threadCount, String postgresUrl) {
     /** Reads the system properties fuzz.seed, fuzz.rounds, fuzz.queries, fuzz.threads and fuzz.postgres. */
     static FuzzOptions readProperties(int defaultRoundCount, int defaultQueriesPerRound) {
+        return readProperties(1, defaultRoundCount, defaultQueriesPerRound);
+    }
+
+    static FuzzOptions readProperties(long defaultSeed, int defaultRoundCount, int defaultQueriesPerRound) {
         return new FuzzOptions(
-                Long.getLong("fuzz.seed", 1),
+                Long.getLong("fuzz.seed", defaultSeed),
                 Integer.getInteger("fuzz.rounds", defaultRoundCount),
                 Integer.getInteger("fuzz.queries", defaultQueriesPerRound),
                 Integer.getInteger("fuzz.threads", 4),

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Streams;
+import static org.assertj.core.api.Assumptions.assumeThat;
+import java.util.function.LongFunction;
 import java.io.PrintStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import java.util.stream.IntStream;
 final class Fuzzer {
     private static final List<Integer> OBJECT_COUNTS = List.of(300, 500, 40, 300, 3000, 150, 500, 20_000, 150);
     private static final List<Integer> LONGEST_CURVE_ROW_COUNTS = List.of(5000, 18_000, 2000, 5000, 70_000, 350, 9000);
+    private static final List<Integer> FUNCTION_OBJECT_COUNTS = List.of(150, 400, 40, 1500, 300);
     private static final int CURVE_COUNT = 60;
     /** This many consecutive queries of light curves differ only in their constants. */
     private static final int VARIANT_COUNT = 3;
@@ -85,10 +88,10 @@ final class Fuzzer {
 
     /** Runs all rounds, and fails on a wrong answer, a refusal, or too few answers that the reference could check. */
     void verifyRounds() throws Exception {
-        runRounds(false);
+        runRounds(false, seed -> createCatalog(seed, false));
         assertThat(counts.get(Outcome.PASSED))
                 .isGreaterThan(options.roundCount()
-                        * (options.queriesPerRound() + getExtendedQueryCount() + getGroupingQueryCount())
+                        * (options.queriesPerRound() + getExtendedQueryCount() + getGroupingQueryCount() + getKeyQueryCount() + getArrayQueryCount())
                         / 2);
         assertThat(counts.get(Outcome.PASSED_CONSISTENT))
                 .isGreaterThan(options.roundCount() * getConsistencyQueryCount() / 2);
@@ -96,7 +99,18 @@ final class Fuzzer {
 
     /** As {@link #verifyRounds}, with long light curves and the queries of {@link LightCurveGenerator}. */
     void verifyLightCurveRounds() throws Exception {
-        runRounds(true);
+        runRounds(true, seed -> createCatalog(seed, true));
+        assertThat(counts.get(Outcome.PASSED)).isGreaterThan(options.roundCount() * options.queriesPerRound() * 3 / 4);
+    }
+
+    /** As {@link #verifyRounds}, with the queries of {@link FunctionQueryGenerator}. Their reference text is DuckDB's. */
+    void verifyFunctionRounds() throws Exception {
+        assumeThat(options.postgresUrl()).isEmpty();
+        runRounds(false, seed -> {
+            FuzzCatalog catalog = new FuzzCatalog(seed, FUNCTION_OBJECT_COUNTS.get(Math.floorMod(seed, FUNCTION_OBJECT_COUNTS.size())));
+            catalog.addFootprints();
+            return catalog;
+        });
         assertThat(counts.get(Outcome.PASSED)).isGreaterThan(options.roundCount() * options.queriesPerRound() * 3 / 4);
     }
 
@@ -109,9 +123,9 @@ final class Fuzzer {
                 : new FuzzCatalog(seed, OBJECT_COUNTS.get(Math.floorMod(seed, OBJECT_COUNTS.size())));
     }
 
-    private void runRounds(boolean hasLightCurves) throws Exception {
+    private void runRounds(boolean hasLightCurves, LongFunction<FuzzCatalog> catalogFactory) throws Exception {
         for (long seed = options.firstSeed(); seed < options.firstSeed() + options.roundCount(); seed++) {
-            FuzzCatalog catalog = createCatalog(seed, hasLightCurves);
+            FuzzCatalog catalog = catalogFactory.apply(seed);
             try (ReferenceDatabase duckDb = ReferenceDatabase.openDuckDb(catalog, true);
                     ReferenceDatabase other = options.postgresUrl().isEmpty()
                             ? ReferenceDatabase.openDuckDb(catalog, false)
@@ -211,7 +225,7 @@ final class Fuzzer {
                                         .map(index -> 6 * options.queriesPerRound() + index),
                                 IntStream.range(0, getKeyQueryCount())
                                         .map(index -> KEY_QUERY_FACTOR * options.queriesPerRound() + index))
-                        .filter(index -> !hasLightCurves || index < options.queriesPerRound())
+                        .filter(index -> !(hasLightCurves || catalog.hasFootprints()) || index < options.queriesPerRound())
                         .mapToObj(index -> Executors.callable(() -> runQuery(index)))
                         .toList();
                 for (Future<Object> result : executor.invokeAll(tasks)) {
@@ -261,6 +275,9 @@ final class Fuzzer {
             if (hasLightCurves) {
                 Choices structure = new Choices(~(seed << 32 | index / VARIANT_COUNT), simplifiedIds, visitedIds);
                 return LightCurveGenerator.generateQuery(catalog, structure, choices);
+            }
+            if (catalog.hasFootprints()) {
+                return FunctionQueryGenerator.generateQuery(catalog, choices);
             }
             if (index >= ARRAY_QUERY_FACTOR * options.queriesPerRound()) {
                 return ArrayGenerator.generateQuery(catalog, choices);

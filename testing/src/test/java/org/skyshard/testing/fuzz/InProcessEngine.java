@@ -1,6 +1,13 @@
 package org.skyshard.testing.fuzz;
 
 import com.google.common.collect.Lists;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.ArrayEncoder;
+import java.util.ArrayList;
+import java.util.stream.Stream;
+import org.skyshard.common.geometry.BoundsColumns;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.GeometryType;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +52,7 @@ final class InProcessEngine implements FuzzEngine {
         this.features = features;
         uploadsTargets = seed % 3 == 0;
         List<InMemoryRelease.Table> tables = catalog.getTables().stream()
-                .map(table -> convertTable(catalog, table))
+                .map(table -> convertTable(catalog, addBounds(table)))
                 .toList();
         release = new InMemoryRelease("dr1", tables, catalog.getOverlapArcsec() / 3600, Math.floorMod(seed, 5) / 2);
     }
@@ -93,6 +100,35 @@ final class InProcessEngine implements FuzzEngine {
         return cache.planQuery(statement, context).plan();
     }
 
+    /** Declares the table's geometry column, if it has one, and appends the hidden columns that a load would. */
+    private static FuzzCatalog.Table addBounds(FuzzCatalog.Table table) {
+        int geometry = table.findColumn(FuzzCatalog.GEOMETRY_COLUMN);
+        if (geometry < 0) {
+            return table;
+        }
+        List<ColumnSchema> columns = new ArrayList<>(table.columns());
+        columns.set(geometry, columns.get(geometry).withGeometryType(GeometryType.REGION));
+        columns.addAll(BoundsColumns.createColumns(geometry));
+        List<List<Object>> rows = table.rows().stream()
+                .map(row -> Stream.concat(
+                                row.stream(),
+                                Stream.of("ra", "dec", "extent")
+                                        .map(name -> row.get(geometry) == null ? null : row.get(table.findColumn(name))))
+                        .toList())
+                .toList();
+        return new FuzzCatalog.Table(table.name(), table.kind(), columns, rows);
+    }
+
+    private static Object encodeValue(Object value) {
+        if (value instanceof List<?> elements) {
+            ArrayEncoder encoder = new ArrayEncoder(DataType.DOUBLE_ARRAY);
+            elements.forEach(element -> encoder.appendDouble(element == null ? Double.NaN : (double) element));
+            encoder.finishArray();
+            return encoder.getVector().copyBytes(0);
+        }
+        return value instanceof LocalDateTime ? ResultComparator.normalizeValue(value, Term.Kind.TIMESTAMP) : value;
+    }
+
     private InMemoryRelease.Table convertTable(FuzzCatalog catalog, FuzzCatalog.Table table) {
         boolean uploaded = uploadsTargets && table.name().equals("target");
         TableSchema schema = new TableSchema(
@@ -108,9 +144,7 @@ final class InProcessEngine implements FuzzEngine {
                 List.of());
         List<List<Object>> rows = table.rows().stream()
                 .map(row -> row.stream()
-                        .map(value -> value instanceof LocalDateTime
-                                ? ResultComparator.normalizeValue(value, Term.Kind.TIMESTAMP)
-                                : value)
+                        .map(InProcessEngine::encodeValue)
                         .toList())
                 .toList();
         return new InMemoryRelease.Table(

@@ -21,6 +21,15 @@ class InProcessFuzzTest {
     }
 
     @Test
+    void answersStatisticsAndStoredGeometriesAndArrays() throws Exception {
+        new Fuzzer(
+                        FuzzOptions.readProperties(2, 160),
+                        (catalog, _, seed) -> new InProcessEngine(catalog, seed, new PlanFeatures()),
+                        System.out)
+                .verifyFunctionRounds();
+    }
+
+    @Test
     void answersLightCurveQueriesInSharedPasses() throws Exception {
         new Fuzzer(
                         FuzzOptions.readProperties(3, 108),

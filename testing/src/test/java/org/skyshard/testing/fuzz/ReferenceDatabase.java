@@ -169,7 +169,7 @@ public final class ReferenceDatabase implements AutoCloseable {
                             + switch (column.type()) {
                                 case REAL, DOUBLE -> "FLOAT8";
                                 case VARCHAR -> stringType;
-                                default -> column.type().name();
+                                default -> column.type().toString();
                             })
                     .collect(Collectors.joining(", "));
             String rows = table.rows().stream()
