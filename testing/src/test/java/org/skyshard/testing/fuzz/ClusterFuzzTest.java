@@ -19,11 +19,6 @@ class ClusterFuzzTest {
         createFuzzer(FuzzOptions.readProperties(1, 160)).verifyLightCurveRounds();
     }
 
-    @Test
-    void answersStatisticsAndStoredGeometriesAndArrays() throws Exception {
-        createFuzzer(FuzzOptions.readProperties(1, 160)).verifyFunctionRounds();
-    }
-
     private Fuzzer createFuzzer(FuzzOptions options) {
         return new Fuzzer(
                 options,

@@ -12,9 +12,31 @@ import java.util.stream.IntStream;
 import org.skyshard.testing.fuzz.RelationGenerator.Source;
 import org.skyshard.testing.fuzz.Term.Kind;
 
-/** Generates queries with statistical functions, series, MOCs, and the stored geometries and arrays of {@link FuzzCatalog#addFootprints}. */
+/** Generates queries with statistical functions, series, MOCs, and the stored geometries, arrays and marker values of {@link FuzzCatalog#addFootprints}. */
 final class FunctionQueryGenerator {
     private static final Term ROW_COUNT = new Term(Kind.INTEGER, "COUNT(*)");
+
+    /** The arguments are a table, its column, another table, its column, and a stored value. */
+    private static final List<String> MARKER_QUERIES = List.of(
+            "SELECT footprint_id, %2$s FROM %1$s WHERE %2$s = %5$s",
+            "SELECT footprint_id, %2$s FROM %1$s WHERE %2$s IN (%5$s, -2, 5) OR %2$s IS NULL",
+            "SELECT footprint_id, %2$s FROM %1$s WHERE %2$s <= %5$s",
+            "SELECT footprint_id, %2$s FROM %1$s WHERE %2$s > %5$s",
+            "SELECT %2$s, COUNT(*) FROM %1$s GROUP BY 1",
+            "SELECT DISTINCT %2$s, %4$s FROM %1$s",
+            "SELECT MIN(%2$s), MAX(%2$s) FROM %1$s GROUP BY tract",
+            "SELECT COUNT(DISTINCT %2$s), SUM(%2$s) FROM %1$s GROUP BY %4$s",
+            "SELECT PERCENTILE_DISC(0.25) WITHIN GROUP (ORDER BY %2$s), MAX(%4$s) FROM %1$s GROUP BY MOD(tract, 9)",
+            "SELECT footprint_id, MIN(%2$s) OVER (ORDER BY footprint_id ROWS 2 PRECEDING) FROM %1$s",
+            "SELECT footprint_id, MAX(%2$s) OVER (ORDER BY footprint_id ROWS 1 PRECEDING) FROM %1$s",
+            "SELECT footprint_id, RANK() OVER (PARTITION BY %4$s ORDER BY %2$s DESC) FROM %1$s",
+            "SELECT footprint_id, %2$s FROM %1$s ORDER BY 2 NULLS FIRST, 1 LIMIT 30",
+            "SELECT footprint_id, %2$s FROM %1$s ORDER BY 2 DESC, 1 LIMIT 30",
+            "SELECT a.%2$s, COUNT(*) FROM %1$s AS a JOIN %3$s AS b ON a.%2$s = b.%4$s WHERE a.tract < 5 GROUP BY 1",
+            "SELECT a.%2$s, COUNT(*) FROM %1$s AS a FULL JOIN %3$s AS b ON a.%2$s IS NOT DISTINCT FROM b.%4$s GROUP BY 1",
+            "SELECT footprint_id, n FROM %1$s LEFT JOIN (SELECT %4$s AS k, COUNT(*) AS n FROM %3$s GROUP BY 1) AS b ON %2$s = k",
+            "SELECT footprint_id, %2$s FROM %1$s WHERE %2$s NOT IN (SELECT %4$s FROM %3$s WHERE %4$s <> %5$s)",
+            "SELECT %2$s, 1 FROM %1$s EXCEPT ALL SELECT %4$s, 1 FROM %3$s WHERE tract < 30");
 
     private final FuzzCatalog catalog;
     private final QueryGenerator generator;
@@ -29,7 +51,7 @@ final class FunctionQueryGenerator {
         FunctionQueryGenerator functions = new FunctionQueryGenerator(catalog);
         Choices choices = parent.fork();
         // Each alternative adds the outputs, and returns the clauses from FROM on.
-        String clauses = switch (parent.pickIndex(16)) {
+        String clauses = switch (parent.pickIndex(20)) {
             case 0, 1, 2, 3 -> functions.generateGrouping(choices);
             case 4, 5 -> functions.generateWindow(choices);
             case 6 -> functions.generateScalars(choices);
@@ -38,6 +60,7 @@ final class FunctionQueryGenerator {
             case 9, 10 -> functions.generateMocFilter(choices);
             case 11 -> functions.generateFootprintFilter(choices);
             case 12, 13 -> functions.generateFootprintJoin(choices);
+            case 14, 15, 16, 17 -> functions.generateMarkerQuery(choices);
             default -> functions.generateArrayQuery(choices);
         };
         List<Term> outputs = functions.outputs;
@@ -190,6 +213,16 @@ final class FunctionQueryGenerator {
                 yield table + " JOIN (SELECT colors AS others FROM footprint) AS g ON colors = others" + condition + " GROUP BY 1";
             }
         };
+    }
+
+    private String generateMarkerQuery(Choices choices) {
+        outputs.addAll(List.of(new Term(Kind.INTEGER, "x"), new Term(Kind.INTEGER, "y")));
+        return " FROM (" + choices.pickElement(MARKER_QUERIES).formatted(
+                choices.pickText("footprint", "field"),
+                choices.pickText("marker", "narrow_marker"),
+                choices.pickText("footprint", "field"),
+                choices.pickText("marker", "narrow_marker"),
+                createLiteral(choices.pickElement(catalog.getValues("marker")))) + ") AS m(x, y)";
     }
 
     private static String pickFootprintTable(Choices choices) {

@@ -1,5 +1,6 @@
 package org.skyshard.testing.fuzz;
 
+import com.google.common.primitives.Ints;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,6 +86,11 @@ public final class FuzzCatalog {
             "source", List.of("object_id", "name", "band tract", "healpix"),
             "spectrum", List.of("spectrum_id", "visit_id", "object_class visit_id"),
             "target", List.of("object_id", "name", "tract name"));
+    /** Ordinary values that the engine also uses internally for NULL, for an absent entry, or for a set of rows. */
+    private static final List<Long> MARKERS = List.of(
+            Long.MIN_VALUE, Long.MIN_VALUE + 1, Long.MAX_VALUE, (long) Integer.MIN_VALUE, (long) Integer.MAX_VALUE,
+            -(1L << 24), -3L, -2L, -1L, 0L, 0x7FC00000L, 0x7FF8000000000000L, 0x5851F42D4C957F2DL);
+
     private static final int DEEP_VISIT_COUNT = 350;
     private static final long SENTINEL_ID = -99;
 
@@ -140,7 +146,7 @@ public final class FuzzCatalog {
         });
     }
 
-    /** Adds the partitioned table {@code footprint} and the replicated {@code field}, whose rows have a circle and an array. */
+    /** Adds the partitioned table {@code footprint} and the replicated {@code field}, whose rows have a circle, an array and {@link #MARKERS}. */
     void addFootprints() {
         define("footprint_id", DataType.BIGINT, 0, () -> null);
         define("extent", DataType.DOUBLE, 0, () -> null);
@@ -148,6 +154,8 @@ public final class FuzzCatalog {
         define("colors", DataType.DOUBLE_ARRAY, 10, () -> random.ints(random.nextInt(10) == 0 ? 60 : random.nextInt(4), -5, 5)
                 .mapToObj(value -> value == -5 ? null : (Double) (value / 4.0))
                 .toList());
+        define("marker", DataType.BIGINT, 10, () -> MARKERS.get(random.nextInt(MARKERS.size())));
+        define("narrow_marker", DataType.INTEGER, 10, () -> Ints.saturatedCast(MARKERS.get(random.nextInt(MARKERS.size()))));
         double maximumExponent = random.nextDouble(-2, 1.2);
         IntFunction<Map<String, Object>> createFootprint = _ -> {
             SkyPosition center = createPosition();
@@ -159,13 +167,9 @@ public final class FuzzCatalog {
             }
             return row;
         };
-        String columnNames = "footprint_id ra dec extent outline colors tract";
+        String columnNames = "footprint_id ra dec extent outline colors tract marker narrow_marker";
         addTable("footprint", TableKind.PARTITIONED, columnNames, 200, createFootprint);
         addTable("field", TableKind.REPLICATED, columnNames, 80, createFootprint);
-    }
-
-    boolean hasFootprints() {
-        return definitions.containsKey(GEOMETRY_COLUMN);
     }
 
     public List<Table> getTables() {
@@ -188,7 +192,7 @@ public final class FuzzCatalog {
 
     /** Returns the column names of each key that the table has an index on in some rounds. */
     List<List<String>> listKeys(Table table) {
-        return KEYS_BY_TABLE.getOrDefault(table.name(), List.of("tract")).stream()
+        return KEYS_BY_TABLE.getOrDefault(table.name(), List.of("marker", "narrow_marker")).stream()
                 .map(key -> List.of(key.split(" ")))
                 .toList();
     }

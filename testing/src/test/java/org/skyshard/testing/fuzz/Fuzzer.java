@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Streams;
 import static org.assertj.core.api.Assumptions.assumeThat;
+import org.jspecify.annotations.Nullable;
 import java.util.function.LongFunction;
 import java.io.PrintStream;
 import java.sql.SQLException;
@@ -59,6 +60,10 @@ final class Fuzzer {
         ENGINE_FAILED
     }
 
+    interface Generator {
+        GeneratedQuery generateQuery(FuzzCatalog catalog, Choices choices);
+    }
+
     private record Verdict(Outcome outcome, String detail) {
         /** Returns a text that is equal for failures that probably have one cause. */
         String getSignature() {
@@ -88,7 +93,7 @@ final class Fuzzer {
 
     /** Runs all rounds, and fails on a wrong answer, a refusal, or too few answers that the reference could check. */
     void verifyRounds() throws Exception {
-        runRounds(false, seed -> createCatalog(seed, false));
+        runRounds(false, seed -> createCatalog(seed, false), null);
         assertThat(counts.get(Outcome.PASSED))
                 .isGreaterThan(options.roundCount()
                         * (options.queriesPerRound() + getExtendedQueryCount() + getGroupingQueryCount() + getKeyQueryCount() + getArrayQueryCount())
@@ -99,18 +104,23 @@ final class Fuzzer {
 
     /** As {@link #verifyRounds}, with long light curves and the queries of {@link LightCurveGenerator}. */
     void verifyLightCurveRounds() throws Exception {
-        runRounds(true, seed -> createCatalog(seed, true));
+        runRounds(true, seed -> createCatalog(seed, true), null);
         assertThat(counts.get(Outcome.PASSED)).isGreaterThan(options.roundCount() * options.queriesPerRound() * 3 / 4);
     }
 
     /** As {@link #verifyRounds}, with the queries of {@link FunctionQueryGenerator}. Their reference text is DuckDB's. */
     void verifyFunctionRounds() throws Exception {
         assumeThat(options.postgresUrl()).isEmpty();
-        runRounds(false, seed -> {
+        verifyGeneratorRounds(FunctionQueryGenerator::generateQuery, seed -> {
             FuzzCatalog catalog = new FuzzCatalog(seed, FUNCTION_OBJECT_COUNTS.get(Math.floorMod(seed, FUNCTION_OBJECT_COUNTS.size())));
             catalog.addFootprints();
             return catalog;
         });
+    }
+
+    /** As {@link #verifyRounds}, with only the queries of {@code generator}. */
+    void verifyGeneratorRounds(Generator generator, LongFunction<FuzzCatalog> catalogFactory) throws Exception {
+        runRounds(false, catalogFactory, generator);
         assertThat(counts.get(Outcome.PASSED)).isGreaterThan(options.roundCount() * options.queriesPerRound() * 3 / 4);
     }
 
@@ -123,7 +133,7 @@ final class Fuzzer {
                 : new FuzzCatalog(seed, OBJECT_COUNTS.get(Math.floorMod(seed, OBJECT_COUNTS.size())));
     }
 
-    private void runRounds(boolean hasLightCurves, LongFunction<FuzzCatalog> catalogFactory) throws Exception {
+    private void runRounds(boolean hasLightCurves, LongFunction<FuzzCatalog> catalogFactory, @Nullable Generator soleGenerator) throws Exception {
         for (long seed = options.firstSeed(); seed < options.firstSeed() + options.roundCount(); seed++) {
             FuzzCatalog catalog = catalogFactory.apply(seed);
             try (ReferenceDatabase duckDb = ReferenceDatabase.openDuckDb(catalog, true);
@@ -134,6 +144,7 @@ final class Fuzzer {
                 new Round(
                                 seed,
                                 hasLightCurves,
+soleGenerator,
                                 catalog,
                                 engine,
                                 options.postgresUrl().isEmpty() ? duckDb : other,
@@ -149,7 +160,7 @@ final class Fuzzer {
     int verifyCatalog(long seed, boolean hasLightCurves, FuzzCatalog catalog, FuzzEngine engine) throws Exception {
         try (ReferenceDatabase duckDb = ReferenceDatabase.openDuckDb(catalog, true);
                 ReferenceDatabase other = ReferenceDatabase.openDuckDb(catalog, false)) {
-            new Round(seed, hasLightCurves, catalog, engine, duckDb, other).runQueries();
+            new Round(seed, hasLightCurves, null, catalog, engine, duckDb, other).runQueries();
         }
         verifyOutcomes();
         return counts.getOrDefault(Outcome.PASSED, 0);
@@ -190,6 +201,7 @@ final class Fuzzer {
     private final class Round {
         private final long seed;
         private final boolean hasLightCurves;
+        private final @Nullable Generator soleGenerator;
         private final FuzzCatalog catalog;
         private final FuzzEngine engine;
         private final ReferenceDatabase reference;
@@ -198,12 +210,14 @@ final class Fuzzer {
         Round(
                 long seed,
                 boolean hasLightCurves,
+@Nullable Generator soleGenerator,
                 FuzzCatalog catalog,
                 FuzzEngine engine,
                 ReferenceDatabase reference,
                 ReferenceDatabase secondReference) {
             this.seed = seed;
             this.hasLightCurves = hasLightCurves;
+            this.soleGenerator = soleGenerator;
             this.catalog = catalog;
             this.engine = engine;
             this.reference = reference;
@@ -225,7 +239,7 @@ final class Fuzzer {
                                         .map(index -> 6 * options.queriesPerRound() + index),
                                 IntStream.range(0, getKeyQueryCount())
                                         .map(index -> KEY_QUERY_FACTOR * options.queriesPerRound() + index))
-                        .filter(index -> !(hasLightCurves || catalog.hasFootprints()) || index < options.queriesPerRound())
+                        .filter(index -> (!hasLightCurves && soleGenerator == null) || index < options.queriesPerRound())
                         .mapToObj(index -> Executors.callable(() -> runQuery(index)))
                         .toList();
                 for (Future<Object> result : executor.invokeAll(tasks)) {
@@ -276,8 +290,8 @@ final class Fuzzer {
                 Choices structure = new Choices(~(seed << 32 | index / VARIANT_COUNT), simplifiedIds, visitedIds);
                 return LightCurveGenerator.generateQuery(catalog, structure, choices);
             }
-            if (catalog.hasFootprints()) {
-                return FunctionQueryGenerator.generateQuery(catalog, choices);
+            if (soleGenerator != null) {
+                return soleGenerator.generateQuery(catalog, choices);
             }
             if (index >= ARRAY_QUERY_FACTOR * options.queriesPerRound()) {
                 return ArrayGenerator.generateQuery(catalog, choices);

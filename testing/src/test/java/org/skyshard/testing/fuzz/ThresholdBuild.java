@@ -149,11 +149,10 @@ final class ThresholdBuild {
 
         @Override
         public Void visitBinary(BinaryTree binary, Void unused) {
-            int siteCount = thresholdsBySite.size();
-            super.visitBinary(binary, null);
-            if (siteCount == thresholdsBySite.size() && COMPARISONS.contains(binary.getKind()) && refersToThreshold(binary)) {
-                addProbe(binary, "recordOutcome", "");
+            if (!COMPARISONS.contains(binary.getKind()) || !refersToThreshold(binary)) {
+                return super.visitBinary(binary, null);
             }
+            addProbe(binary, "recordOutcome", "");
             return null;
         }
 
@@ -163,7 +162,7 @@ final class ThresholdBuild {
             super.visitMethodInvocation(call, null);
             if (siteCount == thresholdsBySite.size() && BOUNDING_METHODS.contains(call.getMethodSelect().toString())) {
                 for (ExpressionTree argument : call.getArguments()) {
-                    if (reference.matcher(argument.toString()).matches()) {
+                    if (refersToThreshold(argument)) {
                         addProbe(call, "recordBound", argument + ", ");
                     }
                 }

@@ -9,19 +9,24 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs the fuzzer in processes whose size thresholds are so low that small catalogs cross them, and requires that they do. */
 class ThresholdFuzzTest {
     private static final String IN_PROCESS = "in-process";
     private static final String CLUSTER = "cluster";
+    private static final String APPENDS = "appends";
 
     @TempDir
     Path directory;
 
+    static List<String> listWorkloads() {
+        return List.of(System.getProperty("fuzz.workloads", IN_PROCESS + "," + CLUSTER).split(","));
+    }
+
     /** The system property fuzz.lowered is a regular expression for the names of the thresholds to lower. */
     @ParameterizedTest
-    @ValueSource(strings = {IN_PROCESS, CLUSTER})
+    @MethodSource("listWorkloads")
     void answersOnBothSidesOfEachThreshold(String workload) throws IOException, InterruptedException {
         String loweredNames = System.getProperty("fuzz.lowered", ".*");
         List<Threshold> thresholds = Threshold.readThresholds().stream()
@@ -63,15 +68,47 @@ class ThresholdFuzzTest {
 
         /** The arguments are the workload and a directory for clusters. */
         public static void main(String[] arguments) throws Exception {
-            boolean usesCluster = arguments[0].equals(CLUSTER);
-            // The cluster of seed 10 has sentinel IDs and several chunks for each worker, and neither kills nor a limit of the scan rate.
-            long firstSeed = usesCluster ? 10 : 1;
-            FuzzEngine.Factory factory = usesCluster
-                    ? ClusterEngine.createFactory(Path.of(arguments[1]), false, 1)
-                    : (catalog, _, seed) -> new InProcessEngine(catalog, seed, new PlanFeatures());
-            new Fuzzer(FuzzOptions.readProperties(firstSeed, usesCluster ? 1 : 4, 200), factory, System.out).verifyRounds();
-            new Fuzzer(FuzzOptions.readProperties(firstSeed, usesCluster ? 1 : 2, 108), factory, System.out).verifyLightCurveRounds();
-            new Fuzzer(FuzzOptions.readProperties(firstSeed, 1, 160), factory, System.out).verifyFunctionRounds();
+            Path directory = Path.of(arguments[1]);
+            switch (arguments[0]) {
+                case IN_PROCESS -> verifyRounds((catalog, _, seed) -> new InProcessEngine(catalog, seed, new PlanFeatures()));
+                case CLUSTER -> verifyClusterRounds(directory);
+                case APPENDS -> {
+                    AppendFuzzTest test = new AppendFuzzTest();
+                    test.directory = directory;
+                    test.answersLikeOneDatabaseInEveryVersion();
+                }
+                default -> throw new IllegalArgumentException("unknown workload " + arguments[0]);
+            }
+        }
+
+        /** One cluster serves all rounds, each as a release. */
+        private static void verifyClusterRounds(Path directory) throws Exception {
+            long firstSeed = readOptions(0).firstSeed();
+            ClusterShape shape = ClusterShape.pick(firstSeed, Fuzzer.createCatalog(firstSeed, false));
+            try (ClusterEngine cluster = new ClusterEngine(
+                    directory,
+                    new ClusterShape(shape.workerCount(), 0, shape.exchangeBytes(), shape.scanMemoryBytes(), false, 0),
+                    false)) {
+                verifyRounds((catalog, reference, seed) -> {
+                    cluster.loadCatalog(catalog, reference, ClusterShape.pick(seed, catalog).chunkBytes());
+                    return cluster::executeQuery;
+                });
+            }
+        }
+
+        private static void verifyRounds(FuzzEngine.Factory factory) throws Exception {
+            new Fuzzer(readOptions(100), factory, System.out).verifyRounds();
+            new Fuzzer(readOptions(48), factory, System.out).verifyLightCurveRounds();
+            new Fuzzer(readOptions(80), factory, System.out).verifyFunctionRounds();
+            new Fuzzer(readOptions(200), factory, System.out)
+                    .verifyGeneratorRounds(ThresholdQueryGenerator::generateQuery, seed -> Fuzzer.createCatalog(seed, false));
+            new Fuzzer(readOptions(80), factory, System.out)
+                    .verifyGeneratorRounds(ThresholdQueryGenerator::generateQuery, seed -> new FuzzCatalog(seed, 20, 1000));
+        }
+
+        /** Seed 10 has sentinel IDs, and several chunks for each of three workers. */
+        private static FuzzOptions readOptions(int defaultQueryCount) {
+            return FuzzOptions.readProperties(10, 1, defaultQueryCount);
         }
     }
 }
