@@ -61,6 +61,17 @@ The false alarms were the fuzzer's own or matters of dialect:
 - Greedy pairing rejected a right answer of 66,208 rows, because equality within a tolerance is not transitive. A row without a free
   partner now searches for an augmenting path, which makes the pairing a maximum matching.
 
+## Functions that DuckDB lacks
+The reference collects a group or frame in a list and applies the function's definition in two passes, so `FILTER`, `DISTINCT` and `OVER` need no
+further code. `ERF` is a series, and the periodogram is a join with its frequencies, for groups of at least 20 distinct times. These queries have their own
+rounds and tables, so the queries of existing seeds are unchanged. `LOMB_SCARGLE_PERIOD` is not generated, because aliases of equal power leave it open.
+
+The planner now refuses a distance minus an angle in another unit, which one of the first 2,000 queries of other sizes had. The generator passes
+its `IN_UNIT` terms through `FLUX_TO_MAG(1, x)`, which keeps the value and has no unit.
+
+Key and array queries counted as passed but not towards the minimum, which made that 38% of all queries. It is 50% again.
+[thresholds.md](thresholds.md) covers the runs with lowered thresholds.
+
 ## Runs
 The figures in docs/testing.md are those of `2df35d8`. The runs before it were:
 

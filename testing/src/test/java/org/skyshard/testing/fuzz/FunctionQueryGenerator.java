@@ -74,8 +74,13 @@ final class FunctionQueryGenerator {
     private String generateGrouping(Choices choices) {
         Source source = generateTable(choices, "detection");
         StatisticsGenerator statistics = new StatisticsGenerator(source.scope());
-        outputs.addAll(choices.pickChance(15) ? List.of(statistics.generateBucket(choices.fork())) : pickKeys(choices, source));
-        String keys = IntStream.rangeClosed(1, outputs.size()).mapToObj(String::valueOf).collect(Collectors.joining(", "));
+        outputs.addAll(
+                choices.pickChance(15)
+                        ? List.of(statistics.generateBucket(choices.fork()))
+                        : pickKeys(choices, source));
+        String keys = IntStream.rangeClosed(1, outputs.size())
+                .mapToObj(String::valueOf)
+                .collect(Collectors.joining(", "));
         for (int count = 1 + choices.pickIndex(4); count > 0; count--) {
             outputs.add(statistics.generateAggregate(choices.fork(), generateCondition(choices, source, 20), ""));
         }
@@ -88,7 +93,8 @@ final class FunctionQueryGenerator {
         Term id = getColumn(source.scope(), "detection_id");
         List<Term> keys = pickKeys(choices, source);
         String frame = " ORDER BY " + getColumn(source.scope(), "mjd") + ", " + id + " ROWS BETWEEN "
-                + choices.pickElement(List.of(2, 0, 7, 40, 120)) + " PRECEDING AND " + choices.pickIndex(6) + " FOLLOWING"
+                + choices.pickElement(List.of(2, 0, 7, 40, 120)) + " PRECEDING AND " + choices.pickIndex(6)
+                + " FOLLOWING"
                 + choices.pickText("", "", " EXCLUDE CURRENT ROW");
         String window = " OVER (" + (keys.isEmpty() ? "" : "PARTITION BY " + QueryGenerator.joinTerms(keys))
                 + (keys.size() == 2 && choices.pickChance(50) ? "" : frame) + ")";
@@ -114,7 +120,9 @@ final class FunctionQueryGenerator {
         Term key = getColumn(source.scope(), choices.pickText("band", "object_id", "detector"));
         // This magnitude gives the documented tolerance of 1e-6.
         outputs.addAll(List.of(key.withSql("k"), new Term(Kind.DOUBLE, "strength", 1e6, false)));
-        return " FROM (" + StatisticsGenerator.generatePeriodSearch(source.sql(), key, generateCondition(choices, source, 40)) + ") AS p";
+        return " FROM ("
+                + StatisticsGenerator.generatePeriodSearch(source.sql(), key, generateCondition(choices, source, 40))
+                + ") AS p";
     }
 
     private String generateSeriesJoin(Choices choices) {
@@ -130,7 +138,10 @@ final class FunctionQueryGenerator {
                         "(SELECT i::FLOAT8 / 10 FROM " + integers + " AS s(i))")
                 : integers;
         Term column = getColumn(source.scope(), isFractional ? "ratio" : choices.pickText("tract", "detector"));
-        outputs.addAll(List.of(new Term(isFractional ? Kind.DOUBLE : Kind.INTEGER, "x"), ROW_COUNT, new Term(Kind.INTEGER, "COUNT(" + column + ")")));
+        outputs.addAll(List.of(
+                new Term(isFractional ? Kind.DOUBLE : Kind.INTEGER, "x"),
+                ROW_COUNT,
+                new Term(Kind.INTEGER, "COUNT(" + column + ")")));
         return " FROM " + series + " AS g(x)" + choices.pickText(" JOIN ", " LEFT JOIN ", " RIGHT JOIN ", " FULL JOIN ")
                 + source.sql() + " ON x" + choices.pickText(" = ", " = ", " < ") + column + " GROUP BY x";
     }
@@ -140,7 +151,9 @@ final class FunctionQueryGenerator {
         Scope.Position position = source.scope().findPositions().getFirst();
         StringJoiner cells = new StringJoiner(" ");
         StringJoiner ranges = new StringJoiner(" OR ", "(", ")");
-        for (int order = choices.pickIndex(FuzzCatalog.HEALPIX_ORDER + 1); order <= FuzzCatalog.HEALPIX_ORDER; order += 1 + choices.pickIndex(6)) {
+        for (int order = choices.pickIndex(FuzzCatalog.HEALPIX_ORDER + 1);
+                order <= FuzzCatalog.HEALPIX_ORDER;
+                order += 1 + choices.pickIndex(6)) {
             int shift = 2 * (FuzzCatalog.HEALPIX_ORDER - order);
             long lastCell = (long) choices.pickElement(catalog.getValues("healpix")) >> shift;
             long firstCell = Math.max(0, lastCell - choices.pickElement(List.of(0, 0, 1, 5)));
@@ -151,7 +164,8 @@ final class FunctionQueryGenerator {
         outputs.add(source.scope().terms().getFirst());
         return " FROM " + source.sql() + " WHERE "
                 + createAlternatives(
-                        choices.pickText("CONTAINS(POINT(%s), MOC('%s'))", "INTERSECTS(MOC('%2$s'), POINT(%1$s))").formatted(position, cells)
+                        choices.pickText("CONTAINS(POINT(%s), MOC('%s'))", "INTERSECTS(MOC('%2$s'), POINT(%1$s))")
+                                        .formatted(position, cells)
                                 + (isInside ? " = 1" : " = 0"),
                         (isInside ? "" : "NOT ") + ranges)
                 + choices.pickText(" AND ", " AND ", " OR ") + generateCondition(choices, source, 70);
@@ -159,7 +173,8 @@ final class FunctionQueryGenerator {
 
     private String generateFootprintFilter(Choices choices) {
         outputs.add(new Term(Kind.INTEGER, "f.footprint_id"));
-        outputs.add(new Term(Kind.DOUBLE, "{AREA(f.outline)@4 * pi() * degrees(sin(radians(f.extent / 2))) ^ 2}", 1, false));
+        outputs.add(new Term(
+                Kind.DOUBLE, "{AREA(f.outline)@4 * pi() * degrees(sin(radians(f.extent / 2))) ^ 2}", 1, false));
         String center = RegionGenerator.formatPosition(choices.pickElement(catalog.getPositions()));
         return " FROM " + pickFootprintTable(choices) + " WHERE " + generateFootprintTest(choices, center);
     }
@@ -169,8 +184,10 @@ final class FunctionQueryGenerator {
         List<String> tables = List.of(source.sql(), pickFootprintTable(choices));
         tables = choices.pickChance(50) ? tables.reversed() : tables;
         outputs.addAll(List.of(source.scope().terms().getFirst(), new Term(Kind.INTEGER, "f.footprint_id")));
-        return " FROM " + String.join(choices.pickText(" JOIN ", " JOIN ", " LEFT JOIN ", " FULL JOIN "), tables) + " ON "
-                + generateFootprintTest(choices, source.scope().findPositions().getFirst().toString())
+        return " FROM " + String.join(choices.pickText(" JOIN ", " JOIN ", " LEFT JOIN ", " FULL JOIN "), tables)
+                + " ON "
+                + generateFootprintTest(
+                        choices, source.scope().findPositions().getFirst().toString())
                 + " WHERE " + generateCondition(choices, source, 50);
     }
 
@@ -190,8 +207,13 @@ final class FunctionQueryGenerator {
 
     private String generateArrayQuery(Choices choices) {
         String table = " FROM " + pickFootprintTable(choices);
-        String condition = " WHERE " + choices.pickText(
-                "TRUE", "{CARDINALITY@LEN}(colors) < 3", "ARRAY_CONTAINS(colors, 0.5)", "colors[2] > 0", "f.tract IN (3, 17, 40)");
+        String condition = " WHERE "
+                + choices.pickText(
+                        "TRUE",
+                        "{CARDINALITY@LEN}(colors) < 3",
+                        "ARRAY_CONTAINS(colors, 0.5)",
+                        "colors[2] > 0",
+                        "f.tract IN (3, 17, 40)");
         Term id = new Term(Kind.INTEGER, "f.footprint_id");
         return switch (choices.pickIndex(4)) {
             case 0 -> {
@@ -202,7 +224,8 @@ final class FunctionQueryGenerator {
             }
             case 1 -> {
                 outputs.addAll(List.of(id, new Term(Kind.DOUBLE, "x"), new Term(Kind.INTEGER, "n")));
-                yield table + choices.pickText(" JOIN", " LEFT JOIN") + " UNNEST(colors) WITH ORDINALITY AS u(x, n) ON TRUE" + condition;
+                yield table + choices.pickText(" JOIN", " LEFT JOIN")
+                        + " UNNEST(colors) WITH ORDINALITY AS u(x, n) ON TRUE" + condition;
             }
             case 2 -> {
                 outputs.addAll(List.of(id.withSql("MIN(f.footprint_id)"), ROW_COUNT));
@@ -210,19 +233,23 @@ final class FunctionQueryGenerator {
             }
             default -> {
                 outputs.addAll(List.of(id, ROW_COUNT));
-                yield table + " JOIN (SELECT colors AS others FROM footprint) AS g ON colors = others" + condition + " GROUP BY 1";
+                yield table + " JOIN (SELECT colors AS others FROM footprint) AS g ON colors = others" + condition
+                        + " GROUP BY 1";
             }
         };
     }
 
     private String generateMarkerQuery(Choices choices) {
         outputs.addAll(List.of(new Term(Kind.INTEGER, "x"), new Term(Kind.INTEGER, "y")));
-        return " FROM (" + choices.pickElement(MARKER_QUERIES).formatted(
-                choices.pickText("footprint", "field"),
-                choices.pickText("marker", "narrow_marker"),
-                choices.pickText("footprint", "field"),
-                choices.pickText("marker", "narrow_marker"),
-                createLiteral(choices.pickElement(catalog.getValues("marker")))) + ") AS m(x, y)";
+        return " FROM ("
+                + choices.pickElement(MARKER_QUERIES)
+                        .formatted(
+                                choices.pickText("footprint", "field"),
+                                choices.pickText("marker", "narrow_marker"),
+                                choices.pickText("footprint", "field"),
+                                choices.pickText("marker", "narrow_marker"),
+                                createLiteral(choices.pickElement(catalog.getValues("marker"))))
+                + ") AS m(x, y)";
     }
 
     private static String pickFootprintTable(Choices choices) {
@@ -231,7 +258,11 @@ final class FunctionQueryGenerator {
 
     private static List<Term> pickKeys(Choices choices, Source source) {
         List<String> names = choices.pickElement(List.of(
-                List.of(), List.of("object_id"), List.of("object_id", "band"), List.of("band"), List.of("visit_id", "detector")));
+                List.of(),
+                List.of("object_id"),
+                List.of("object_id", "band"),
+                List.of("band"),
+                List.of("visit_id", "detector")));
         return names.stream().map(name -> getColumn(source.scope(), name)).toList();
     }
 
@@ -243,7 +274,8 @@ final class FunctionQueryGenerator {
     private String generateCondition(Choices parent, Source source, int percent) {
         Choices choices = parent.fork();
         return choices.pickChance(percent)
-                ? generator.subqueries.runWithoutSubqueries(() -> generator.predicates.generate(choices, source.scope(), 1))
+                ? generator.subqueries.runWithoutSubqueries(
+                        () -> generator.predicates.generate(choices, source.scope(), 1))
                 : "TRUE";
     }
 }

@@ -88,8 +88,19 @@ public final class FuzzCatalog {
             "target", List.of("object_id", "name", "tract name"));
     /** Ordinary values that the engine also uses internally for NULL, for an absent entry, or for a set of rows. */
     private static final List<Long> MARKERS = List.of(
-            Long.MIN_VALUE, Long.MIN_VALUE + 1, Long.MAX_VALUE, (long) Integer.MIN_VALUE, (long) Integer.MAX_VALUE,
-            -(1L << 24), -3L, -2L, -1L, 0L, 0x7FC00000L, 0x7FF8000000000000L, 0x5851F42D4C957F2DL);
+            Long.MIN_VALUE,
+            Long.MIN_VALUE + 1,
+            Long.MAX_VALUE,
+            (long) Integer.MIN_VALUE,
+            (long) Integer.MAX_VALUE,
+            -(1L << 24),
+            -3L,
+            -2L,
+            -1L,
+            0L,
+            0x7FC00000L,
+            0x7FF8000000000000L,
+            0x5851F42D4C957F2DL);
 
     private static final int DEEP_VISIT_COUNT = 350;
     private static final long SENTINEL_ID = -99;
@@ -151,11 +162,19 @@ public final class FuzzCatalog {
         define("footprint_id", DataType.BIGINT, 0, () -> null);
         define("extent", DataType.DOUBLE, 0, () -> null);
         define(GEOMETRY_COLUMN, DataType.VARCHAR, 0, () -> null);
-        define("colors", DataType.DOUBLE_ARRAY, 10, () -> random.ints(random.nextInt(10) == 0 ? 60 : random.nextInt(4), -5, 5)
-                .mapToObj(value -> value == -5 ? null : (Double) (value / 4.0))
-                .toList());
+        define(
+                "colors",
+                DataType.DOUBLE_ARRAY,
+                10,
+                () -> random.ints(random.nextInt(10) == 0 ? 60 : random.nextInt(4), -5, 5)
+                        .mapToObj(value -> value == -5 ? null : (Double) (value / 4.0))
+                        .toList());
         define("marker", DataType.BIGINT, 10, () -> MARKERS.get(random.nextInt(MARKERS.size())));
-        define("narrow_marker", DataType.INTEGER, 10, () -> Ints.saturatedCast(MARKERS.get(random.nextInt(MARKERS.size()))));
+        define(
+                "narrow_marker",
+                DataType.INTEGER,
+                10,
+                () -> Ints.saturatedCast(MARKERS.get(random.nextInt(MARKERS.size()))));
         double maximumExponent = random.nextDouble(-2, 1.2);
         IntFunction<Map<String, Object>> createFootprint = _ -> {
             SkyPosition center = createPosition();

@@ -1,12 +1,10 @@
 package org.skyshard.testing.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Streams;
-import static org.assertj.core.api.Assumptions.assumeThat;
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongFunction;
 import java.io.PrintStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -23,7 +21,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares an engine with a reference database on generated queries, and prints each failure in minimized form. */
 final class Fuzzer {
@@ -96,7 +96,11 @@ final class Fuzzer {
         runRounds(false, seed -> createCatalog(seed, false), null);
         assertThat(counts.get(Outcome.PASSED))
                 .isGreaterThan(options.roundCount()
-                        * (options.queriesPerRound() + getExtendedQueryCount() + getGroupingQueryCount() + getKeyQueryCount() + getArrayQueryCount())
+                        * (options.queriesPerRound()
+                                + getExtendedQueryCount()
+                                + getGroupingQueryCount()
+                                + getKeyQueryCount()
+                                + getArrayQueryCount())
                         / 2);
         assertThat(counts.get(Outcome.PASSED_CONSISTENT))
                 .isGreaterThan(options.roundCount() * getConsistencyQueryCount() / 2);
@@ -112,7 +116,8 @@ final class Fuzzer {
     void verifyFunctionRounds() throws Exception {
         assumeThat(options.postgresUrl()).isEmpty();
         verifyGeneratorRounds(FunctionQueryGenerator::generateQuery, seed -> {
-            FuzzCatalog catalog = new FuzzCatalog(seed, FUNCTION_OBJECT_COUNTS.get(Math.floorMod(seed, FUNCTION_OBJECT_COUNTS.size())));
+            FuzzCatalog catalog = new FuzzCatalog(
+                    seed, FUNCTION_OBJECT_COUNTS.get(Math.floorMod(seed, FUNCTION_OBJECT_COUNTS.size())));
             catalog.addFootprints();
             return catalog;
         });
@@ -133,7 +138,9 @@ final class Fuzzer {
                 : new FuzzCatalog(seed, OBJECT_COUNTS.get(Math.floorMod(seed, OBJECT_COUNTS.size())));
     }
 
-    private void runRounds(boolean hasLightCurves, LongFunction<FuzzCatalog> catalogFactory, @Nullable Generator soleGenerator) throws Exception {
+    private void runRounds(
+            boolean hasLightCurves, LongFunction<FuzzCatalog> catalogFactory, @Nullable Generator soleGenerator)
+            throws Exception {
         for (long seed = options.firstSeed(); seed < options.firstSeed() + options.roundCount(); seed++) {
             FuzzCatalog catalog = catalogFactory.apply(seed);
             try (ReferenceDatabase duckDb = ReferenceDatabase.openDuckDb(catalog, true);
@@ -144,7 +151,7 @@ final class Fuzzer {
                 new Round(
                                 seed,
                                 hasLightCurves,
-soleGenerator,
+                                soleGenerator,
                                 catalog,
                                 engine,
                                 options.postgresUrl().isEmpty() ? duckDb : other,
@@ -210,7 +217,7 @@ soleGenerator,
         Round(
                 long seed,
                 boolean hasLightCurves,
-@Nullable Generator soleGenerator,
+                @Nullable Generator soleGenerator,
                 FuzzCatalog catalog,
                 FuzzEngine engine,
                 ReferenceDatabase reference,
@@ -239,7 +246,8 @@ soleGenerator,
                                         .map(index -> 6 * options.queriesPerRound() + index),
                                 IntStream.range(0, getKeyQueryCount())
                                         .map(index -> KEY_QUERY_FACTOR * options.queriesPerRound() + index))
-                        .filter(index -> (!hasLightCurves && soleGenerator == null) || index < options.queriesPerRound())
+                        .filter(index ->
+                                (!hasLightCurves && soleGenerator == null) || index < options.queriesPerRound())
                         .mapToObj(index -> Executors.callable(() -> runQuery(index)))
                         .toList();
                 for (Future<Object> result : executor.invokeAll(tasks)) {

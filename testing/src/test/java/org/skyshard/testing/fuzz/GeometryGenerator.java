@@ -113,7 +113,9 @@ final class GeometryGenerator {
                         5e4);
             case 4 -> createInexact(removeUnit("{IN_UNIT@}(" + distance + "{, 'arcmin'@ * 60})"), 180 * 60);
             default ->
-                createInexact(removeUnit("{IN_UNIT@radians}(" + frame.formatLatitude(position.toString()) + "{, 'rad'@})"), 2);
+                createInexact(
+                        removeUnit("{IN_UNIT@radians}(" + frame.formatLatitude(position.toString()) + "{, 'rad'@})"),
+                        2);
         };
     }
 

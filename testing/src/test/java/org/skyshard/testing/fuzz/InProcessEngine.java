@@ -1,22 +1,22 @@
 package org.skyshard.testing.fuzz;
 
 import com.google.common.collect.Lists;
-import org.skyshard.common.DataType;
-import org.skyshard.common.vector.ArrayEncoder;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import org.skyshard.common.geometry.BoundsColumns;
-import org.skyshard.common.schema.ColumnSchema;
-import org.skyshard.common.schema.GeometryType;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.geometry.BoundsColumns;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
+import org.skyshard.common.vector.ArrayEncoder;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.planner.FaultInjectingRunner;
 import org.skyshard.planner.InMemoryRelease;
@@ -113,7 +113,8 @@ final class InProcessEngine implements FuzzEngine {
                 .map(row -> Stream.concat(
                                 row.stream(),
                                 Stream.of("ra", "dec", "extent")
-                                        .map(name -> row.get(geometry) == null ? null : row.get(table.findColumn(name))))
+                                        .map(name ->
+                                                row.get(geometry) == null ? null : row.get(table.findColumn(name))))
                         .toList())
                 .toList();
         return new FuzzCatalog.Table(table.name(), table.kind(), columns, rows);
@@ -143,9 +144,7 @@ final class InProcessEngine implements FuzzEngine {
                 0,
                 List.of());
         List<List<Object>> rows = table.rows().stream()
-                .map(row -> row.stream()
-                        .map(InProcessEngine::encodeValue)
-                        .toList())
+                .map(row -> row.stream().map(InProcessEngine::encodeValue).toList())
                 .toList();
         return new InMemoryRelease.Table(
                 schema.withLayout(

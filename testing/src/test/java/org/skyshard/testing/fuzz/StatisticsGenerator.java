@@ -49,25 +49,44 @@ final class StatisticsGenerator {
                 yield column.withSql("{ANY_VALUE@MIN}(" + column + ")" + suffix);
             }
             case 1 ->
-                createTerm("MAD(" + distinct + value + ")" + suffix, values, "list_median(l)",
+                createTerm(
+                        "MAD(" + distinct + value + ")" + suffix,
+                        values,
+                        "list_median(l)",
                         "list_median(list_transform(l, lambda x: abs(x - m)))");
             case 2 ->
-                createTerm("SKEWNESS(" + distinct + value + ")" + suffix, values, "list_avg(l)",
+                createTerm(
+                        "SKEWNESS(" + distinct + value + ")" + suffix,
+                        values,
+                        "list_avg(l)",
                         "CASE WHEN n >= 3 AND list_min(l) < list_max(l) THEN n * sqrt(n - 1) / (n - 2) * %s / %s ^ 1.5 END"
                                 .formatted(sumPowers(3), sumPowers(2)));
             case 3 ->
-                createTerm("KURTOSIS(" + distinct + value + ")" + suffix, values, "list_avg(l)",
+                createTerm(
+                        "KURTOSIS(" + distinct + value + ")" + suffix,
+                        values,
+                        "list_avg(l)",
                         "CASE WHEN n >= 4 AND list_min(l) < list_max(l) THEN (n - 1) / (n - 2) / (n - 3) * ((n + 1) * n * %s / %s ^ 2 - 3 * (n - 1)) END"
                                 .formatted(sumPowers(4), sumPowers(2)));
             case 4 -> createTerm("INVERSE_VARIANCE_AVG" + weightedArguments, measurements, mean, "m");
             case 5 ->
-                createTerm("REDUCED_CHI2" + weightedArguments, measurements, mean, squaredResiduals + " / NULLIF(n - 1, 0)");
+                createTerm(
+                        "REDUCED_CHI2" + weightedArguments,
+                        measurements,
+                        mean,
+                        squaredResiduals + " / NULLIF(n - 1, 0)");
             case 6 ->
-                createTerm("STETSON_K" + weightedArguments, measurements, mean,
+                createTerm(
+                        "STETSON_K" + weightedArguments,
+                        measurements,
+                        mean,
                         "CASE WHEN list_min(l)[1] < list_max(l)[1] THEN %s / sqrt(n * %s) END"
                                 .formatted(sumElements("abs(x[1] - m) / x[2]"), squaredResiduals));
             default ->
-                createTerm("VON_NEUMANN_ETA(" + time + ", " + value + ")" + suffix, curve, "list_avg(l)",
+                createTerm(
+                        "VON_NEUMANN_ETA(" + time + ", " + value + ")" + suffix,
+                        curve,
+                        "list_avg(l)",
                         "CASE WHEN list_min(l) < list_max(l) THEN list_sum(list_transform(list_zip(l, l[2:]), lambda x: (x[2] - x[1]) ^ 2)) / %s END"
                                 .formatted(sumPowers(2)));
         };
@@ -79,7 +98,8 @@ final class StatisticsGenerator {
         return createAlternatives(
                 "SELECT %2$s AS k, LOMB_SCARGLE_POWER(mjd, flux, flux_err, 200, 2000) AS strength FROM %1$s WHERE %3$s GROUP BY 1 HAVING COUNT(DISTINCT mjd) >= 20"
                         .formatted(table, key, validCondition),
-                "SELECT k, MAX(strength) AS strength FROM (" + PERIODOGRAM.formatted(table, key, validCondition) + ") GROUP BY k");
+                "SELECT k, MAX(strength) AS strength FROM (" + PERIODOGRAM.formatted(table, key, validCondition)
+                        + ") GROUP BY k");
     }
 
     /** The bounds are either exact in binary, so that values lie on edges, or far from every value's edge. */
@@ -96,25 +116,34 @@ final class StatisticsGenerator {
             createLiteral(isReversed ? lower : upper),
             hasExactEdges ? 1 << choices.pickIndex(6) : 1 + choices.pickIndex(40)
         };
-        return new Term(Kind.INTEGER, createAlternatives(
-                "WIDTH_BUCKET(%s, %s, %s, %s)".formatted(arguments),
-                "CASE WHEN %1$s IS NOT NULL THEN least(greatest(floor((%1$s - %2$s) * %4$s / (%3$s - %2$s)) + 1, 0), %4$s + 1)::BIGINT END"
-                        .formatted(arguments)));
+        return new Term(
+                Kind.INTEGER,
+                createAlternatives(
+                        "WIDTH_BUCKET(%s, %s, %s, %s)".formatted(arguments),
+                        "CASE WHEN %1$s IS NOT NULL THEN least(greatest(floor((%1$s - %2$s) * %4$s / (%3$s - %2$s)) + 1, 0), %4$s + 1)::BIGINT END"
+                                .formatted(arguments)));
     }
 
     /** The reference sums a series of positive terms. From 6 on, the result is 1 to double precision. */
     Term generateErrorFunction(Choices choices) {
-        String argument = "(" + pickNumber(choices) + " * " + createLiteral(choices.pickElement(List.of(1.0, 0.3, 1e-3, -4e-5))) + ")";
-        return new Term(Kind.DOUBLE, createAlternatives(
-                "ERF" + argument,
-                ("sign(%1$s) * CASE WHEN %1$s = 0 OR abs(%1$s) > 6 THEN 1 ELSE list_sum(list_transform(range(120), "
-                        + "lambda i: exp((2 * i + 1) * ln(abs(%1$s)) - %1$s ^ 2 - lgamma(i + 1.5)))) END").formatted(argument)), 1, false);
+        String argument = "(" + pickNumber(choices) + " * "
+                + createLiteral(choices.pickElement(List.of(1.0, 0.3, 1e-3, -4e-5))) + ")";
+        return new Term(
+                Kind.DOUBLE,
+                createAlternatives(
+                        "ERF" + argument,
+                        ("sign(%1$s) * CASE WHEN %1$s = 0 OR abs(%1$s) > 6 THEN 1 ELSE list_sum(list_transform(range(120), "
+                                        + "lambda i: exp((2 * i + 1) * ln(abs(%1$s)) - %1$s ^ 2 - lgamma(i + 1.5)))) END")
+                                .formatted(argument)),
+                1,
+                false);
     }
 
     /** {@code formula} may use the list l, its length n and its center m. A lambda on a list of one element names each. */
     private static Term createTerm(String call, String list, String center, String formula) {
-        String reference = "list_transform([%s], lambda l: list_transform([len(l)::FLOAT8], lambda n: list_transform([%s], lambda m: %s)[1])[1])[1]"
-                .formatted(list, center, formula);
+        String reference =
+                "list_transform([%s], lambda l: list_transform([len(l)::FLOAT8], lambda n: list_transform([%s], lambda m: %s)[1])[1])[1]"
+                        .formatted(list, center, formula);
         return new Term(Kind.DOUBLE, createAlternatives(call, reference), MAGNITUDE, false);
     }
 
@@ -127,7 +156,8 @@ final class StatisticsGenerator {
     }
 
     private String pickNumber(Choices choices) {
-        return getColumn(choices.pickText("flux", "flux", "mjd", "detector", "visit_id")).sql();
+        return getColumn(choices.pickText("flux", "flux", "mjd", "detector", "visit_id"))
+                .sql();
     }
 
     private Term getColumn(String name) {

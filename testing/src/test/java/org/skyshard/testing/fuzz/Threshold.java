@@ -22,7 +22,11 @@ record Threshold(String className, String constantName, String value, String wor
                 .filter(line -> !line.isBlank() && !line.startsWith("#"))
                 .map(line -> Splitter.onPattern("\\s+").splitToList(line))
                 .map(fields -> new Threshold(
-                        fields.get(0), fields.get(1), fields.get(2), fields.get(3), fields.get(fields.size() > 4 ? 4 : 1)))
+                        fields.get(0),
+                        fields.get(1),
+                        fields.get(2),
+                        fields.get(3),
+                        fields.get(fields.size() > 4 ? 4 : 1)))
                 .toList();
     }
 

@@ -69,7 +69,8 @@ final class ThresholdBuild {
                 System.getProperty("java.class.path"),
                 "-d",
                 classDirectory.toString());
-        assertThat(compiler.getTask(messages, null, null, options, null, sources).call())
+        assertThat(compiler.getTask(messages, null, null, options, null, sources)
+                        .call())
                 .as(messages::toString)
                 .isTrue();
     }
@@ -102,7 +103,12 @@ final class ThresholdBuild {
         List<Edit> edits = new ArrayList<>();
         for (Threshold threshold : usedThresholds) {
             boolean isDeclaringFile = file.endsWith(threshold.className() + ".java");
-            new EditCollector(threshold, isDeclaringFile, unit, Trees.instance(task).getSourcePositions(), edits)
+            new EditCollector(
+                            threshold,
+                            isDeclaringFile,
+                            unit,
+                            Trees.instance(task).getSourcePositions(),
+                            edits)
                     .scan(unit, null);
         }
         StringBuilder rewritten = new StringBuilder(text);
@@ -130,8 +136,8 @@ final class ThresholdBuild {
             this.unit = unit;
             this.positions = positions;
             this.edits = edits;
-            reference = Pattern.compile(
-                    "(?<![\\w.])" + Pattern.quote(isDeclaringFile ? threshold.comparedName() : threshold.getName()) + "\\b");
+            reference = Pattern.compile("(?<![\\w.])"
+                    + Pattern.quote(isDeclaringFile ? threshold.comparedName() : threshold.getName()) + "\\b");
         }
 
         @Override
@@ -160,7 +166,8 @@ final class ThresholdBuild {
         public Void visitMethodInvocation(MethodInvocationTree call, Void unused) {
             int siteCount = thresholdsBySite.size();
             super.visitMethodInvocation(call, null);
-            if (siteCount == thresholdsBySite.size() && BOUNDING_METHODS.contains(call.getMethodSelect().toString())) {
+            if (siteCount == thresholdsBySite.size()
+                    && BOUNDING_METHODS.contains(call.getMethodSelect().toString())) {
                 for (ExpressionTree argument : call.getArguments()) {
                     if (refersToThreshold(argument)) {
                         addProbe(call, "recordBound", argument + ", ");
@@ -176,7 +183,12 @@ final class ThresholdBuild {
 
         private void addProbe(Tree tree, String methodName, String arguments) {
             String prefix = "%s.%s(\"%s\", %d, %s"
-                    .formatted(ThresholdProbe.class.getName(), methodName, outcomeDirectory, thresholdsBySite.size(), arguments);
+                    .formatted(
+                            ThresholdProbe.class.getName(),
+                            methodName,
+                            outcomeDirectory,
+                            thresholdsBySite.size(),
+                            arguments);
             thresholdsBySite.add(threshold);
             edits.add(new Edit(getStart(tree), getStart(tree), prefix));
             edits.add(new Edit(getEnd(tree), getEnd(tree), ")"));

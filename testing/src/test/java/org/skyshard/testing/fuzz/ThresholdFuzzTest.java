@@ -21,7 +21,8 @@ class ThresholdFuzzTest {
     Path directory;
 
     static List<String> listWorkloads() {
-        return List.of(System.getProperty("fuzz.workloads", IN_PROCESS + "," + CLUSTER).split(","));
+        return List.of(
+                System.getProperty("fuzz.workloads", IN_PROCESS + "," + CLUSTER).split(","));
     }
 
     /** The system property fuzz.lowered is a regular expression for the names of the thresholds to lower. */
@@ -39,8 +40,11 @@ class ThresholdFuzzTest {
         List<Threshold> uncrossed = thresholds.stream()
                 .filter(threshold -> !build.hasReachedBothSides(threshold))
                 .toList();
-        System.out.println("not crossed: " + uncrossed.stream().map(Threshold::getName).toList());
-        assertThat(exitStatus).as("the exit status; the output has the minimized queries").isZero();
+        System.out.println(
+                "not crossed: " + uncrossed.stream().map(Threshold::getName).toList());
+        assertThat(exitStatus)
+                .as("the exit status; the output has the minimized queries")
+                .isZero();
         assertThat(uncrossed)
                 .as("thresholds of which the run reached at most one side")
                 .noneMatch(threshold -> threshold.workload().equals(workload));
@@ -70,7 +74,8 @@ class ThresholdFuzzTest {
         public static void main(String[] arguments) throws Exception {
             Path directory = Path.of(arguments[1]);
             switch (arguments[0]) {
-                case IN_PROCESS -> verifyRounds((catalog, _, seed) -> new InProcessEngine(catalog, seed, new PlanFeatures()));
+                case IN_PROCESS ->
+                    verifyRounds((catalog, _, seed) -> new InProcessEngine(catalog, seed, new PlanFeatures()));
                 case CLUSTER -> verifyClusterRounds(directory);
                 case APPENDS -> {
                     AppendFuzzTest test = new AppendFuzzTest();
@@ -90,7 +95,8 @@ class ThresholdFuzzTest {
                     new ClusterShape(shape.workerCount(), 0, shape.exchangeBytes(), shape.scanMemoryBytes(), false, 0),
                     false)) {
                 verifyRounds((catalog, reference, seed) -> {
-                    cluster.loadCatalog(catalog, reference, ClusterShape.pick(seed, catalog).chunkBytes());
+                    cluster.loadCatalog(
+                            catalog, reference, ClusterShape.pick(seed, catalog).chunkBytes());
                     return cluster::executeQuery;
                 });
             }
@@ -101,9 +107,11 @@ class ThresholdFuzzTest {
             new Fuzzer(readOptions(48), factory, System.out).verifyLightCurveRounds();
             new Fuzzer(readOptions(80), factory, System.out).verifyFunctionRounds();
             new Fuzzer(readOptions(200), factory, System.out)
-                    .verifyGeneratorRounds(ThresholdQueryGenerator::generateQuery, seed -> Fuzzer.createCatalog(seed, false));
+                    .verifyGeneratorRounds(
+                            ThresholdQueryGenerator::generateQuery, seed -> Fuzzer.createCatalog(seed, false));
             new Fuzzer(readOptions(80), factory, System.out)
-                    .verifyGeneratorRounds(ThresholdQueryGenerator::generateQuery, seed -> new FuzzCatalog(seed, 20, 1000));
+                    .verifyGeneratorRounds(
+                            ThresholdQueryGenerator::generateQuery, seed -> new FuzzCatalog(seed, 20, 1000));
         }
 
         /** Seed 10 has sentinel IDs, and several chunks for each of three workers. */

@@ -19,7 +19,9 @@ public final class ThresholdProbe {
             RECORDED[index] = true;
             try {
                 // Unlike a channel, this stream ignores an interrupt of the thread.
-                new FileOutputStream(getFile(Path.of(directory), siteIndex, outcome).toFile()).close();
+                new FileOutputStream(
+                                getFile(Path.of(directory), siteIndex, outcome).toFile())
+                        .close();
             } catch (IOException failure) {
                 throw new UncheckedIOException(failure);
             }
