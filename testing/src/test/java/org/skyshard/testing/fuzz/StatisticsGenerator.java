@@ -10,18 +10,6 @@ import org.skyshard.testing.fuzz.Term.Kind;
 final class StatisticsGenerator {
     private static final double MAGNITUDE = 1e5;
 
-    /** The arguments are the table, the grouping key and the condition. Each row is a group's power at one frequency. */
-    private static final String PERIODOGRAM = """
-            WITH r AS (SELECT %2$s AS k, mjd - 60000 AS t, flux AS y, 1 / flux_err ^ 2 AS w FROM %1$s WHERE %3$s),
-            g AS (SELECT k, 1 / (5 * (MAX(t) - MIN(t))) AS step, SUM(w) AS total, SUM(w * y) / SUM(w) AS mean
-                FROM r GROUP BY k HAVING COUNT(DISTINCT t) >= 20),
-            f AS (SELECT *, 1 / 2000.0 + step * UNNEST(range(1 + round((1 / 200.0 - 1 / 2000.0) / step)::BIGINT)) AS frequency FROM g),
-            p AS (SELECT r.k, frequency, w / total AS w, y - mean AS y, cos(2 * pi() * frequency * t) AS c, sin(2 * pi() * frequency * t) AS s
-                FROM r JOIN f ON r.k IS NOT DISTINCT FROM f.k),
-            m AS (SELECT k, SUM(w * y * y) AS yy, SUM(w * y * c) AS yc, SUM(w * y * s) AS ys, SUM(w * c * c) - SUM(w * c) ^ 2 AS cc,
-                SUM(w * s * s) - SUM(w * s) ^ 2 AS ss, SUM(w * c * s) - SUM(w * c) * SUM(w * s) AS cs FROM p GROUP BY k, frequency)
-            SELECT k, (ss * yc * yc + cc * ys * ys - 2 * cs * yc * ys) / (yy * (cc * ss - cs * cs)) AS strength FROM m""";
-
     private final Scope scope;
 
     StatisticsGenerator(Scope scope) {
@@ -95,11 +83,21 @@ final class StatisticsGenerator {
     /** Returns a query of the columns k and strength, the highest power of each group with enough times for a well-conditioned fit. */
     static String generatePeriodSearch(String table, Term key, String condition) {
         String validCondition = condition + " AND flux IS NOT NULL AND flux_err > 0";
+        // Each row is a group's power at one frequency.
+        String powers = """
+                WITH r AS (SELECT %2$s AS k, mjd - 60000 AS t, flux AS y, 1 / flux_err ^ 2 AS w FROM %1$s WHERE %3$s),
+                g AS (SELECT k, 1 / (5 * (MAX(t) - MIN(t))) AS step, SUM(w) AS total, SUM(w * y) / SUM(w) AS mean
+                    FROM r GROUP BY k HAVING COUNT(DISTINCT t) >= 20),
+                f AS (SELECT *, 1 / 2000.0 + step * UNNEST(range(1 + round((1 / 200.0 - 1 / 2000.0) / step)::BIGINT)) AS frequency FROM g),
+                p AS (SELECT r.k, frequency, w / total AS w, y - mean AS y, cos(2 * pi() * frequency * t) AS c, sin(2 * pi() * frequency * t) AS s
+                    FROM r JOIN f ON r.k IS NOT DISTINCT FROM f.k),
+                m AS (SELECT k, SUM(w * y * y) AS yy, SUM(w * y * c) AS yc, SUM(w * y * s) AS ys, SUM(w * c * c) - SUM(w * c) ^ 2 AS cc,
+                    SUM(w * s * s) - SUM(w * s) ^ 2 AS ss, SUM(w * c * s) - SUM(w * c) * SUM(w * s) AS cs FROM p GROUP BY k, frequency)
+                SELECT k, (ss * yc * yc + cc * ys * ys - 2 * cs * yc * ys) / (yy * (cc * ss - cs * cs)) AS strength FROM m""".formatted(table, key, validCondition);
         return createAlternatives(
                 "SELECT %2$s AS k, LOMB_SCARGLE_POWER(mjd, flux, flux_err, 200, 2000) AS strength FROM %1$s WHERE %3$s GROUP BY 1 HAVING COUNT(DISTINCT mjd) >= 20"
                         .formatted(table, key, validCondition),
-                "SELECT k, MAX(strength) AS strength FROM (" + PERIODOGRAM.formatted(table, key, validCondition)
-                        + ") GROUP BY k");
+                "SELECT k, MAX(strength) AS strength FROM (" + powers + ") GROUP BY k");
     }
 
     /** The bounds are either exact in binary, so that values lie on edges, or far from every value's edge. */
