@@ -38,14 +38,15 @@ class AppendFuzzTest {
     private static final int VERSION_COUNT = 12;
     private static final Set<String> DROPPED_TABLES = Set.of("spectrum", "source");
 
-    @TempDir
-    Path directory;
-
     /** By table, the indexes of the catalog's rows that the latest version has. A dropped table has no entry. */
     private final Map<String, Set<Integer>> loadedRows = new HashMap<>();
 
     @Test
-    void answersLikeOneDatabaseInEveryVersion() throws Exception {
+    void answersLikeOneDatabaseInEveryVersion(@TempDir Path directory) throws Exception {
+        verifyVersions(directory);
+    }
+
+    void verifyVersions(Path directory) throws Exception {
         FuzzOptions options = FuzzOptions.readProperties(1, 8);
         // Seed 2 has VARCHAR IDs, sentinels and order_by.
         for (long seed = options.firstSeed() + 1; seed <= options.firstSeed() + options.roundCount(); seed++) {

@@ -77,11 +77,7 @@ class ThresholdFuzzTest {
                 case IN_PROCESS ->
                     verifyRounds((catalog, _, seed) -> new InProcessEngine(catalog, seed, new PlanFeatures()));
                 case CLUSTER -> verifyClusterRounds(directory);
-                case APPENDS -> {
-                    AppendFuzzTest test = new AppendFuzzTest();
-                    test.directory = directory;
-                    test.answersLikeOneDatabaseInEveryVersion();
-                }
+                case APPENDS -> new AppendFuzzTest().verifyVersions(directory);
                 default -> throw new IllegalArgumentException("unknown workload " + arguments[0]);
             }
         }
@@ -97,7 +93,8 @@ class ThresholdFuzzTest {
                 verifyRounds((catalog, reference, seed) -> {
                     cluster.loadCatalog(
                             catalog, reference, ClusterShape.pick(seed, catalog).chunkBytes());
-                    return cluster::executeQuery;
+                    // The round closes its engine, which must not stop the cluster.
+                    return sql -> cluster.executeQuery(sql);
                 });
             }
         }
