@@ -5,7 +5,7 @@ Independent model-run tests reported these as suspected or partly fixed. Each ve
 | lead | verdict | test |
 | --- | --- | --- |
 | `scisql_s2PtInCircle` accepts `hourangle` | Confirmed, and fixed: sciSQL's functions refuse coordinates in hours or in several frames, and semi-axes in another unit than arcseconds. | `PositionPropertyTest` |
-| WRONG30: an ID that is cast to `DECIMAL(25,2)` | Confirmed: one ID matched 128 rows, because the cast gave a DOUBLE. Fixed: a type with more than 15 integer digits follows `NUMERIC`, and a narrower one fails from 2^53. Such a cast of a BIGINT now has the type DECIMAL. | `BoundaryValueTest` |
+| WRONG30: an ID that is cast to `DECIMAL(25,2)` | Confirmed: one ID matched 128 rows, because the cast gave a DOUBLE. Fixed: the cast fails from 2^53. A first fix gave the integer type DECIMAL; an independent model-run test showed that a division then truncated after a personal table or an array. | `BoundaryValueTest` |
 | WRONG30: `NUMERIC` in a statement with a division | No wrong answer: the cast fails from 2^53. No type here keeps both a fraction and all digits. | `QueryErrorsTest` |
 | WRONG38: other divisors, `ANY` and `ALL` | Subqueries were already checked. A list and divisors such as 1800 gave a radius of 0, and are now refused. A divisor below 60 of a column without a unit stays SQL's integer division, as in `COUNT(*) / 7`. | `AngleDivisionTest`, `RadiusUnitTest` |
 | WRONG29: `RANGE` frames from 2038 | Fixed; see [WRONG49](wrong49-boundary-values.md). | `BoundaryValueTest` |

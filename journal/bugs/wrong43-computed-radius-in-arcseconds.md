@@ -17,3 +17,11 @@
   A factor that varies by row or is an aggregate is still refused: the planner cannot tell `size / scale` from `fwhm / snr`, which is in arcseconds. The error shows a form that is accepted.
 - **Cost:** `0.001 * size` must be written as `3.6 * size / 3600`. A cached plan that returns a multiple of an angle in another unit is valid only for that factor. Planning time was not measured.
 - **Tests:** `RadiusUnitTest`, `PositionPropertyTest`.
+
+## Scaled units and Parquet results
+
+- **Found by:** an independent model-run test of the fix.
+- **Symptom:** A radius in `0.1arcmin`, and `size / 2` from an uploaded Parquet result, were read as degrees.
+- **Cause:** A unit with a leading factor counted as no angle. A Parquet result had metadata only if a column had a unit or frame.
+- **Fix:** Any unit that converts to degrees is an angle, also in the CDS form `10-3deg`. A computed angle's description suffices for the metadata.
+- **Tests:** `RadiusUnitTest.rejectsOnlyAnUnconvertedRadiusInAScaledUnit`, `test_frames.py`.

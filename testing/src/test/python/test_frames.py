@@ -155,6 +155,8 @@ class FrameTest(unittest.TestCase):
         Table({"error": [1.0]}, units={"error": "arcsec"}).write(output, format="votable")
         result = send_query("SELECT * FROM TAP_UPLOAD.t", output.getvalue(), "parquet").content
         self.assertIn('unit="arcsec"', send_query("SELECT * FROM TAP_UPLOAD.t", result, "votable").text)
+        result = send_query("SELECT error / 2 AS r FROM TAP_UPLOAD.t", output.getvalue(), "parquet").content
+        self.assertIn("must be in degrees", send_query("SELECT CIRCLE(10, 20, r) FROM TAP_UPLOAD.t", result, "votable").text)
 
     def test_result_keeps_a_frame_that_is_only_suggested(self):
         upload = Path("radesys").read_bytes()

@@ -60,14 +60,13 @@ class BoundaryValueTest {
     }
 
     @Test
-    void keepsTheDigitsOfAnIdThatIsCastToADecimalWithAScale() {
-        assertThat(executeQuery("SELECT COUNT(*) FROM object WHERE CAST(object_id AS DECIMAL(25, 2)) = "
-                        + TestCatalog.FIRST_ID))
-                .containsExactly(List.of(1L));
+    void roundsNoIdAndTruncatesNoQuotientOfADecimalWithAScale() {
+        assertThat(executeQuery("SELECT a[1] / 160 FROM (SELECT ARRAY[CAST(COUNT(*) AS DECIMAL(18, 2))] AS a FROM object) t"))
+                .containsExactly(List.of(2.5));
         assertThat(executeQuery(
                         "SELECT CAST(COUNT(*) AS DECIMAL(25, 2)) / 160, CAST(COUNT(*) AS DECIMAL(9, 2)) FROM object"))
                 .containsExactly(List.of(2.5, 400.0));
-        for (String value : List.of("CAST(object_id AS DECIMAL(25, 2)) / 2", "CAST(object_id AS DECIMAL(9, 2))")) {
+        for (String value : List.of("CAST(object_id AS DECIMAL(25, 2))", "CAST(object_id AS DECIMAL(9, 2))")) {
             assertThatThrownBy(() -> executeQuery("SELECT " + value + " FROM object"))
                     .hasMessageContaining("use DECIMAL to keep its digits");
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,17 @@ class RadiusUnitTest {
         assertThatThrownBy(() -> executeQuery("SELECT DISTANCE(ra, dec, 10, 20) < " + bound
                         + " FROM (SELECT *, IN_UNIT(r, 'mas') AS parallax_error FROM $t) s"))
                 .hasMessageContaining("must be in degrees");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.1arcmin, 600.0", "0.1 arcsec, 36000.0", "10-3deg, 1000.0", "10**-3arcsec, 3600000.0"})
+    void rejectsOnlyAnUnconvertedRadiusInAScaledUnit(String unit, double divisor) {
+        String query = "SELECT COUNT(*) FROM (SELECT ra, dec, IN_UNIT(r, '" + unit
+                + "') AS size FROM $t) s WHERE DISTANCE(ra, dec, 10, 20) < ";
+        assertThatThrownBy(() -> executeQuery(query + "size")).hasMessageContaining("must be in degrees");
+        for (String radius : List.of("size / " + divisor, "IN_UNIT(size, 'deg')")) {
+            assertThat(executeQuery(query + radius)).containsExactly(List.of(1L));
+        }
     }
 
     @Test

@@ -75,6 +75,9 @@ public record AngleScale(
         if (AngleUnit.parse(text) != AngleUnit.UNKNOWN) {
             return fromSymbol(text);
         }
+        if (Character.isDigit(text.charAt(0))) {
+            return fromScaledUnit(text.replace(" ", ""));
+        }
         AngleScale product = NONE;
         int end = 0;
         for (Matcher term = UNIT_TERM.matcher(text); term.find(); end = term.end()) {
@@ -87,6 +90,17 @@ public record AngleScale(
                             : new AngleScale(Symbol.DEGREE, 0, 0, List.of(), false, true));
         }
         return end == text.length() && product.hasAngle() ? product : NONE;
+    }
+
+    /** {@code text} has a leading factor, as in {@code 0.1arcmin}. */
+    private static AngleScale fromScaledUnit(String text) {
+        try {
+            double degrees = Unit.getConversionFactor(text, "deg");
+            return degrees == 1 ? fromSymbol("deg") : new AngleScale(new Symbol(text, degrees), 1, 0, List.of());
+        } catch (InvalidCallException _) {
+            // It is the unit of another quantity.
+            return NONE;
+        }
     }
 
     private static AngleScale fromSymbol(String symbol) {

@@ -26,7 +26,6 @@ import org.skyshard.planner.syntax.SqlErrors;
 public final class Literals {
     private static final int DECIMAL_PRECISION = 38;
 
-    private static final int EXACT_DOUBLE_DIGIT_COUNT = 15;
     private static final int TIMESTAMP_DIGIT_COUNT = 6;
 
     private Literals() {}
@@ -70,23 +69,11 @@ public final class Literals {
                 && type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec basic
                 && basic.getScale() > 0
                 && text.getNumber(basic.getScale()).signum() > 0) {
-            // Only such a type can hold an integer that a DOUBLE would round.
-            boolean isWide = text.getNumber(basic.getPrecision())
-                            .subtract(text.getNumber(basic.getScale()))
-                            .compareTo(BigDecimal.valueOf(EXACT_DOUBLE_DIGIT_COUNT))
-                    > 0;
             boolean canRound = value.type() == ValueType.BIGINT
                     || value.type() == ValueType.DECIMAL
                     || value.type() == ValueType.VARCHAR;
-            Scalar number = !canRound
-                    ? Coercions.castExplicitly(value, ValueType.DOUBLE)
-                    : isWide ? numericCasts.bindCast(value) : NumericCasts.castToExactDouble(value);
-            return number.type() == ValueType.DECIMAL
-                    ? number
-                    : Scalars.apply(
-                            Function.ROUND,
-                            number,
-                            Constant.of(text.getNumber(basic.getScale()).longValue()));
+            Scalar number = canRound ? NumericCasts.castToExactDouble(value) : Coercions.castExplicitly(value, ValueType.DOUBLE);
+return Scalars.apply(Function.ROUND, number, Constant.of(text.getNumber(basic.getScale()).longValue()));
         }
         if (name.equalsIgnoreCase("DATE")) {
             return TimestampFunctions.truncateTimestamp(

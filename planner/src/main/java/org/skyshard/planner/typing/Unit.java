@@ -22,7 +22,7 @@ public record Unit(BigDecimal factor, Map<String, Integer> exponents) {
     private static final String PREFIXES = "yzafpnum_kMGTPEZY";
     private static final String EXPONENT = "(?:(?:\\*\\*|\\^)?(?:([-+]?\\d{1,2})|\\(([-+]?\\d{1,2})\\)))?";
     private static final Pattern SCALE =
-            Pattern.compile("10(?:\\*\\*|\\^)\\(?([-+]?\\d{1,2})\\)?|\\d+(?:\\.\\d+)?(?:[eE][-+]?\\d{1,2})?");
+            Pattern.compile("10(?:\\*\\*|\\^|(?=[-+]))\\(?([-+]?\\d{1,2})\\)?|\\d+(?:\\.\\d+)?(?:[eE][-+]?\\d{1,2})?");
     private static final Pattern TERM =
             Pattern.compile("\\s*([./*]?)\\s*(?:([A-Za-z%]+)|\\(([^()/]+)\\))" + EXPONENT + "\\s*");
 

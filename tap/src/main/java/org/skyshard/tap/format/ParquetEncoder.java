@@ -1,5 +1,6 @@
 package org.skyshard.tap.format;
 
+import org.skyshard.planner.typing.AngleScale;
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -30,6 +31,7 @@ final class ParquetEncoder implements ResultEncoder {
         if (result.getColumns().stream()
                 .anyMatch(column -> column.geometryType() != null
                         || !column.unit().isEmpty()
+                        || AngleScale.fromDescription(column.description()).hasAngle()
                         || ResultFrames.differsFromIcrsDegrees(column))) {
             metadata.put("IVOA.VOTable-Parquet.version", "1.0")
                     .put("IVOA.VOTable-Parquet.content", VoTableDocument.formatMetadata(result.getColumns()));
