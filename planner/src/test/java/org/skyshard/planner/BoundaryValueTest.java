@@ -61,7 +61,8 @@ class BoundaryValueTest {
 
     @Test
     void roundsNoIdAndTruncatesNoQuotientOfADecimalWithAScale() {
-        assertThat(executeQuery("SELECT a[1] / 160 FROM (SELECT ARRAY[CAST(COUNT(*) AS DECIMAL(18, 2))] AS a FROM object) t"))
+        assertThat(executeQuery(
+                        "SELECT a[1] / 160 FROM (SELECT ARRAY[CAST(COUNT(*) AS DECIMAL(18, 2))] AS a FROM object) t"))
                 .containsExactly(List.of(2.5));
         assertThat(executeQuery(
                         "SELECT CAST(COUNT(*) AS DECIMAL(25, 2)) / 160, CAST(COUNT(*) AS DECIMAL(9, 2)) FROM object"))

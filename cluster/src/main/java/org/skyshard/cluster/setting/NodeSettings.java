@@ -86,7 +86,7 @@ public final class NodeSettings {
             TEXT,
             COORDINATOR,
             "from the advertised host and `--port`",
-            "The base URL to which other coordinators redirect clients.");
+            "The base URL to which other coordinators redirect clients, and from which they [fetch results during an upgrade](tap.md#large-downloads).");
     public static final Setting<Integer> JOB_REPLICATION = defineSetting(
             "job.replication",
             ofIntegers(1),

@@ -72,8 +72,13 @@ public final class Literals {
             boolean canRound = value.type() == ValueType.BIGINT
                     || value.type() == ValueType.DECIMAL
                     || value.type() == ValueType.VARCHAR;
-            Scalar number = canRound ? NumericCasts.castToExactDouble(value) : Coercions.castExplicitly(value, ValueType.DOUBLE);
-return Scalars.apply(Function.ROUND, number, Constant.of(text.getNumber(basic.getScale()).longValue()));
+            Scalar number = canRound
+                    ? NumericCasts.castToExactDouble(value)
+                    : Coercions.castExplicitly(value, ValueType.DOUBLE);
+            return Scalars.apply(
+                    Function.ROUND,
+                    number,
+                    Constant.of(text.getNumber(basic.getScale()).longValue()));
         }
         if (name.equalsIgnoreCase("DATE")) {
             return TimestampFunctions.truncateTimestamp(

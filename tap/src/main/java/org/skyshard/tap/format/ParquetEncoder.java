@@ -1,6 +1,5 @@
 package org.skyshard.tap.format;
 
-import org.skyshard.planner.typing.AngleScale;
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.coordinator.api.QueryResult;
 import org.skyshard.exchange.protocol.MeasuredRowGroup;
+import org.skyshard.planner.typing.AngleScale;
 import org.skyshard.storage.parquet.ParquetAssembler;
 import org.skyshard.storage.parquet.ParquetWriter;
 import org.skyshard.storage.parquet.RowGroupEncoder;
