@@ -43,7 +43,7 @@ The workloads are those of `ThresholdFuzzTest`. It asserts both sides for `in-pr
 `rare` constants were crossed only with some seeds, in longer runs or with appends, or depend on timing. `unobserved` ones have their test value in every
 run, but no probe recorded both sides; for the slice sizes and some others, the comparison is in another class or there is none.
 The last column names a unit test that crosses the real value, from one instrumented run of 40 test classes of the executor, storage and planner.
-Those crossed 86 of the 194.
+Those crossed 86 of the 194 that were listed then; `ArrayBatchSplitter` came later, and was checked with the default seed.
 
 The list omits limits that refuse a query, sizes of vector lanes and of file encodings, and constants that only order work.
 
@@ -146,7 +146,7 @@ The list omits limits that refuse a query, sizes of vector lanes and of file enc
 | `TableRowBatch.MAXIMUM_ENTRY_COUNT` | `1 << 15` | 16 | cluster |  |
 | `UniqueKeyIndex.MAXIMUM_ARRAY_FACTOR` | `4` |  | cluster | `SharedScanTest` |
 | `ViewPlan.MAXIMUM_BROADCAST_BYTES` | `64 << 20` | 4096 | unobserved |  |
-| `ChunkRelation.BLOCK_ROW_COUNT` | `Batch.TARGET_ROW_COUNT` | 32 | cluster |  |
+| `ChunkRelation.BLOCK_ROW_COUNT` | `Batch.TARGET_ROW_COUNT` | 32 | rare |  |
 | `JoinBuild.MAXIMUM_REUSED_BYTES` | `4 << 20` | 4096 | in-process | `HashJoinTest` |
 | `JoinDefinition.MAXIMUM_STAGE_VALUE_COUNT` | `1 << 22` | 1024 | rare |  |
 | `NeighborFinder.MAXIMUM_SHARED_PAIRS_PER_ROW` | `8` | 2 | rare |  |
@@ -173,6 +173,7 @@ The list omits limits that refuse a query, sizes of vector lanes and of file enc
 | `Coalescer.MAXIMUM_COLUMN_COUNT` | `10` | 3 | in-process |  |
 | `Coalescer.MINIMUM_VIEW_COUNT` | `4` | 2 | in-process | `SharedScanTest` |
 | `CoalescingView.CAPACITY` | `8192` | 64 | in-process |  |
+| `ArrayBatchSplitter.MAXIMUM_PART_BYTES` | `1 << 20` | 256 | in-process |  |
 | `InLists.MINIMUM_CACHED_SIZE` | `256` | 10 | in-process | `SharedScanTest` |
 | `InLists.MAXIMUM_COMPARISON_COUNT` | `8` | 2 | in-process | `SharedScanTest` |
 | `MembershipKernels.MAXIMUM_BITMAP_SIZE` | `1 << 21` | 16 | in-process | `SharedScanTest` |
