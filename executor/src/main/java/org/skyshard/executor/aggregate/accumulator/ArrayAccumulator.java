@@ -33,11 +33,16 @@ public final class ArrayAccumulator implements Accumulator {
     /** A row's group, and its indexes while the rows are sorted. */
     private static final int ROW_OVERHEAD_BYTES = 4 * Integer.BYTES;
 
+    /** A state is one value, which a spill cannot split. It is in a writer, a partition's buffer, an encoded batch and a frame at once. */
+    private static final long STATE_COPY_COUNT = 4;
+
     private final List<DataType> types;
+    private final int fixedRowBytes;
     private final List<SortKey> keys;
     private final BatchBuilder values;
     private final IntArrayList rowGroups = new IntArrayList();
     private int[] rowCounts = {};
+    private int maximumRowCount;
     /** Counts a text for each of its rows, as in a result, whereas {@link #values} may store it once. */
     private long textBytes;
 
@@ -49,6 +54,7 @@ public final class ArrayAccumulator implements Accumulator {
     ArrayAccumulator(List<DataType> types, List<SortKey> keys) {
         this.types = types;
         this.keys = keys;
+        fixedRowBytes = types.stream().mapToInt(ArrayView::getStride).sum();
         values = new BatchBuilder(types);
     }
 
@@ -176,10 +182,12 @@ public final class ArrayAccumulator implements Accumulator {
         return results.getVector();
     }
 
-    /** Includes the results, which copy the values. */
+    /** Includes the results, which copy the values, and the copies of one state during a spill. */
     @Override
     public long getRetainedBytes() {
+        long rowBytes = fixedRowBytes + textBytes / Math.max(1, rowGroups.size());
         return 2 * values.getRetainedBytes()
+                + STATE_COPY_COUNT * maximumRowCount * rowBytes
                 + textBytes
                 + (long) ROW_OVERHEAD_BYTES * rowGroups.size()
                 + 2L * Integer.BYTES * rowCounts.length;
@@ -199,6 +207,7 @@ public final class ArrayAccumulator implements Accumulator {
     private void countRows(int group, int count) {
         ArrayEncoder.checkElementCount((long) rowCounts[group] + count);
         rowCounts[group] += count;
+        maximumRowCount = Math.max(maximumRowCount, rowCounts[group]);
         groupedRows = null;
     }
 
