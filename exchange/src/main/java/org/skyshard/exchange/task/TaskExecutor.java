@@ -1,5 +1,6 @@
 package org.skyshard.exchange.task;
 
+import org.skyshard.executor.operator.ArrayLease;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -176,7 +177,7 @@ public final class TaskExecutor implements AutoCloseable {
             return () -> {};
         }
         tasks.add(task);
-        Runnable work = request.hasMaintenance() ? () -> runMaintenance(task) : () -> runTask(task);
+        Runnable work = trimPoolAfter(request.hasMaintenance() ? () -> runMaintenance(task) : () -> runTask(task));
         if (request.getInteractive()) {
             interactiveSlots.submitTask(request.getUser(), work, refusal -> {
                 task.fail(refusal);
@@ -188,6 +189,13 @@ public final class TaskExecutor implements AutoCloseable {
             stageThreads.execute(work);
         }
         return task::cancel;
+    }
+
+    private static Runnable trimPoolAfter(Runnable work) {
+        return () -> {
+            work.run();
+            ArrayLease.trimThreadPool();
+        };
     }
 
     /** Moves all tasks when one of several disks is found to hang, since any of them may be blocked in a read or a page fault. */
@@ -277,7 +285,7 @@ public final class TaskExecutor implements AutoCloseable {
         CompletableFuture<?>[] otherThreads = new CompletableFuture<?>[threadCount - 1];
         for (int i = 0; i < otherThreads.length; i++) {
             otherThreads[i] =
-                    CompletableFuture.runAsync(() -> runRemainingUnits(task, fragment, remainingUnits), stageThreads);
+                    CompletableFuture.runAsync(trimPoolAfter(() -> runRemainingUnits(task, fragment, remainingUnits)), stageThreads);
         }
         runRemainingUnits(task, fragment, remainingUnits);
         CompletableFuture.allOf(otherThreads).join();

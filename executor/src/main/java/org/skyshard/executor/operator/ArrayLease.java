@@ -33,6 +33,8 @@ public final class ArrayLease implements AutoCloseable {
     private static final long MAXIMUM_IDLE_BYTES = Math.clamp(
             Runtime.getRuntime().maxMemory() / 32 / Runtime.getRuntime().availableProcessors(), 16 << 20, 64 << 20);
 
+    private static final long MAXIMUM_BYTES_BETWEEN_TASKS = 1 << 20;
+
     private static final ThreadLocal<ThreadPool> POOLS = ThreadLocal.withInitial(ThreadPool::new);
 
     /** Allocates new arrays, which stay valid. Any thread may use it. */
@@ -49,6 +51,14 @@ public final class ArrayLease implements AutoCloseable {
 
     private ArrayLease(@Nullable ThreadPool pool) {
         this.pool = pool;
+    }
+
+    /** Call it when a task ends: a node can have many more idle threads than cores, and their pools are in no budget. */
+    public static void trimThreadPool() {
+        ThreadPool pool = POOLS.get();
+        if (pool.takenCount == 0 && pool.byteCount > MAXIMUM_BYTES_BETWEEN_TASKS) {
+            pool.dropArrays();
+        }
     }
 
     public int[] takeInts(int count) {

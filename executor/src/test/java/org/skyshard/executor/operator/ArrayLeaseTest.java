@@ -30,4 +30,26 @@ class ArrayLeaseTest {
             assertThat(outer.takeLongs(1000)).isNotSameAs(retained).isNotSameAs(returned);
         }
     }
+
+    @Test
+    void keepsOnlyASmallPoolBetweenTasks() {
+        long[] array = leaseLongArrays(8);
+        ArrayLease.trimThreadPool();
+        assertThat(leaseLongArrays(1)).isNotSameAs(array);
+
+        array = leaseLongArrays(1);
+        ArrayLease.trimThreadPool();
+        assertThat(leaseLongArrays(1)).isSameAs(array);
+    }
+
+    /** Returns the first of {@code count} arrays of 256 KiB, which the next lease gets first. */
+    private static long[] leaseLongArrays(int count) {
+        try (ArrayLease lease = new ArrayLease()) {
+            long[] first = lease.takeLongs(1 << 15);
+            for (int index = 1; index < count; index++) {
+                var _ = lease.takeLongs(1 << 15);
+            }
+            return first;
+        }
+    }
 }
