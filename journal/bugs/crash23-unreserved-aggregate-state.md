@@ -10,3 +10,13 @@
   row of a batch; `BatchSplitter` divides such batches, and the frames of a window share the copy. `ARRAY_AGG` counts a repeated text for each row.
 - **Cost:** One more pass over the argument of a windowed sum. Groups of over an eighth of the heap finish one at a time. Not measured.
 - **Tests:** `LargeValueTest.staysWithinASmallHeap`, `WindowOperatorsTest.givesIdenticalMomentsInBlocksWhenTheirSumsAreRefusedMemory`.
+
+## What the first fix left
+
+- **Found by** [a soak test](verdicts-of-crash-leads.md): the same eight queries, repeated beside other work, caused heap errors after five minutes and ended a worker after twelve.
+- **Causes:** JFR showed that a spill copies the state of one group, of up to 37 MB, four times without a reservation. A heap dump showed 79 MB in the `ArrayLease` pools of threads:
+  the limit of 16 MiB applied to each, and a worker has many more threads than cores.
+- **Fix:** `ArrayAccumulator` reserves those copies of its largest group. A thread keeps at most 1 MiB of its pool when its task ends; scan threads keep theirs.
+  One limit for all pools was rejected, because idle threads would take it from the scan threads.
+- **Cost:** A query with a few large groups spills earlier, and a task with a larger pool allocates it anew. Not measured.
+- **Tests:** `ArrayAccumulatorTest`, `ArrayLeaseTest.keepsOnlyASmallPoolBetweenTasks`.

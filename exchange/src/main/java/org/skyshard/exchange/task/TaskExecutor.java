@@ -1,6 +1,5 @@
 package org.skyshard.exchange.task;
 
-import org.skyshard.executor.operator.ArrayLease;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -39,6 +38,7 @@ import org.skyshard.executor.Fragments;
 import org.skyshard.executor.api.DimensionCache;
 import org.skyshard.executor.api.Fragment;
 import org.skyshard.executor.api.FragmentInstance;
+import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.Stage;
 
@@ -284,8 +284,8 @@ public final class TaskExecutor implements AutoCloseable {
         int threadCount = task.getRequest().getInteractive() ? 1 : Math.min(unitThreadCount, units.getCardinality());
         CompletableFuture<?>[] otherThreads = new CompletableFuture<?>[threadCount - 1];
         for (int i = 0; i < otherThreads.length; i++) {
-            otherThreads[i] =
-                    CompletableFuture.runAsync(trimPoolAfter(() -> runRemainingUnits(task, fragment, remainingUnits)), stageThreads);
+            otherThreads[i] = CompletableFuture.runAsync(
+                    trimPoolAfter(() -> runRemainingUnits(task, fragment, remainingUnits)), stageThreads);
         }
         runRemainingUnits(task, fragment, remainingUnits);
         CompletableFuture.allOf(otherThreads).join();

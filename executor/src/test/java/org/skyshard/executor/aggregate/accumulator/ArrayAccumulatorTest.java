@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.executor.aggregate.accumulator.Grouping;
+import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.state.StateWriter;
 import org.skyshard.executor.operator.ArrayLease;
@@ -19,12 +18,18 @@ class ArrayAccumulatorTest {
     @Test
     void countsTheCopiesThatASpillMakesOfItsLargestGroup() {
         int columnCount = 16;
-        ArrayAccumulator accumulator = new ArrayAccumulator(Collections.nCopies(columnCount, DataType.DOUBLE), List.of());
+        ArrayAccumulator accumulator =
+                new ArrayAccumulator(Collections.nCopies(columnCount, DataType.DOUBLE), List.of());
         accumulator.resize(1);
         Batch batch = new Batch(1024, Collections.nCopies(columnCount, new DoubleColumn(new double[1024])));
         InputRows rows = InputRows.createForRuns(new PlainRowBatch(batch));
         try (ArrayLease lease = new ArrayLease()) {
-            accumulator.addRows(batch.columns(), rows, Grouping.createSingleGroup(batch.rowCount()), rows.createValidBitmap(lease), lease);
+            accumulator.addRows(
+                    batch.columns(),
+                    rows,
+                    Grouping.createSingleGroup(batch.rowCount()),
+                    rows.createValidBitmap(lease),
+                    lease);
         }
         StateWriter state = new StateWriter();
 

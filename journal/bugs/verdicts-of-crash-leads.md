@@ -1,0 +1,30 @@
+# Verdicts on the leads and known issues of 0.4.0 that may cause a crash or a hang
+
+Models found them by reading, or in single runs.
+
+| lead | verdict | evidence |
+| --- | --- | --- |
+| A demoted query keeps the lookups' memory pool. | Fixed. Its scope chose the pool once, and outlived the demotion while a task ran or a file existed. Each scan task now takes the scans' pools. | `BlockedTaskTest.reservesTheMemoryOfADemotedQueryOutsideThePoolOfLookups` |
+| Chunked uploads write on the lookups' carriers. | Fixed. | [HANG23](hang23-hung-disk-blocked-tasks.md) |
+| `PartialPacker` keeps its permits while a write blocks. | Fixed in its effect. By reading, no job hung, since the coordinator packs the partials itself after 4 s, but each call left a waiting thread. The wait now ends with the call. | `PartialPackerTest` |
+| Loads share CRASH21's leak. | Fixed with it: they use the same decoder threads. No load was run for this. | [CRASH21](crash21-decoder-buffers.md) |
+| A worker held 314 MB of `long[]` after heap errors. | Fixed, if the cause was the same. A worker of the second soak test held 146 MB of them, and in a later heap dump most were in the pools of threads. | [CRASH23](crash23-unreserved-aggregate-state.md) |
+| Four downloads of rows of 11 MB broke. | Fixed. They ended the coordinator of the first soak test. | [CRASH24](crash24-repeated-values-in-downloads.md) |
+| `REGEXP_LIKE` and a moving `MODE` ignore cancellation. | The first is fixed, and the second refuted. | [HANG22](hang22-kernels-ignore-cancellation.md) |
+| `UsageLedger` rereads its backlog for each 500 changes. | Fixed: it reads it once. | `UsageLedgerTest.readsEachChangeOfABacklogOnceWhileItMerges` |
+| Outcome records fill a user's share of the metadata. | No crash or hang, by reading; not run. The quota refuses only that user's new jobs, until the records expire an hour later. `HeapQuota` gives a user up to 43 MB of a member's 128 MiB, or an estimated 50,000 records. | [The design](../idempotency-keys.md) |
+| N12 | No fix. Nothing is lost, but a hole in the log cannot be told from damage to acknowledged writes. | [Entry](metadata-log-written-out-of-order.md) |
+| N13 | Open, without a test: page metadata takes 1.4 MB for each million rows of 50 columns, so a test would write hundreds of millions of rows. The writer would have to spill its page entries. | [Measurement](../ten-year-limits.md) |
+| N14 | Open. With `--grid-order 0`, 6 million parents in one chunk ended a worker of 256 MB. The parents' IDs and positions would have to spill. | `LargePageLoadTest.loadsAChunkOfARequestedSizeOnASmallWorker` |
+| N15 | Not reproduced: an append succeeded while each of three workers lacked another table's files. | `DerivedReleaseTest.appendsWhileEachReplicaOfAUnitLacksAnotherFile` |
+
+## Soak tests
+
+Two workers and one coordinator had 1 GB and two cores each. One user ran two of 16 workloads at all times: the queries, uploads and downloads that had shown
+CRASH21 to CRASH26, CRASH28, HANG22, HANG27 and HANG28, and downloads of rows of 11 MB. Faults of disks and networks, and HANG29, were not included.
+Another user sent five lookups per second and a scan every 2 s, and compared the answers. Other work overloaded the machine's 32 cores.
+
+| build | duration | load average | lookups | nodes |
+| --- | --- | --- | --- | --- |
+| Before these fixes | 5 minutes | 32 to 46 | p99 5.5 s; 217 of 1,477 above 2 s | The coordinator exited during the downloads of long rows. |
+| With the fix for long rows | 16 minutes | 37 to 61 | p99 0.29 s; none of 4,764 above 2 s | Ten heap errors during `ARRAY_AGG`, and a worker exited. |
