@@ -31,6 +31,9 @@ Where the code compares a variable that holds the constant, the list names that 
 | WRONG40 again: slices are cut although an entry is a marker | 2 of the 200 key queries on the cluster |
 | `BatchSplitter` takes each part from the start of the batch | 1 of the first 254 queries in process |
 
+Runs with new seeds and lowered thresholds found no wrong answer in over 54,000 queries in process (seeds 100 to 105, and four each from 200, 213 and 226),
+7,840 on clusters (302, 303, 315 and 316), and three chains of appends. Seeds 315 and 316 missed one side of `ChunkRelation.BLOCK_ROW_COUNT`, so it is not required.
+
 ## Markers
 | Marker | Why it is no ordinary value | Test |
 | --- | --- | --- |
