@@ -9,7 +9,9 @@ import io.grpc.StatusException;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.shaded.io.netty.channel.ConnectTimeoutException;
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
 import java.net.ConnectException;
+import java.net.NoRouteToHostException;
 import java.util.concurrent.Callable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -55,6 +57,13 @@ public final class RpcErrors {
     public static boolean isConnectionRefused(Throwable failure) {
         Throwable cause = Throwables.getRootCause(failure);
         return cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
+    }
+
+    /** Returns whether a call failed because an established connection broke, so that a new one may work. */
+    public static boolean isConnectionBroken(Throwable failure) {
+        Throwable cause = Throwables.getRootCause(failure);
+        return cause instanceof IOException
+                && !(cause instanceof ConnectException || cause instanceof NoRouteToHostException);
     }
 
     /** Completes a unary call with the handler's result or failure. */

@@ -1,9 +1,11 @@
 package org.skyshard.cluster.transfer;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.proto.ReadFileRequest;
+import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
@@ -18,15 +21,18 @@ import org.skyshard.common.SkyshardException;
 final class FailoverFileStream extends BulkInputStream {
     private final FileInfo file;
     private final ReadFileRequest request;
-    private Iterator<NodeInfo> holders;
+    private final Queue<NodeInfo> holders;
     private final Supplier<List<NodeInfo>> currentHolders;
     private final Set<NodeInfo> triedHolders = new HashSet<>();
+    /** The holders whose connection has broken since the last progress. Each is tried once more, after the others. */
+    private final Set<NodeInfo> disconnectedHolders = new HashSet<>();
+
     private final GrpcRemoteFiles remoteFiles;
     private final Runnable damageListener;
     private final CRC32C checksum = new CRC32C();
     private final List<String> failures = new ArrayList<>();
     private @Nullable BulkInputStream current;
-    private String currentHolderId = "";
+    private @Nullable NodeInfo currentHolder;
     private long position;
 
     /** {@code currentHolders} is asked when {@code holders} have failed, since a slow reader can outlast restarts and repairs. */
@@ -39,7 +45,7 @@ final class FailoverFileStream extends BulkInputStream {
         this.damageListener = damageListener;
         this.request = request;
         this.file = FileInfo.fromMessage(request.getExpected());
-        this.holders = holders.iterator();
+        this.holders = new ArrayDeque<>(holders);
         this.currentHolders = currentHolders;
         this.remoteFiles = remoteFiles;
     }
@@ -69,19 +75,17 @@ final class FailoverFileStream extends BulkInputStream {
     }
 
     private boolean findOtherHolders() {
-        holders = currentHolders.get().stream()
+        return holders.addAll(currentHolders.get().stream()
                 .filter(holder -> !triedHolders.contains(holder))
-                .toList()
-                .iterator();
-        return holders.hasNext();
+                .toList());
     }
 
     private int readWithFailover(byte[] buffer, int offset, int length) {
-        while (current != null || holders.hasNext() || findOtherHolders()) {
+        while (current != null || !holders.isEmpty() || findOtherHolders()) {
             if (current == null) {
-                NodeInfo holder = holders.next();
+                NodeInfo holder = holders.remove();
                 triedHolders.add(holder);
-                currentHolderId = holder.id();
+                currentHolder = holder;
                 current = remoteFiles.openVerified(
                         holder,
                         request.toBuilder()
@@ -89,12 +93,14 @@ final class FailoverFileStream extends BulkInputStream {
                                 .setLength(file.sizeBytes() - position)
                                 .build());
             }
+            NodeInfo source = Objects.requireNonNull(currentHolder);
             try {
                 int count = current.readBytes(buffer, offset, length);
                 if (count > 0) {
+                    disconnectedHolders.clear();
                     return count;
                 }
-                failures.add(currentHolderId + ": the file ended at byte " + position);
+                failures.add(source.id() + ": the file ended at byte " + position);
             } catch (SkyshardException failure) {
                 if (!failure.getCode().isRetryable()) {
                     throw failure;
@@ -102,7 +108,10 @@ final class FailoverFileStream extends BulkInputStream {
                 if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
                     damageListener.run();
                 }
-                failures.add(currentHolderId + ": " + failure.getMessage());
+                if (RpcErrors.isConnectionBroken(failure) && disconnectedHolders.add(source)) {
+                    holders.add(source);
+                }
+                failures.add(source.id() + ": " + failure.getMessage());
             }
             close();
         }
