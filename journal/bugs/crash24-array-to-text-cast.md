@@ -24,3 +24,11 @@
   so the arrays that one row selects have the limit that one column already had, an eighth of the heap.
 - **Cost:** A shared subexpression can be computed repeatedly, and a row above that limit is refused. Such rows are in no budget, so several queries near the limit can still exhaust a heap together.
 - **Tests:** `LargeValueTest.staysWithinASmallHeap`; `computesManyFunctionsOfALongArray` checks the answers.
+
+## DISTINCT of long values
+
+- **Found by** an independent model-run test of the splitter. `COUNT(DISTINCT)` of 268 MB of slices, which 0.4.0 had refused, exhausted a worker's heap.
+- **Cause:** A spilled group was read back in batches of 8,192 values of any length, and a spill's copies of its state were not reserved.
+- **Fix:** Those batches end at 1 MiB, and `DistinctAccumulator` reserves the copies of values from 256 bytes.
+- **Cost:** Such values spill earlier. Not measured.
+- **Test:** `LargeValueTest.staysWithinASmallHeap`.

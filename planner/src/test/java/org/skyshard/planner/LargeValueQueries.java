@@ -191,6 +191,7 @@ final class LargeValueQueries {
                                 .mapToObj("SUM(ARRAY_MAX(ARRAY_SLICE(numbers, n + %d, n + 2000)))"::formatted)
                                 .collect(Collectors.joining(", ")),
                         repeatedRows));
+        queries.add("SELECT COUNT(DISTINCT ARRAY_SLICE(numbers, n + 1, 8192)) FROM " + repeatedRows);
         String longArray =
                 "(SELECT ARRAY_AGG(a.n * 100 + b.n + 0.5) AS numbers FROM measurement AS a, measurement AS b WHERE b.n < 50) AS t";
         for (String call : List.of(

@@ -93,14 +93,13 @@ final class LargeGroup extends ResultBatch {
                 SpillFile sortedValues = new SpillFile(context)) {
             BatchBuilder values = new BatchBuilder(types);
             Runnable addValues = () -> {
-                sorter.add(new PlainRowBatch(values.getBatch()));
-                values.clear();
+                sorter.add(new PlainRowBatch(values.build()));
             };
             readStates(
                     definition,
                     reader -> decoder.readValues(reader, values, () -> {
                         values.commitRows(1);
-                        if (values.getRowCount() == Batch.TARGET_ROW_COUNT) {
+                        if (ValueRetainingAccumulator.isBatchFull(values)) {
                             addValues.run();
                         }
                     }));

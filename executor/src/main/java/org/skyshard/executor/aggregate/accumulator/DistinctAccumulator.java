@@ -24,6 +24,12 @@ import org.skyshard.plan.AggregateCall;
 
 /** Passes the first occurrence of each combination of group and arguments to another accumulator. */
 final class DistinctAccumulator implements ValueRetainingAccumulator {
+    /** A spill copies the values into an index, and then as one state into a writer, a partition's buffer, an encoded batch and a frame. */
+    private static final long STATE_COPY_COUNT = 5;
+
+    /** The copies of shorter values are not reserved, so that ordinary strings do not spill earlier. */
+    private static final int MINIMUM_LONG_VALUE_BYTES = 256;
+
     private final List<DataType> argumentTypes;
     private final Accumulator delegate;
     /** The keys are the arguments and the group ID; an entry is one such combination. */
@@ -32,6 +38,7 @@ final class DistinctAccumulator implements ValueRetainingAccumulator {
     private final BatchBuilder pendingRows;
 
     private int capacity;
+    private long longValueBytes;
     private @Nullable EntryIndex entryIndex;
 
     DistinctAccumulator(List<DataType> argumentTypes, Accumulator delegate) {
@@ -96,7 +103,7 @@ final class DistinctAccumulator implements ValueRetainingAccumulator {
         readValues(input, pendingRows, () -> {
             pendingRows.getColumn(argumentTypes.size()).appendLong(group);
             pendingRows.commitRows(1);
-            if (pendingRows.getRowCount() == Batch.TARGET_ROW_COUNT) {
+            if (ValueRetainingAccumulator.isBatchFull(pendingRows)) {
                 insertPendingRows();
             }
         });
@@ -131,13 +138,15 @@ final class DistinctAccumulator implements ValueRetainingAccumulator {
 
     @Override
     public long getRetainedBytes() {
-        return entries.getRetainedBytes() + pendingRows.getRetainedBytes() + delegate.getRetainedBytes();
+        return entries.getRetainedBytes()
+                + pendingRows.getRetainedBytes()
+                + delegate.getRetainedBytes()
+                + STATE_COPY_COUNT * longValueBytes;
     }
 
     private void insertPendingRows() {
         if (pendingRows.getRowCount() > 0) {
-            insertEntries(pendingRows.getBatch());
-            pendingRows.clear();
+            insertEntries(pendingRows.build());
         }
     }
 
@@ -156,6 +165,12 @@ final class DistinctAccumulator implements ValueRetainingAccumulator {
             rows[index] = row;
             newGroups[index] = groupIds[row];
             index += entryIds[row] == firstNewEntry + index ? 1 : 0;
+        }
+        for (ColumnVector column : batch.columns()) {
+            for (int index = 0; index < newCount && column instanceof BytesColumn values; index++) {
+                int length = values.getLength(rows[index]);
+                longValueBytes += length < MINIMUM_LONG_VALUE_BYTES ? 0 : length;
+            }
         }
         InputRows newRows = InputRows.createFromList(rows, newCount);
         try (ArrayLease lease = new ArrayLease()) {
