@@ -12,6 +12,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
@@ -29,6 +30,7 @@ import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.HttpVersion;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.pool.PoolConcurrencyPolicy;
@@ -139,6 +141,10 @@ final class HttpTransport implements AutoCloseable {
         }
         try {
             ClassicHttpResponse response = httpClient.executeOpen(HttpHost.create(uri), request, null);
+            if (hasTruncatedHeaders(response)) {
+                request.cancel();
+                throw new IOException("the connection was closed within the response's headers");
+            }
             InputStream content = response.getEntity() == null
                     ? InputStream.nullInputStream()
                     : response.getEntity().getContent();
@@ -153,6 +159,14 @@ final class HttpTransport implements AutoCloseable {
         } catch (IOException e) {
             throw convertFailure(uri, e);
         }
+    }
+
+    /** The library takes the end of the stream for the end of the headers, whose last one gives the end of the body. */
+    private static boolean hasTruncatedHeaders(ClassicHttpResponse response) {
+        return response.getEntity() != null
+                && HttpVersion.HTTP_1_1.equals(response.getVersion())
+                && Stream.of("Content-Length", "Transfer-Encoding", "Connection")
+                        .noneMatch(response::containsHeader);
     }
 
     private static SkyshardException convertFailure(URI uri, IOException failure) {

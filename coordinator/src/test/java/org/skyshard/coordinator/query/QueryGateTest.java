@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Comparators;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -199,26 +200,28 @@ class QueryGateTest {
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
         Path file = directory.resolve("waits.jfr");
+        long cpuNanos;
         try (Recording recording = new Recording()) {
-            Stream.of("jdk.ThreadPark", "jdk.JavaMonitorWait", "jdk.ThreadSleep")
+            Stream.of("jdk.ThreadPark", "jdk.JavaMonitorWait", "jdk.JavaMonitorEnter", "jdk.ThreadSleep")
                     .forEach(name -> recording.enable(name).withoutThreshold().withStackTrace());
             recording.start();
+            long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             var _ = gate.awaitTurn("flooder");
+            cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos;
             recording.dump(file);
         }
-        assertThat(RecordingFile.readAllEvents(file).stream()
-                        .filter(event -> event.getThread().getJavaThreadId()
-                                        == Thread.currentThread().threadId()
-                                && event.getStackTrace().getFrames().stream()
-                                        .anyMatch(frame ->
-                                                frame.getMethod().getName().equals("awaitTurn")))
-                        .map(event -> {
-                            Duration timeout = event.getDuration(event.hasField("timeout") ? "timeout" : "time");
-                            return timeout.isPositive()
-                                    ? Comparators.min(timeout, event.getDuration())
-                                    : event.getDuration();
-                        })
-                        .reduce(Duration.ZERO, Duration::plus))
+        List<Duration> waits = RecordingFile.readAllEvents(file).stream()
+                .filter(event -> event.getThread().getJavaThreadId()
+                                == Thread.currentThread().threadId()
+                        && event.getStackTrace().getFrames().stream()
+                                .anyMatch(frame -> frame.getMethod().getName().equals("awaitTurn")))
+                .map(event -> event.hasField("timeout")
+                                && event.getDuration("timeout").isPositive()
+                        ? Comparators.min(event.getDuration("timeout"), event.getDuration())
+                        : event.getDuration())
+                .toList();
+        assertThat(waits).isNotEmpty();
+        assertThat(waits.stream().reduce(Duration.ofNanos(cpuNanos), Duration::plus))
                 .isLessThan(Duration.ofSeconds(2));
     }
 
