@@ -287,3 +287,20 @@ Seed 47203 with `--derive` passed on a7d7a665. The rolling upgrade passed on bot
 
 A survey day directly after loading 20 million deep detections into a new cluster ran beside those tests. DuckDB confirmed its 80 scans and 1,000 interactive answers, but 5,515 queries failed;
 the ten that the report printed were refused as overloaded. The cause was not isolated. The same procedure passed on a7d7a665.
+
+## Appends, disks and links
+A review found that no recorded query read an appended table, and that every submission had an `Idempotency-Key`. `--append`, `--omit-keys` and six kinds of faults were added.
+The reference answers of appended tables are computed after the run, since the number of generations is not known before it. A failed link and a reset do not count as a fault
+of their coordinator, which would have excused both errors below.
+
+| seed | load | faults | violations |
+| --- | --- | --- | --- |
+| 701 | `--append --omit-keys` | 19 | [1 broken transfer](bugs/reset-connection-breaks-synchronous-result.md) |
+| 702 | standard, with resets of coordinators only | 10 | 6 of the same |
+| 702, after that fix | | 10 | [1 failed download](bugs/reset-connections-fail-result-download.md) |
+| 703, after that fix | `--append --omit-keys` | 27 | 0 without `--latency` |
+| 702, after both fixes | | 10 | 0 |
+| 704, after both fixes | `--append --omit-keys` | 10 | 0 |
+
+In seed 703, two lookups took 3.0 and 3.5 s, and one 2.1 s, all on coordinator-1. That was within 15 s after its pause of 18 s, while the other coordinator was restarted, a release was
+published and a worker's disk became read-only, at a load average of about 50. The cause was not isolated.
