@@ -27,4 +27,9 @@ Another user sent five lookups per second and a scan every 2 s, and compared the
 | build | duration | load average | lookups | nodes |
 | --- | --- | --- | --- | --- |
 | Before these fixes | 5 minutes | 32 to 46 | p99 5.5 s; 217 of 1,477 above 2 s | The coordinator exited during the downloads of long rows. |
-| With the fix for long rows | 16 minutes | 37 to 61 | p99 0.29 s; none of 4,764 above 2 s | Ten heap errors during `ARRAY_AGG`, and a worker exited. |
+| With the fix for long rows | 16 minutes | 37 to 67 | p99 0.29 s; none of 4,764 above 2 s | Ten heap errors during `ARRAY_AGG`, and a worker exited. |
+| With the fixes for `ARRAY_AGG` and the pools | 11 minutes | 36 to 106 | p99 0.13 s; none of 3,267 above 2 s | No heap error and no exit. |
+
+No answer was wrong in any run. 70 s after the last, the live heaps were 40 to 49 MB, from 35 to 36 MB, and each worker had one more file. The nodes had 18 to 54 more descriptors,
+and the coordinator and one worker 85 and 53 more threads; whether those end later was not observed.
+The last run was too short to be conclusive: the second had its first heap error after five minutes, and lost its worker after twelve. No build has yet passed a run of 30 minutes.
