@@ -4,6 +4,8 @@ import com.google.common.collect.Lists;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
@@ -28,8 +30,10 @@ import java.util.stream.IntStream;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.ArrayEncoder;
+import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.exchange.AdmissionQueue;
@@ -38,6 +42,7 @@ import org.skyshard.ingest.reader.column.AstropyMasks;
 import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.input.ColumnSelection;
 import org.skyshard.ingest.reader.input.DateOrder;
+import org.skyshard.ingest.reader.input.DecodingLimits;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -56,7 +61,6 @@ public final class ParquetFormat implements TableFormat {
     static final int MAXIMUM_BATCH_ROW_COUNT = 16_384;
     private static final int MINIMUM_BATCH_ROW_COUNT = 256;
     private static final int BATCH_VALUE_COUNT = 1 << 18;
-    private static final int DECODED_ELEMENT_BYTES = 20;
     private static final long BATCH_TEXT_BYTES = 4 << 20;
 
     /** Less than half of the smallest G1 region. */
@@ -160,7 +164,7 @@ public final class ParquetFormat implements TableFormat {
                                 .mapToLong(chunk -> (chunk.numValues() - rowGroup.numRows())
                                         / (1 + (chunk.totalUncompressedSize() >> 20))))
                         .reduce(0, Math::max)
-                * DECODED_ELEMENT_BYTES;
+                * RepagedInputFile.DECODED_ELEMENT_BYTES;
     }
 
     public static void setDecoderMemory(MemoryPool pool) {
@@ -202,6 +206,7 @@ public final class ParquetFormat implements TableFormat {
         int[] indexes = ColumnNames.findAll(
                 file, names, Lists.transform(storedColumns, column -> findSource(fileColumns, names, column)));
         checkArrayLengths(file, reader, fileColumns, indexes, storedColumns);
+        checkArrayBytes(file, reader, indexes, columns);
         if (input instanceof RepagedInputFile repaged) {
             IntStream.range(0, indexes.length)
                     .filter(column -> storedColumns.get(column).type().isArray())
@@ -256,6 +261,26 @@ public final class ParquetFormat implements TableFormat {
         }
     }
 
+    /** Refuses an upload whose footer shows that the arrays of all columns and row groups together exceed its limit. */
+    private static void checkArrayBytes(
+            TableFile file, ParquetFileReader reader, int[] indexes, List<ColumnSchema> columns) {
+        long byteCount = 0;
+        for (int column = 0; column < columns.size(); column++) {
+            DataType type = columns.get(column).type();
+            if (!type.isArray() || reader.getFileSchema().getColumn(indexes[column]).maxRepetitionLevel() != 1) {
+                continue;
+            }
+            for (RowGroup rowGroup : reader.getFileMetaData().rowGroups()) {
+                long elementCount = rowGroup.columns().get(indexes[column]).metaData().numValues() - rowGroup.numRows();
+                byteCount += Math.max(
+                        0,
+                        elementCount * ArrayView.getStride(type.getElementType())
+                                - DecodingLimits.MAXIMUM_SHARED_BYTES * rowGroup.numRows());
+            }
+        }
+        file.limits().checkByteCount(byteCount);
+    }
+
     /** For each batch of {@code split}, passes the readers of the leaf columns {@code indexes} to {@code consumer}. */
     static void readLeaves(
             InputFile input,
@@ -277,18 +302,17 @@ public final class ParquetFormat implements TableFormat {
         int batchRowCount = computeBatchRowCount(rowGroups, readIndexes);
         // The library looks for a data page in a list column of an empty row group.
         rowGroups.removeIf(rowGroup -> rowGroup.numRows() == 0 || !isInSplit(rowGroup, split));
-        long rowBytes = DictionaryEntries.estimateRowBytes(input, rowGroups, readIndexes);
+        long rowBytes = Math.max(
+                estimateTextRowBytes(rowGroups, readIndexes),
+                DictionaryEntries.estimateRowBytes(input, rowGroups, readIndexes));
+        if (input instanceof RepagedInputFile repaged) {
+            repaged.splitLargePages(
+                    rowGroups, Arrays.stream(readIndexes).mapToObj(schema::getColumn).toList());
+            rowBytes = Math.max(rowBytes, repaged.getPeakRowBytes());
+        }
         batchRowCount = Math.min(
                 batchRowCount,
                 computeTextRowCount(Math.max(1, rowBytes), Runtime.getRuntime().maxMemory()));
-        if (input instanceof RepagedInputFile repaged) {
-            splitLargePages(repaged, reader, readIndexes);
-            batchRowCount = Math.min(
-                    batchRowCount,
-                    computeTextRowCount(
-                            Math.max(1, repaged.getPeakRowValueCount() * DECODED_ELEMENT_BYTES),
-                            Runtime.getRuntime().maxMemory()));
-        }
         try (ColumnReaders readers = reader.buildColumnReaders(
                         isProjected
                                 ? ColumnProjection.columns(
@@ -305,6 +329,18 @@ public final class ParquetFormat implements TableFormat {
                         .toList());
             }
         }
+    }
+
+    /** Returns the highest mean size of the byte arrays in a row of a row group. */
+    private static long estimateTextRowBytes(List<RowGroup> rowGroups, int[] indexes) {
+        return rowGroups.stream()
+                .mapToLong(rowGroup -> Arrays.stream(indexes)
+                                .mapToObj(index -> rowGroup.columns().get(index).metaData())
+                                .filter(chunk -> chunk.type() == PhysicalType.BYTE_ARRAY)
+                                .mapToLong(ColumnMetaData::totalUncompressedSize)
+                                .sum()
+                        / rowGroup.numRows())
+                .reduce(0, Math::max);
     }
 
     /** A long dictionary entry is usually rare, so a batch has fewer than the minimum of rows only if their worst case endangers the heap. */
@@ -324,19 +360,6 @@ public final class ParquetFormat implements TableFormat {
                 .mapToLong(chunk -> chunk.metaData().totalCompressedSize())
                 .sum();
         return rowGroup.columns().getFirst().chunkStartOffset() + byteCount / 2;
-    }
-
-    private static void splitLargePages(RepagedInputFile input, ParquetFileReader reader, int[] indexes)
-            throws IOException {
-        for (RowGroup rowGroup : reader.getFileMetaData().rowGroups()) {
-            List<ColumnChunk> chunks = rowGroup.columns();
-            for (int index : indexes) {
-                chunks.set(
-                        index,
-                        input.splitLargePages(
-                                chunks.get(index), reader.getFileSchema().getColumn(index), indexes.length));
-            }
-        }
     }
 
     /** A projection takes a dot in a name for a struct, and a name without one for the first leaf that has it at any depth. */

@@ -3,21 +3,30 @@ package org.skyshard.ingest.reader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.Batches;
 import org.skyshard.ingest.reader.input.DecodingLimits;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -117,6 +126,79 @@ class TableDecoderTest {
     @CsvSource({"100,16384", "10000,419", "100000,256", "2200000,15", "100000000,1"})
     void sizesTheBatchesOfALongDictionaryEntryByTheHeap(long rowBytes, int expected) {
         assertThat(ParquetFormat.computeTextRowCount(rowBytes, 1 << 30)).isEqualTo(expected);
+    }
+
+    @Test
+    void refusesTheSumOfAllColumnsByTheFooter() throws SQLException {
+        TableFile file = writeParquet("SELECT a, a b, a c FROM (SELECT list_resize([1e0], 60, 1e0) a FROM range(100))");
+        assertThatThrownBy(() -> new TableDecoder(file.withLimits(LIMITS)).tryReadTable(Long.MAX_VALUE))
+                .hasMessageContaining("max_upload_bytes");
+        assertThat(new TableDecoder(file.withLimits(DecodingLimits.createForUpload(150_000, 100)))
+                        .tryReadTable(Long.MAX_VALUE))
+                .isNotNull();
+    }
+
+    @Test
+    void splitsPagesThatAreTooLargeOnlyTogether() throws SQLException {
+        TableFile file = writeWideLists(24);
+        Path spillDirectory = directory.resolve("spill");
+        assertThat(spillDirectory.toFile().mkdir()).isTrue();
+        TableFile upload = createUpload(file, spillDirectory);
+        FileLayout layout = TableFiles.inspect(upload);
+        assertThatThrownBy(() -> TableFiles.read(upload, layout.splits().getFirst(), layout.columns(), _ -> {
+                    assertThat(spillDirectory.toFile().list()).hasSize(24);
+                    throw new CancellationException();
+                }))
+                .isInstanceOf(CancellationException.class);
+    }
+
+    /** A missing directory has no usable space, and no file can be created in a regular file. */
+    @ParameterizedTest
+    @CsvSource({"missing", "t.parquet"})
+    void readsALargePageWithoutADiskOnlyIfItFitsInTheHeap(String spillName) throws SQLException {
+        Path spillDirectory = directory.resolve(spillName);
+        TableFile smallFile =
+                createUpload(writeParquet("SELECT list_resize([1], 128, 1) a FROM range(20000)"), spillDirectory);
+        assertThat(TableFiles.readTable(smallFile, Long.MAX_VALUE).batches().stream()
+                        .mapToInt(Batch::rowCount)
+                        .sum())
+                .isEqualTo(20_000);
+        TableFile largeFile = createUpload(writeWideLists(60), spillDirectory);
+        assertThatThrownBy(() -> TableFiles.readTable(largeFile, Long.MAX_VALUE))
+                .isInstanceOfSatisfying(
+                        SkyshardException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.RESOURCE_EXHAUSTED))
+                .hasMessageNotContaining(directory.toString());
+    }
+
+    @Test
+    void countsSharedPrefixesBeforeDecodingThem() throws URISyntaxException {
+        TableFile file = createUpload(
+                new TableFile(Path.of(Resources.getResource("parquet/shared_prefixes.parquet").toURI()), "t"),
+                directory);
+        assertThatThrownBy(() -> new TableDecoder(file.withLimits(LIMITS)).tryReadTable(Long.MAX_VALUE))
+                .hasMessageContaining("max_upload_bytes");
+        List<Batch> batches = TableFiles.readTable(file, Long.MAX_VALUE).batches();
+        assertThat(batches).allMatch(batch -> batch.rowCount() < 2500);
+        assertThat(Batches.toRows(batches.getLast()).getLast()).containsExactly("x".repeat(2000) + 9);
+    }
+
+    @Test
+    void boundsTheBatchesOfLongPlainStrings() throws SQLException {
+        TableFile file = writeParquet("SELECT repeat('x', 10000) || range a FROM range(2000)");
+        assertThat(TableFiles.readTable(file, Long.MAX_VALUE).batches()).allMatch(batch -> batch.rowCount() < 500);
+    }
+
+    /** Each column has one page of a million elements. */
+    private TableFile writeWideLists(int columnCount) throws SQLException {
+        return writeParquet("SELECT "
+                + IntStream.range(0, columnCount).mapToObj(index -> "a c" + index).collect(Collectors.joining(", "))
+                + " FROM (SELECT list_resize([true], 100, true) a FROM range(10000))");
+    }
+
+    private static TableFile createUpload(TableFile file, Path spillDirectory) {
+        return file.withSpillContext(new UploadResources(spillDirectory))
+                .withLimits(DecodingLimits.createForUpload(256 << 20, 5_000_000));
     }
 
     private static TableFile wrapText(String text) {

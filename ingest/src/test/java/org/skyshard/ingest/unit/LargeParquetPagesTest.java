@@ -7,10 +7,12 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -24,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +35,7 @@ import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.api.MemoryBudget;
+import org.skyshard.ingest.reader.ParquetFormat;
 import org.skyshard.ingest.reader.TableFiles;
 import org.skyshard.ingest.reader.input.FileLayout;
 import org.skyshard.ingest.reader.input.FileSplit;
@@ -40,6 +44,12 @@ import org.skyshard.ingest.reader.page.RepagedInputFile;
 
 class LargeParquetPagesTest {
     private static final int ROW_COUNT = 1_500_000;
+
+    /** {@link ParquetFormat} must patch the library before a test decompresses a page directly. */
+    @BeforeAll
+    static void patchLibrary() throws IllegalAccessException {
+        MethodHandles.lookup().ensureInitialized(ParquetFormat.class);
+    }
 
     /** The first row group has large pages, and the second small ones. */
     @ParameterizedTest
@@ -94,9 +104,7 @@ class LargeParquetPagesTest {
         try (UnitResources resources = new UnitResources(new MemoryBudget(1, null), new LocalFileStore(directory, 0));
                 RepagedInputFile input = new RepagedInputFile(new TableFile(path, "t"), resources);
                 ParquetFileReader reader = ParquetFileReader.open(InputFile.of(path))) {
-            ColumnChunk chunk =
-                    reader.getFileMetaData().rowGroups().getFirst().columns().getFirst();
-            long offset = input.splitLargePages(chunk, reader.getFileSchema().getColumn(0), 1)
+            long offset = splitFirstChunk(input, reader)
                     .chunkStartOffset();
             Path copy = MoreFiles.listFiles(resources.getDirectory()).getFirst();
             byte[] bytes = Files.readAllBytes(copy);
@@ -122,13 +130,17 @@ class LargeParquetPagesTest {
         try (UnitResources resources = new UnitResources(new MemoryBudget(1, null), new LocalFileStore(directory, 0));
                 RepagedInputFile input = new RepagedInputFile(new TableFile(path, "t"), resources);
                 ParquetFileReader reader = ParquetFileReader.open(InputFile.of(path))) {
-            ColumnChunk chunk =
-                    reader.getFileMetaData().rowGroups().getFirst().columns().getFirst();
-            assertThat(input.splitLargePages(chunk, reader.getFileSchema().getColumn(0), 1)
+            assertThat(splitFirstChunk(input, reader)
                             .metaData()
                             .codec())
                     .hasToString("UNCOMPRESSED");
         }
+    }
+
+    private static ColumnChunk splitFirstChunk(RepagedInputFile input, ParquetFileReader reader) throws IOException {
+        List<RowGroup> rowGroups = reader.getFileMetaData().rowGroups().subList(0, 1);
+        input.splitLargePages(rowGroups, List.of(reader.getFileSchema().getColumn(0)));
+        return rowGroups.getFirst().columns().getFirst();
     }
 
     private static void declareLz4Codec(Path path) throws IOException {

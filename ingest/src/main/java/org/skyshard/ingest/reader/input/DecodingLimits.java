@@ -18,6 +18,9 @@ import org.skyshard.common.SkyshardException;
 public record DecodingLimits(long maximumBytes, long maximumRowCount, int maximumLineLength) {
     public static final DecodingLimits LOAD = new DecodingLimits(Long.MAX_VALUE, Long.MAX_VALUE, 64 << 20);
 
+    /** Equal strings or arrays of up to this size may be stored once, and then count once toward {@link #maximumBytes}. */
+    public static final int MAXIMUM_SHARED_BYTES = 64;
+
     /** Text and XML are longer than their decoded values. */
     private static final int DECOMPRESSED_BYTES_FACTOR = 8;
 
@@ -25,6 +28,10 @@ public record DecodingLimits(long maximumBytes, long maximumRowCount, int maximu
 
     public static DecodingLimits createForUpload(long maximumBytes, long maximumRowCount) {
         return new DecodingLimits(maximumBytes, maximumRowCount, 16 << 20);
+    }
+
+    public boolean isUpload() {
+        return !equals(LOAD);
     }
 
     public void checkRowCount(long rowCount) {

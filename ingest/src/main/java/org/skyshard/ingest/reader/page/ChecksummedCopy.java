@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -16,15 +17,19 @@ import org.skyshard.ingest.reader.input.ScheduledInputFile;
 
 /** A temporary file whose block checksums stay in memory. One thread writes and closes it, and then any thread may read it. */
 final class ChecksummedCopy extends OutputStream {
+    static final int CHECK_INTERVAL_BYTES = 4 << 20;
     private static final int BLOCK_BYTES = 64 << 10;
 
     private final Path path;
     private final OutputStream output;
+    private final LongConsumer lengthChecker;
     private final IntList checksums = new IntArrayList();
     private ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
     private long length;
 
-    ChecksummedCopy(Path path) throws IOException {
+    /** Passes the length to {@code lengthChecker} after each {@link #CHECK_INTERVAL_BYTES}. */
+    ChecksummedCopy(Path path, LongConsumer lengthChecker) throws IOException {
+        this.lengthChecker = lengthChecker;
         this.path = path;
         output = DiskFiles.newOutputStream(path, IoClass.LOAD);
     }
@@ -45,6 +50,9 @@ final class ChecksummedCopy extends OutputStream {
             }
         }
         length += byteCount;
+        if (length % CHECK_INTERVAL_BYTES < byteCount) {
+            lengthChecker.accept(length);
+        }
     }
 
     private void writeBlock() throws IOException {

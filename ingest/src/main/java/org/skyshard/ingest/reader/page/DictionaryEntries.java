@@ -24,7 +24,11 @@ import org.apache.parquet.format.Util;
 
 /** The library copies a dictionary entry for each row that refers to it, so a batch can be far larger than its pages. */
 public final class DictionaryEntries {
-    private record Page(PageHeader header, long bodyOffset) {}
+    record Page(PageHeader header, long bodyOffset) {
+        long getEndOffset() {
+            return bodyOffset + header.getCompressed_page_size();
+        }
+    }
 
     private static final int INITIAL_HEADER_BYTES = 256;
     private static final int MAXIMUM_HEADER_BYTES = 64 << 20;
@@ -84,7 +88,7 @@ public final class DictionaryEntries {
         for (long valueCount = 0;
                 !entryLengths.isEmpty() && valueCount < chunk.metaData().numValues(); ) {
             Page page = readPage(input, chunk, offset);
-            offset = page.bodyOffset() + page.header().getCompressed_page_size();
+            offset = page.getEndOffset();
             if (PageSplitter.isSupported(page.header())) {
                 valueCount += PageSplitter.getValueCount(page.header());
                 if (PageSplitter.hasDictionaryIndexes(page.header()) && fitsInHeap(page)) {
@@ -129,7 +133,7 @@ public final class DictionaryEntries {
     }
 
     /** The length of a header is not stored, and its statistics may hold long values. */
-    private static Page readPage(InputFile input, ColumnChunk chunk, long offset) throws IOException {
+    static Page readPage(InputFile input, ColumnChunk chunk, long offset) throws IOException {
         long availableBytes = Math.min(MAXIMUM_HEADER_BYTES, input.length() - offset);
         for (long byteCount = INITIAL_HEADER_BYTES; ; byteCount *= 8) {
             byte[] prefix = new byte[(int) Math.min(byteCount, availableBytes)];
@@ -148,7 +152,7 @@ public final class DictionaryEntries {
     }
 
     /** The levels of a version 2 page are never compressed. */
-    private static ByteBuffer decompressPage(InputFile input, ColumnChunk chunk, Page page) throws IOException {
+    static ByteBuffer decompressPage(InputFile input, ColumnChunk chunk, Page page) throws IOException {
         int pageBytes = page.header().getUncompressed_page_size();
         ByteBuffer body = input.readRange(page.bodyOffset(), page.header().getCompressed_page_size())
                 .slice();

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Rewrites one decompressed data page as small uncompressed pages of version 1 that start at rows. */
 final class PageSplitter {
     private static final int PAGE_VALUE_COUNT = 32_768;
-    private static final int PAGE_BYTES = 256 << 10;
+    private static final int MINIMUM_PAGE_VALUE_COUNT = 256;
 
     private final ColumnSchema column;
     private final int totalValueCount;
@@ -119,26 +119,47 @@ final class PageSplitter {
         }
     }
 
+    /** Consumes the page, adds the decoded bytes of its values to {@code usage}, and returns the bytes of their shared prefixes. */
+    long scanPrefixes(DictionaryUsage usage) {
+        long totalBytes = 0;
+        for (int index = 0; index < totalValueCount; index++) {
+            if (repetitionReader.readValue() == 0) {
+                usage.startRow();
+            }
+            int prefixBytes = definitionReader.readValue() == column.maxDefinitionLevel() && transcoder != null
+                    ? transcoder.readPrefixLength()
+                    : 0;
+            usage.addValue(Math.max(RepagedInputFile.DECODED_ELEMENT_BYTES, prefixBytes));
+            totalBytes += prefixBytes;
+        }
+        return totalBytes;
+    }
+
+    static boolean hasSharedPrefixes(PageHeader header) {
+        return getEncoding(header) == Encoding.DELTA_BYTE_ARRAY;
+    }
+
     static boolean hasDictionaryIndexes(PageHeader header) {
         return getEncoding(header) == Encoding.PLAIN_DICTIONARY || getEncoding(header) == Encoding.RLE_DICTIONARY;
     }
 
     /**
-     * Counts each value as 1 in {@code usage}, and passes the growing value count of an output page to {@code sizeChecker}. Only a long row makes it
+     * Adds the decoded bytes of each value to {@code usage}, and passes the growing value count of an output page to {@code sizeChecker}. Only a long row makes it
      * far exceed {@link #PAGE_VALUE_COUNT}.
      */
-    void writePages(OutputStream output, DictionaryUsage usage, IntConsumer sizeChecker) throws IOException {
+    void writePages(OutputStream output, long pageValueLimit, DictionaryUsage usage, IntConsumer sizeChecker) throws IOException {
+        int pageValueCount = Math.clamp(pageValueLimit, MINIMUM_PAGE_VALUE_COUNT, PAGE_VALUE_COUNT);
         int valueCount = 0;
         for (int index = 0; index < totalValueCount; index++, valueCount++) {
             int repetitionLevel = repetitionReader.readValue();
-            if (repetitionLevel == 0 && (valueCount >= PAGE_VALUE_COUNT || plainValues.size() >= PAGE_BYTES)) {
+            if (repetitionLevel == 0 && (valueCount >= pageValueCount || plainValues.size() >= Long.BYTES * pageValueCount)) {
                 writePage(valueCount, output);
                 valueCount = 0;
             }
             if (repetitionLevel == 0) {
                 usage.startRow();
             }
-            usage.addValue(1);
+            usage.addValue(RepagedInputFile.DECODED_ELEMENT_BYTES);
             if (valueCount % PAGE_VALUE_COUNT == PAGE_VALUE_COUNT - 1) {
                 sizeChecker.accept(valueCount);
             }
@@ -149,7 +170,9 @@ final class PageSplitter {
                 continue;
             }
             if (codeReader == null) {
+                int previousBytes = plainValues.size();
                 Objects.requireNonNull(transcoder).copyValue(plainValues);
+                usage.addValue(Math.max(0, plainValues.size() - previousBytes - RepagedInputFile.DECODED_ELEMENT_BYTES));
             } else {
                 codeWriter.addValue(codeReader.readValue());
             }

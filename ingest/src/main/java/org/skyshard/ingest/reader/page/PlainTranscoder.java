@@ -46,12 +46,17 @@ final class PlainTranscoder {
                 };
     }
 
+    /** Consumes the length of the next value's shared prefix, which {@link #copyValue} also does. */
+    int readPrefixLength() {
+        return prefixLengths == null ? 0 : (int) prefixLengths.readValue();
+    }
+
     void copyValue(ByteArrayOutputStream output) {
         switch (encoding) {
             case DELTA_BINARY_PACKED ->
                 writeInteger(Objects.requireNonNull(integers).readValue(), getValueBytes(), output);
             case DELTA_LENGTH_BYTE_ARRAY, DELTA_BYTE_ARRAY -> {
-                int prefixLength = prefixLengths == null ? 0 : (int) prefixLengths.readValue();
+                int prefixLength = readPrefixLength();
                 int suffixLength = (int) Objects.requireNonNull(integers).readValue();
                 if (column.type() == PhysicalType.BYTE_ARRAY) {
                     writeInteger(prefixLength + suffixLength, Integer.BYTES, output);

@@ -4,12 +4,15 @@ import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.Encoding;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -17,6 +20,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
@@ -25,20 +30,25 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.ArrayEncoder;
 import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.ingest.reader.input.DecodingLimits;
 import org.skyshard.ingest.reader.input.TableFile;
+import org.skyshard.ingest.reader.page.DictionaryEntries.Page;
 
 /**
  * A Parquet file in which column chunks can be replaced by temporary copies with small pages. The library decodes whole pages in the
  * heap, and DuckDB's have up to 100 MB. Each copy has its own range of offsets, far beyond the end of the file.
  */
 public final class RepagedInputFile implements InputFile {
+    /** A list element is decoded with two levels and a dictionary index. */
+    public static final int DECODED_ELEMENT_BYTES = 20;
+
     /** Just above a million 8-byte values, so that the usual large row groups are read directly. */
     private static final long MINIMUM_PAGE_LIMIT = 9 << 20;
 
     /** A page is in the heap compressed, decompressed and decoded, beside its successor. */
     private static final int PAGE_COPY_COUNT = 4;
 
-    private static final int WINDOW_VALUE_COUNT = 1 << 18;
+    private static final int WINDOW_BYTES = DECODED_ELEMENT_BYTES << 18;
     private static final int OFFSET_BITS = 50;
 
     private final TableFile file;
@@ -48,7 +58,8 @@ public final class RepagedInputFile implements InputFile {
     private final InputFile original;
     private final List<ChecksummedCopy> copies = new CopyOnWriteArrayList<>();
     private final BitSet arrayColumns = new BitSet();
-    private final Map<Integer, Long> peakRowValueCounts = new HashMap<>();
+    private final Map<Integer, Long> peakRowBytes = new HashMap<>();
+    private long longPrefixBytes;
 
     public RepagedInputFile(TableFile file, ExecutionContext context) throws IOException {
         this.file = file;
@@ -61,26 +72,79 @@ public final class RepagedInputFile implements InputFile {
         arrayColumns.set(columnIndex);
     }
 
-    /** Returns a copy of {@code chunk} if it has a page that is too large for reading {@code columnCount} columns, otherwise itself. */
-    public ColumnChunk splitLargePages(ColumnChunk chunk, ColumnSchema column, int columnCount) throws IOException {
-        ColumnMetaData metadata = chunk.metaData();
+    /** Replaces each chunk of {@code columns} that has a page that is too large, by itself or beside those of the other columns. */
+    public void splitLargePages(List<RowGroup> rowGroups, List<ColumnSchema> columns) throws IOException {
+        long[] valueCounts = columns.stream()
+                .mapToLong(column -> rowGroups.stream()
+                        .mapToLong(rowGroup -> getChunk(rowGroup, column).metaData().numValues())
+                        .sum())
+                .toArray();
+        for (RowGroup rowGroup : rowGroups) {
+            splitRowGroup(rowGroup, columns, valueCounts);
+        }
+    }
+
+    private void splitRowGroup(RowGroup rowGroup, List<ColumnSchema> columns, long[] valueCounts) throws IOException {
+        int columnCount = columns.size();
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        // Several uploads are decoded at once, beside the tables of earlier ones.
+        long totalLimit = heapBytes / (file.limits().isUpload() ? 8 : 2);
         long pageLimit =
                 Math.max(MINIMUM_PAGE_LIMIT, 2 * (context.getMemory().getLimitBytes() / PAGE_COPY_COUNT / columnCount));
-        if (estimateHeapBytes(metadata.totalUncompressedSize(), metadata.numValues()) <= pageLimit
-                || !MappedPages.isSupported(metadata.codec())) {
-            return chunk;
+        PageSizes[] sizes = columns.stream()
+                .map(column -> PageSizes.createForWholeChunk(getChunk(rowGroup, column).metaData()))
+                .toArray(PageSizes[]::new);
+        IntToLongFunction estimateReaderBytes =
+                index -> sizes[index].estimateReaderBytes(columns.get(index), valueCounts[index]);
+        boolean mayExceedTotal = IntStream.range(0, columnCount).mapToLong(estimateReaderBytes).sum() > totalLimit;
+        for (int index = 0; index < columnCount; index++) {
+            ColumnChunk chunk = getChunk(rowGroup, columns.get(index));
+            if (mayExceedTotal
+                    || sizes[index].estimatePageBytes() > pageLimit
+                    || chunk.metaData().encodings().contains(Encoding.DELTA_BYTE_ARRAY)) {
+                sizes[index] = measurePages(chunk, columns.get(index), pageLimit, columnCount);
+            }
         }
-        long largestPageBytes = findLargestPage(chunk);
-        // One batch of adjacent long arrays may exceed an upload's limit, even if their pages are small.
-        boolean mayExceedLimit = largestPageBytes > 0
-                && arrayColumns.get(column.columnIndex())
-                && Long.BYTES * metadata.numValues() > file.limits().maximumBytes();
-        if (largestPageBytes <= pageLimit && !mayExceedLimit) {
-            return chunk;
+        long totalBytes = IntStream.range(0, columnCount).mapToLong(estimateReaderBytes).sum();
+        long readerLimit = totalBytes > totalLimit ? totalLimit / columnCount : Long.MAX_VALUE;
+        for (int index = 0; index < columnCount; index++) {
+            ColumnSchema column = columns.get(index);
+            ColumnChunk chunk = getChunk(rowGroup, column);
+            long largestPageBytes = sizes[index].estimatePageBytes();
+            // One batch of adjacent long arrays may exceed an upload's limit, even if their pages are small.
+            boolean mayExceedLimit = largestPageBytes > 0
+                    && arrayColumns.get(column.columnIndex())
+                    && Long.BYTES * chunk.metaData().numValues() > Math.max(pageLimit, file.limits().maximumBytes());
+            if (largestPageBytes <= pageLimit
+                    && estimateReaderBytes.applyAsLong(index) <= readerLimit
+                    && !mayExceedLimit) {
+                continue;
+            }
+            try {
+                rowGroup.columns().set(column.columnIndex(), copyChunk(chunk, column, largestPageBytes, readerLimit));
+            } catch (SkyshardException e) {
+                // A load has other workers. An upload must also work on a coordinator with a full or read-only disk.
+                if (e.getCode() != ErrorCode.RESOURCE_EXHAUSTED
+                        || !file.limits().isUpload()
+                        || totalBytes > heapBytes / 3) {
+                    throw e;
+                }
+                deleteIfPresent(copyPaths.removeLast());
+                measureRows(chunk, column);
+            }
         }
-        Path path = context.createSpillFile();
-        copyPaths.add(path);
-        ChecksummedCopy copy = writeCopy(chunk, column, path);
+    }
+
+    private static ColumnChunk getChunk(RowGroup rowGroup, ColumnSchema column) {
+        return rowGroup.columns().get(column.columnIndex());
+    }
+
+    /** Reading the copy takes about half of {@code readerLimit} at most. */
+    private ColumnChunk copyChunk(ColumnChunk chunk, ColumnSchema column, long largestPageBytes, long readerLimit)
+            throws IOException {
+        ColumnMetaData metadata = chunk.metaData();
+        ChecksummedCopy copy =
+                writeCopy(chunk, column, readerLimit / 2 / PageSizes.DECODED_PAGE_COUNT / DECODED_ELEMENT_BYTES);
         long byteCount = copy.getLength();
         // The library's limit on a column chunk.
         if (byteCount > Integer.MAX_VALUE) {
@@ -111,31 +175,70 @@ public final class RepagedInputFile implements InputFile {
                 null);
     }
 
-    /** Returns the values per row in the densest parts of the copies, which can far exceed the mean of the footer. */
-    public long getPeakRowValueCount() {
-        return peakRowValueCounts.values().stream().mapToLong(Long::longValue).sum();
+    /** Returns the decoded bytes per row in the densest measured parts, which can far exceed the mean of the footer. */
+    public long getPeakRowBytes() {
+        return peakRowBytes.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    /** Returns the heap bytes of the largest data page, or 0 if one of the pages cannot be rewritten. */
-    private long findLargestPage(ColumnChunk chunk) throws IOException {
-        long largestBytes = 0;
-        try (InputStream input = openChunk(chunk)) {
-            for (long valueCount = 0; valueCount < chunk.metaData().numValues(); ) {
-                PageHeader header = Util.readPageHeader(input);
-                if (PageSplitter.isSupported(header)) {
-                    int pageValueCount = PageSplitter.getValueCount(header);
-                    valueCount += pageValueCount;
-                    largestBytes = Math.max(
-                            largestBytes, estimateHeapBytes(header.getUncompressed_page_size(), pageValueCount));
-                } else if (header.getType() == PageType.DICTIONARY_PAGE) {
-                    checkFitsInHeap(chunk, "a dictionary", header.getUncompressed_page_size());
-                } else {
-                    return 0;
+    /** Returns sizes of 0 if one of the pages cannot be rewritten. Decompresses the pages with shared prefixes up to {@code pageLimit}. */
+    private PageSizes measurePages(ColumnChunk chunk, ColumnSchema column, long pageLimit, int columnCount)
+            throws IOException {
+        PageSizes sizes = new PageSizes(0, 0);
+        if (!MappedPages.isSupported(chunk.metaData().codec())) {
+            return sizes;
+        }
+        DictionaryUsage usage = new DictionaryUsage(WINDOW_BYTES / columnCount);
+        long offset = chunk.chunkStartOffset();
+        for (long valueCount = 0; valueCount < chunk.metaData().numValues(); ) {
+            context.checkCancelled();
+            Page page = DictionaryEntries.readPage(original, chunk, offset);
+            offset = page.getEndOffset();
+            PageHeader header = page.header();
+            long pageBytes = header.getUncompressed_page_size();
+            if (PageSplitter.isSupported(header)) {
+                int pageValueCount = PageSplitter.getValueCount(header);
+                valueCount += pageValueCount;
+                if (PageSplitter.hasSharedPrefixes(header) && pageBytes <= pageLimit) {
+                    long prefixBytes = scanPage(chunk, column, page, usage);
+                    pageBytes += prefixBytes;
+                    longPrefixBytes +=
+                            Math.max(0, prefixBytes - (long) DecodingLimits.MAXIMUM_SHARED_BYTES * pageValueCount);
+                    file.limits().checkByteCount(longPrefixBytes);
                 }
-                input.skipNBytes(header.getCompressed_page_size());
+                sizes = sizes.includePage(pageBytes, pageValueCount);
+            } else if (header.getType() == PageType.DICTIONARY_PAGE) {
+                checkFitsInHeap(chunk, "a dictionary", pageBytes);
+            } else {
+                return new PageSizes(0, 0);
             }
         }
-        return largestBytes;
+        recordPeak(column, usage);
+        return sizes;
+    }
+
+    /** Measures the rows as {@link #writeCopy} does, but in the heap. */
+    private void measureRows(ColumnChunk chunk, ColumnSchema column) throws IOException {
+        DictionaryUsage usage = new DictionaryUsage(WINDOW_BYTES);
+        long offset = chunk.chunkStartOffset();
+        for (long valueCount = 0; valueCount < chunk.metaData().numValues(); ) {
+            context.checkCancelled();
+            Page page = DictionaryEntries.readPage(original, chunk, offset);
+            offset = page.getEndOffset();
+            if (PageSplitter.isSupported(page.header())) {
+                valueCount += PageSplitter.getValueCount(page.header());
+                var _ = scanPage(chunk, column, page, usage);
+            }
+        }
+        recordPeak(column, usage);
+    }
+
+    private long scanPage(ColumnChunk chunk, ColumnSchema column, Page page, DictionaryUsage usage) throws IOException {
+        return new PageSplitter(column, page.header(), DictionaryEntries.decompressPage(original, chunk, page))
+                .scanPrefixes(usage);
+    }
+
+    private void recordPeak(ColumnSchema column, DictionaryUsage usage) {
+        peakRowBytes.merge(column.columnIndex(), usage.computePeakRowBytes(), Math::max);
     }
 
     /** The library holds a page both decompressed and decoded. */
@@ -150,16 +253,21 @@ public final class RepagedInputFile implements InputFile {
         }
     }
 
-    private ChecksummedCopy writeCopy(ColumnChunk chunk, ColumnSchema column, Path path) throws IOException {
+    /** Throws RESOURCE_EXHAUSTED if the disk is full or read-only. */
+    private ChecksummedCopy writeCopy(ColumnChunk chunk, ColumnSchema column, long pageValueLimit) throws IOException {
+        Path path = context.createSpillFile();
+        copyPaths.add(path);
         Path pageFile = context.createSpillFile();
-        DictionaryUsage usage = new DictionaryUsage(WINDOW_VALUE_COUNT);
+        DictionaryUsage usage = new DictionaryUsage(WINDOW_BYTES);
+        long previousBytes = copies.stream().mapToLong(ChecksummedCopy::getLength).sum();
         try (InputStream input = openChunk(chunk);
-                ChecksummedCopy output = new ChecksummedCopy(path)) {
+                ChecksummedCopy output = 
+                        new ChecksummedCopy(path, length -> checkCopyLength(previousBytes + length))) {
             for (long valueCount = 0; valueCount < chunk.metaData().numValues(); ) {
                 context.checkCancelled();
                 PageHeader header = Util.readPageHeader(input);
                 int pageBytes = header.getUncompressed_page_size();
-                file.limits().checkDecompressedBytes(output.getLength() + pageBytes);
+                file.limits().checkDecompressedBytes(previousBytes + output.getLength() + pageBytes);
                 context.reserveDisk(2L * pageBytes + header.getCompressed_page_size());
                 try (Arena arena = Arena.ofConfined()) {
                     ByteBuffer page = MappedPages.decompressPage(
@@ -172,20 +280,40 @@ public final class RepagedInputFile implements InputFile {
                         Channels.newChannel(output).write(page);
                     } else {
                         new PageSplitter(column, header, page)
-                                .writePages(output, usage, rowValueCount -> checkRowLength(column, rowValueCount));
+                                .writePages(output, pageValueLimit, usage, rowValueCount -> checkRowLength(column, rowValueCount));
                         valueCount += PageSplitter.getValueCount(header);
                     }
                 }
             }
-            peakRowValueCounts.merge(column.columnIndex(), usage.computePeakRowBytes(), Math::max);
+            recordPeak(column, usage);
             return output;
         } catch (IOException e) {
+            if (file.limits().isUpload() && (LocalFileStore.isDiskFull(e) || e instanceof FileSystemException)) {
+                throw new SkyshardException(
+                        ErrorCode.RESOURCE_EXHAUSTED,
+                        file.name() + ": the disk is full or not writable, so its large Parquet pages cannot be split",
+                        e);
+            }
             if (LocalFileStore.isDiskFull(e)) {
                 throw LocalFileStore.convertFailure(path.toString(), e);
             }
             throw e;
         } finally {
-            Files.deleteIfExists(pageFile);
+            deleteIfPresent(pageFile);
+        }
+    }
+
+    /** Shared prefixes make a copy far longer than the pages that it is made from. */
+    private void checkCopyLength(long totalBytes) {
+        context.checkCancelled();
+        file.limits().checkDecompressedBytes(totalBytes);
+        context.reserveDisk(ChecksummedCopy.CHECK_INTERVAL_BYTES);
+    }
+
+    /** A read-only disk also refuses to delete a file that does not exist. */
+    private static void deleteIfPresent(Path path) throws IOException {
+        if (Files.exists(path)) {
+            Files.delete(path);
         }
     }
 
@@ -199,10 +327,6 @@ public final class RepagedInputFile implements InputFile {
 
     private InputStream openChunk(ColumnChunk chunk) throws IOException {
         return file.openRange(chunk.chunkStartOffset(), Long.MAX_VALUE);
-    }
-
-    private static long estimateHeapBytes(long uncompressedBytes, long valueCount) {
-        return Math.max(uncompressedBytes, Long.BYTES * valueCount);
     }
 
     @Override
@@ -231,7 +355,7 @@ public final class RepagedInputFile implements InputFile {
     @Override
     public void close() throws IOException {
         for (Path path : copyPaths) {
-            Files.deleteIfExists(path);
+            deleteIfPresent(path);
         }
     }
 }
