@@ -8,6 +8,8 @@
 - **Cost:** A comment among the rows with a word for each column is refused if spaces separate the columns or the header is a comment: `# bad mag` and `# time mag` have the same form. So are two titles such as `Observer,Smith` and `Telescope,Keck`.
   The errors give options that load such files. `# bad mag` under `mjd,mag`, and a row `B,A,C` with `header=false`, load again (FAIL53).
 - **Tests:** `ConcatenatedTextTest`, `AmbiguousTextTest`, and the form `OTHER_TABLE` of `TextTablePropertyTest`.
+- **Regression:** A later independent model-run test found that a repeated header excused every comment under it, so a table without rows hid the next table's `# id dec ra`.
+  Such a comment is now excused only if the first header also has a comment under it, and it has at most one of the header's names and one known name.
 
 ## Size
 The aim was a reader no larger than that of 0.4.0, by deleting guesses. It was missed: `csv/` and `CsvFormat` had 3,443 lines in 0.4.0, 3,744 before this fix, and have 3,884.

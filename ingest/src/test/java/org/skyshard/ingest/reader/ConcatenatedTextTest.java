@@ -60,6 +60,10 @@ class ConcatenatedTextTest {
                 "count~981~4~parallax,kind~-27.8,qso~-89.1,g~161.1,A0V~",
                 "# x y~1.5 2.5~# a b c~1 2 3~4 5 6~",
                 "# dec~24.3~358.9~# time~92488~95900~",
+                "# id ra dec~1 10.5 -2.5~# id ra dec~# id dec ra~2 -3.5 20.5~",
+                "# u v w~1 10.5 -2.5~# u v w~# p q s~2 -3.5 20.5~",
+                "u v w~1 10.5 -2.5~u v w~# p q s~2 -3.5 20.5~",
+                "# id ra dec~# first observing run~1 10.5 -2.5~# id ra dec~# id dec ra~2 -3.5 20.5~",
                 "x,y~1,2~# time,flux~3,4~",
                 "x,y~1,2~ccd,visit~3,4~",
                 "name~Deneb~name~Vega~",
@@ -78,6 +82,9 @@ class ConcatenatedTextTest {
     @ParameterizedTest
     @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
             nobs~8~3~nobs~78340~ => 3
+            `# id ra dec~1 10.5 -2.5~# id ra dec~# id ra dec~2 20.5 -3.5~` => 2
+            `# id ra dec~# first observing run~1 10.5 -2.5~# id ra dec~# second observing run~2 20.5 -3.5~` => 2
+            `id ra dec~# first observing run~1 10.5 -2.5~id ra dec~# second observing run~2 20.5 -3.5~` => 2
             `"z"~2.5~"z"~-6.5~3.5~` => 3
             `mjd,mag~1.5,2.5~# bad mag~3.5,4.5~` => 2
             `"id","kind"~"123","star"~"Vega","qso"~` => 2

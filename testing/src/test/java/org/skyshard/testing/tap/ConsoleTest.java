@@ -325,6 +325,10 @@ class ConsoleTest {
                 expression);
         assertThat(browser.findElement("#plot-y :checked").getText()).isEqualTo("flux");
         assertThat(browser.findElement("#plot-legend").getText()).isEqualToNormalizingWhitespace("g r NULL");
+        var legendBounds = browser.findElement("#plot-legend").getRect();
+        assertThat(legendBounds.getY() + legendBounds.getHeight())
+                .as("the legend's bottom edge in pixels")
+                .isLessThanOrEqualTo(browser.findElement("#plot-canvas").getRect().getY() + 1);
         assertThat(points)
                 .doesNotHaveDuplicates()
                 .map(point -> point.substring(0, 7))

@@ -11,6 +11,7 @@ import java.util.List;
  * @param units by column index; may be shorter than the names
  * @param lastLineNumber the last line before the data
  * @param hasRule whether that line is a rule, so that another may close the table
+ * @param hasCommentBelow whether a comment is between the names and the first row
  * @param hasTsvEscapes whether quoted values may have the escapes of {@link TsvEscapes}
  */
 public record CsvHeader(
@@ -23,6 +24,7 @@ public record CsvHeader(
         long lastLineNumber,
         SkippedRows skippedRows,
         boolean hasRule,
+        boolean hasCommentBelow,
         boolean hasTsvEscapes) {
     /** Which rows are not data although they have a field for each column. Each constant includes the previous one. */
     enum SkippedRows {
@@ -46,6 +48,7 @@ public record CsvHeader(
                 List.of(),
                 names.lineNumber(),
                 SkippedRows.NONE,
+                false,
                 false,
                 false);
     }

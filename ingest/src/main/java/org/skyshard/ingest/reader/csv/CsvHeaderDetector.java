@@ -158,6 +158,9 @@ public final class CsvHeaderDetector {
                         .filter(column ->
                                 TextValues.isNumber(row.getField(column).replace(',', '.')))
                         .forEach(typedColumns::set));
+        long firstRowLineNumber = reading.getRows().isEmpty() ? 0 : reading.getRows().getFirst().lineNumber();
+        boolean hasCommentBelow = text.comments().stream()
+                .anyMatch(comment -> comment.number() > names.lineNumber() && comment.number() < firstRowLineNumber);
         return new CsvHeader(
                 isSingleSpaced || hasPaddedNulls
                         ? reading.getDelimiter().withFieldCount(columnNames.size())
@@ -170,6 +173,7 @@ public final class CsvHeaderDetector {
                 reading.lastLineNumber() - (startsWithData ? text.leadingBlankLineCount() : 0),
                 skippedRows,
                 hasRule,
+                hasCommentBelow,
                 hasEscapes);
     }
 }

@@ -177,7 +177,8 @@ public final class CsvRows implements AutoCloseable {
         } else if (row.startsWithHash() && OtherTables.isHeaderComment(header, row)) {
             if (OtherTables.isUnitComment(header, row) || row.getField(0).matches("#+ *\\d.*")) {
                 nextTableLineNumber = getLineNumber(row);
-            } else if (otherNamesLineNumber == 0) {
+            } else if (otherNamesLineNumber == 0
+ || otherNamesLineNumber < 0 && OtherTables.mayReplaceRepeatedHeader(header, row)) {
                 otherNamesLineNumber = getLineNumber(row);
             }
         } else if (otherNamesLineNumber == 0

@@ -104,6 +104,14 @@ final class OtherTables {
                 || hasNames && (names.size() > 1 && isDelimited || HeaderRows.countKnownNames(other) > 1);
     }
 
+    /** A table without rows puts the next table's header directly under its own, where only some files have comments. */
+    static boolean mayReplaceRepeatedHeader(CsvHeader header, CsvRow comment) {
+        CsvRow other = parseComment(header, comment);
+        return !header.hasCommentBelow()
+                || countSharedNames(header.columnNames(), other) > 1
+                || HeaderRows.countKnownNames(other) > 1;
+    }
+
     static boolean isUnitComment(CsvHeader header, CsvRow comment) {
         CsvRow row = parseComment(header, comment);
         return HeaderRows.hasOnlyUnits(row)
