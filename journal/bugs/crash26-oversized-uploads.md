@@ -16,11 +16,12 @@
 
 | symptom | cause | fix |
 | --- | --- | --- |
-| An upload of 552 KB with 200 list columns ended a coordinator, and a load of 60 ended a worker (also in 0.4.0). | No page under 9 MiB was split, but the library decodes a page of every column at once. | If the pages of a row group together need over half of the heap, or an eighth for an upload, each column gets an equal share, and its copy has smaller pages. The footer's sum over all arrays refuses an oversized upload first. |
+| An upload of 552 KB with 200 list columns ended a coordinator, and a load of 60 ended a worker (also in 0.4.0). | No page under 9 MiB was split, but the library decodes a page of every column at once. | If the pages of a row group together need over half of the heap, or for an upload a quarter (an eighth with lists), each column gets an equal share, and its copy has smaller pages. The footer's sum over all arrays refuses an oversized upload first. |
 | An upload of 15 KB wrote 3.3 GB to disk, and smaller ones exhausted the heap. | DELTA_BYTE_ARRAY pages were judged by their encoded size. | Their prefix lengths are summed before decoding, for the limit, the split and the batch size. All copies of a file share one limit, which is checked with the disk and cancellation every 4 MiB. |
 | With a full disk, an upload of 144 KB got 503, and with a read-only one 400 with a server path. 0.4.0 answered. | Splitting needs temporary files. | The original chunk is read if the pages fit in a third of the heap. Otherwise the answer is 503. |
 
 - Batches of long PLAIN strings were sized only by their value count. They are now also sized by the footer's bytes per row.
 - Strings and arrays of up to 64 bytes may be deduplicated, so both early refusals omit 64 bytes of each.
-- **Cost:** DELTA_BYTE_ARRAY pages are decompressed twice, and the page headers of large row groups are read twice. Wide files need temporary disk. The effect on speed was not measured.
+- **Cost:** DELTA_BYTE_ARRAY pages are decompressed twice, and the page headers of large row groups are read twice. Wide files need temporary disk.
+  On a busy machine, an upload of 150 list columns (150 MB decoded) took 23 s, where 0.4.0 ran out of memory. An eighth of the heap for all uploads made 150 scalar columns take 19 s instead of 7 s, so those get a quarter.
 - **Tests:** `TableDecoderTest`. The check of a copy's length while it is written has no test of its own.

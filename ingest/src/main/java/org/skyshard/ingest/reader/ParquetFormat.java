@@ -267,11 +267,13 @@ public final class ParquetFormat implements TableFormat {
         long byteCount = 0;
         for (int column = 0; column < columns.size(); column++) {
             DataType type = columns.get(column).type();
-            if (!type.isArray() || reader.getFileSchema().getColumn(indexes[column]).maxRepetitionLevel() != 1) {
+            if (!type.isArray()
+                    || reader.getFileSchema().getColumn(indexes[column]).maxRepetitionLevel() != 1) {
                 continue;
             }
             for (RowGroup rowGroup : reader.getFileMetaData().rowGroups()) {
-                long elementCount = rowGroup.columns().get(indexes[column]).metaData().numValues() - rowGroup.numRows();
+                long elementCount =
+                        rowGroup.columns().get(indexes[column]).metaData().numValues() - rowGroup.numRows();
                 byteCount += Math.max(
                         0,
                         elementCount * ArrayView.getStride(type.getElementType())
@@ -307,7 +309,8 @@ public final class ParquetFormat implements TableFormat {
                 DictionaryEntries.estimateRowBytes(input, rowGroups, readIndexes));
         if (input instanceof RepagedInputFile repaged) {
             repaged.splitLargePages(
-                    rowGroups, Arrays.stream(readIndexes).mapToObj(schema::getColumn).toList());
+                    rowGroups,
+                    Arrays.stream(readIndexes).mapToObj(schema::getColumn).toList());
             rowBytes = Math.max(rowBytes, repaged.getPeakRowBytes());
         }
         batchRowCount = Math.min(

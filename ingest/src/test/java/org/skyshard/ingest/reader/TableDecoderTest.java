@@ -174,7 +174,10 @@ class TableDecoderTest {
     @Test
     void countsSharedPrefixesBeforeDecodingThem() throws URISyntaxException {
         TableFile file = createUpload(
-                new TableFile(Path.of(Resources.getResource("parquet/shared_prefixes.parquet").toURI()), "t"),
+                new TableFile(
+                        Path.of(Resources.getResource("parquet/shared_prefixes.parquet")
+                                .toURI()),
+                        "t"),
                 directory);
         assertThatThrownBy(() -> new TableDecoder(file.withLimits(LIMITS)).tryReadTable(Long.MAX_VALUE))
                 .hasMessageContaining("max_upload_bytes");
@@ -192,7 +195,9 @@ class TableDecoderTest {
     /** Each column has one page of a million elements. */
     private TableFile writeWideLists(int columnCount) throws SQLException {
         return writeParquet("SELECT "
-                + IntStream.range(0, columnCount).mapToObj(index -> "a c" + index).collect(Collectors.joining(", "))
+                + IntStream.range(0, columnCount)
+                        .mapToObj(index -> "a c" + index)
+                        .collect(Collectors.joining(", "))
                 + " FROM (SELECT list_resize([true], 100, true) a FROM range(10000))");
     }
 

@@ -104,8 +104,7 @@ class LargeParquetPagesTest {
         try (UnitResources resources = new UnitResources(new MemoryBudget(1, null), new LocalFileStore(directory, 0));
                 RepagedInputFile input = new RepagedInputFile(new TableFile(path, "t"), resources);
                 ParquetFileReader reader = ParquetFileReader.open(InputFile.of(path))) {
-            long offset = splitFirstChunk(input, reader)
-                    .chunkStartOffset();
+            long offset = splitFirstChunk(input, reader).chunkStartOffset();
             Path copy = MoreFiles.listFiles(resources.getDirectory()).getFirst();
             byte[] bytes = Files.readAllBytes(copy);
             assertThat(input.readRange(offset + 50, 1).get()).isEqualTo(bytes[50]);
@@ -130,10 +129,7 @@ class LargeParquetPagesTest {
         try (UnitResources resources = new UnitResources(new MemoryBudget(1, null), new LocalFileStore(directory, 0));
                 RepagedInputFile input = new RepagedInputFile(new TableFile(path, "t"), resources);
                 ParquetFileReader reader = ParquetFileReader.open(InputFile.of(path))) {
-            assertThat(splitFirstChunk(input, reader)
-                            .metaData()
-                            .codec())
-                    .hasToString("UNCOMPRESSED");
+            assertThat(splitFirstChunk(input, reader).metaData().codec()).hasToString("UNCOMPRESSED");
         }
     }
 

@@ -328,7 +328,8 @@ class ConsoleTest {
         var legendBounds = browser.findElement("#plot-legend").getRect();
         assertThat(legendBounds.getY() + legendBounds.getHeight())
                 .as("the legend's bottom edge in pixels")
-                .isLessThanOrEqualTo(browser.findElement("#plot-canvas").getRect().getY() + 1);
+                .isLessThanOrEqualTo(
+                        browser.findElement("#plot-canvas").getRect().getY() + 1);
         assertThat(points)
                 .doesNotHaveDuplicates()
                 .map(point -> point.substring(0, 7))

@@ -158,7 +158,8 @@ public final class CsvHeaderDetector {
                         .filter(column ->
                                 TextValues.isNumber(row.getField(column).replace(',', '.')))
                         .forEach(typedColumns::set));
-        long firstRowLineNumber = reading.getRows().isEmpty() ? 0 : reading.getRows().getFirst().lineNumber();
+        long firstRowLineNumber =
+                reading.getRows().isEmpty() ? 0 : reading.getRows().getFirst().lineNumber();
         boolean hasCommentBelow = text.comments().stream()
                 .anyMatch(comment -> comment.number() > names.lineNumber() && comment.number() < firstRowLineNumber);
         return new CsvHeader(

@@ -178,7 +178,7 @@ public final class CsvRows implements AutoCloseable {
             if (OtherTables.isUnitComment(header, row) || row.getField(0).matches("#+ *\\d.*")) {
                 nextTableLineNumber = getLineNumber(row);
             } else if (otherNamesLineNumber == 0
- || otherNamesLineNumber < 0 && OtherTables.mayReplaceRepeatedHeader(header, row)) {
+                    || otherNamesLineNumber < 0 && OtherTables.mayReplaceRepeatedHeader(header, row)) {
                 otherNamesLineNumber = getLineNumber(row);
             }
         } else if (otherNamesLineNumber == 0

@@ -147,12 +147,14 @@ final class PageSplitter {
      * Adds the decoded bytes of each value to {@code usage}, and passes the growing value count of an output page to {@code sizeChecker}. Only a long row makes it
      * far exceed {@link #PAGE_VALUE_COUNT}.
      */
-    void writePages(OutputStream output, long pageValueLimit, DictionaryUsage usage, IntConsumer sizeChecker) throws IOException {
+    void writePages(OutputStream output, long pageValueLimit, DictionaryUsage usage, IntConsumer sizeChecker)
+            throws IOException {
         int pageValueCount = Math.clamp(pageValueLimit, MINIMUM_PAGE_VALUE_COUNT, PAGE_VALUE_COUNT);
         int valueCount = 0;
         for (int index = 0; index < totalValueCount; index++, valueCount++) {
             int repetitionLevel = repetitionReader.readValue();
-            if (repetitionLevel == 0 && (valueCount >= pageValueCount || plainValues.size() >= Long.BYTES * pageValueCount)) {
+            if (repetitionLevel == 0
+                    && (valueCount >= pageValueCount || plainValues.size() >= Long.BYTES * pageValueCount)) {
                 writePage(valueCount, output);
                 valueCount = 0;
             }
@@ -172,7 +174,8 @@ final class PageSplitter {
             if (codeReader == null) {
                 int previousBytes = plainValues.size();
                 Objects.requireNonNull(transcoder).copyValue(plainValues);
-                usage.addValue(Math.max(0, plainValues.size() - previousBytes - RepagedInputFile.DECODED_ELEMENT_BYTES));
+                usage.addValue(
+                        Math.max(0, plainValues.size() - previousBytes - RepagedInputFile.DECODED_ELEMENT_BYTES));
             } else {
                 codeWriter.addValue(codeReader.readValue());
             }

@@ -76,7 +76,8 @@ public final class RepagedInputFile implements InputFile {
     public void splitLargePages(List<RowGroup> rowGroups, List<ColumnSchema> columns) throws IOException {
         long[] valueCounts = columns.stream()
                 .mapToLong(column -> rowGroups.stream()
-                        .mapToLong(rowGroup -> getChunk(rowGroup, column).metaData().numValues())
+                        .mapToLong(rowGroup ->
+                                getChunk(rowGroup, column).metaData().numValues())
                         .sum())
                 .toArray();
         for (RowGroup rowGroup : rowGroups) {
@@ -87,16 +88,20 @@ public final class RepagedInputFile implements InputFile {
     private void splitRowGroup(RowGroup rowGroup, List<ColumnSchema> columns, long[] valueCounts) throws IOException {
         int columnCount = columns.size();
         long heapBytes = Runtime.getRuntime().maxMemory();
-        // Several uploads are decoded at once, beside the tables of earlier ones.
-        long totalLimit = heapBytes / (file.limits().isUpload() ? 8 : 2);
+        // Several uploads are decoded at once. Their admission counts every column, but the elements of only one list.
+        boolean hasLists = columns.stream().anyMatch(column -> column.maxRepetitionLevel() > 0);
+        int uploadHeapDivisor = hasLists ? 8 : 4;
+        long totalLimit = heapBytes / (file.limits().isUpload() ? uploadHeapDivisor : 2);
         long pageLimit =
                 Math.max(MINIMUM_PAGE_LIMIT, 2 * (context.getMemory().getLimitBytes() / PAGE_COPY_COUNT / columnCount));
         PageSizes[] sizes = columns.stream()
-                .map(column -> PageSizes.createForWholeChunk(getChunk(rowGroup, column).metaData()))
+                .map(column ->
+                        PageSizes.createForWholeChunk(getChunk(rowGroup, column).metaData()))
                 .toArray(PageSizes[]::new);
         IntToLongFunction estimateReaderBytes =
                 index -> sizes[index].estimateReaderBytes(columns.get(index), valueCounts[index]);
-        boolean mayExceedTotal = IntStream.range(0, columnCount).mapToLong(estimateReaderBytes).sum() > totalLimit;
+        boolean mayExceedTotal =
+                IntStream.range(0, columnCount).mapToLong(estimateReaderBytes).sum() > totalLimit;
         for (int index = 0; index < columnCount; index++) {
             ColumnChunk chunk = getChunk(rowGroup, columns.get(index));
             if (mayExceedTotal
@@ -105,7 +110,8 @@ public final class RepagedInputFile implements InputFile {
                 sizes[index] = measurePages(chunk, columns.get(index), pageLimit, columnCount);
             }
         }
-        long totalBytes = IntStream.range(0, columnCount).mapToLong(estimateReaderBytes).sum();
+        long totalBytes =
+                IntStream.range(0, columnCount).mapToLong(estimateReaderBytes).sum();
         long readerLimit = totalBytes > totalLimit ? totalLimit / columnCount : Long.MAX_VALUE;
         for (int index = 0; index < columnCount; index++) {
             ColumnSchema column = columns.get(index);
@@ -114,7 +120,8 @@ public final class RepagedInputFile implements InputFile {
             // One batch of adjacent long arrays may exceed an upload's limit, even if their pages are small.
             boolean mayExceedLimit = largestPageBytes > 0
                     && arrayColumns.get(column.columnIndex())
-                    && Long.BYTES * chunk.metaData().numValues() > Math.max(pageLimit, file.limits().maximumBytes());
+                    && Long.BYTES * chunk.metaData().numValues()
+                            > Math.max(pageLimit, file.limits().maximumBytes());
             if (largestPageBytes <= pageLimit
                     && estimateReaderBytes.applyAsLong(index) <= readerLimit
                     && !mayExceedLimit) {
@@ -259,10 +266,10 @@ public final class RepagedInputFile implements InputFile {
         copyPaths.add(path);
         Path pageFile = context.createSpillFile();
         DictionaryUsage usage = new DictionaryUsage(WINDOW_BYTES);
-        long previousBytes = copies.stream().mapToLong(ChecksummedCopy::getLength).sum();
+        long previousBytes =
+                copies.stream().mapToLong(ChecksummedCopy::getLength).sum();
         try (InputStream input = openChunk(chunk);
-                ChecksummedCopy output = 
-                        new ChecksummedCopy(path, length -> checkCopyLength(previousBytes + length))) {
+                ChecksummedCopy output = new ChecksummedCopy(path, length -> checkCopyLength(previousBytes + length))) {
             for (long valueCount = 0; valueCount < chunk.metaData().numValues(); ) {
                 context.checkCancelled();
                 PageHeader header = Util.readPageHeader(input);
@@ -280,7 +287,11 @@ public final class RepagedInputFile implements InputFile {
                         Channels.newChannel(output).write(page);
                     } else {
                         new PageSplitter(column, header, page)
-                                .writePages(output, pageValueLimit, usage, rowValueCount -> checkRowLength(column, rowValueCount));
+                                .writePages(
+                                        output,
+                                        pageValueLimit,
+                                        usage,
+                                        rowValueCount -> checkRowLength(column, rowValueCount));
                         valueCount += PageSplitter.getValueCount(header);
                     }
                 }
