@@ -32,3 +32,14 @@
 - **Fix:** Those batches end at 1 MiB, and `DistinctAccumulator` reserves the copies of values from 256 bytes.
 - **Cost:** Such values spill earlier. Not measured.
 - **Test:** `LargeValueTest.staysWithinASmallHeap`.
+
+## Long values in windows and spill files
+
+- **Found by** 48 queries that pass about 160 MB of different arrays or texts to each operator that retains rows, with a heap of 160 MB.
+  Windows and `INTERSECT` exhausted it. Sorts, other joins and grouped aggregates did not.
+- **Causes:** A window bounded its buffer by bytes only for arrays, and fixed the rows of a spilled block before it saw later, longer values.
+  Its ranked aggregates gathered a fixed number of values. Each open spill file retained its last frame in the JDK's channel stream, and a join has 64 for each input.
+- **Fix:** A window spills by the buffered bytes of texts and arrays. `LargePartition` rewrites its blocks with fewer rows when one is too large, and `SpilledRanks` follows that size. `SpillFile` writes to the channel.
+- **Cost:** A partition spills once its texts and arrays exceed a quarter of the memory limit, between 8 and 48 MiB. Each rewrite at least halves the rows of a block. Not measured.
+  A moving `MODE` over 2,000 such texts sorts each frame on disk, and did not finish within 100 s.
+- **Tests:** `LargeValueTest.staysWithinASmallHeap`; `evaluatesAWindowOverGrowingArrays` checks the answers.

@@ -192,6 +192,7 @@ final class LargeValueQueries {
                                 .collect(Collectors.joining(", ")),
                         repeatedRows));
         queries.add("SELECT COUNT(DISTINCT ARRAY_SLICE(numbers, n + 1, 8192)) FROM " + repeatedRows);
+        queries.addAll(listRetainingQueries(repeatedRows));
         String longArray =
                 "(SELECT ARRAY_AGG(a.n * 100 + b.n + 0.5) AS numbers FROM measurement AS a, measurement AS b WHERE b.n < 50) AS t";
         for (String call : List.of(
@@ -223,6 +224,21 @@ final class LargeValueQueries {
                                 .mapToObj("CARDINALITY(ARRAY_AGG(n + %d.5 ORDER BY n))"::formatted)
                                 .collect(Collectors.joining(", "))));
         return queries;
+    }
+
+    /** Operators that retain long values from many batches. The values differ by row, and together exceed the heap. */
+    private static List<String> listRetainingQueries(String repeatedRows) {
+        String slices = "(SELECT n, ARRAY_SLICE(numbers, n + 1, 8192) AS a FROM %s) AS slices".formatted(repeatedRows);
+        String texts = "(SELECT n, CAST(ARRAY_SLICE(numbers, n + 1, n + 2000) AS VARCHAR) AS s FROM %s) AS texts"
+                .formatted(repeatedRows);
+        return List.of(
+                "SELECT COUNT(a) FROM (SELECT a FROM %1$s INTERSECT SELECT a FROM %1$s) AS t".formatted(slices),
+                "SELECT COUNT(v) FROM (SELECT MAX(s) OVER (ORDER BY n ROWS 2 PRECEDING) AS v FROM %s) AS t"
+                        .formatted(texts),
+                "SELECT SUM(v) FROM (SELECT COUNT(DISTINCT a) OVER (ORDER BY n ROWS 1000 PRECEDING) AS v FROM %s) AS t"
+                        .formatted(slices),
+                // The long arrays follow enough short ones to spill the partition.
+                "SELECT SUM(a[v]) FROM (SELECT a, ROW_NUMBER() OVER (ORDER BY n) AS v FROM (SELECT m.n * 5 + b.n AS n, ARRAY_SLICE(short_or_long, b.n + 1, 8192 - MOD(m.n, 99)) AS a FROM (SELECT n, ARRAY_SLICE(numbers, 1, CASE WHEN n < 7400 THEN 6 ELSE 8192 END) AS short_or_long FROM measurement JOIN large ON MOD(n, 2) = id) AS m, measurement AS b WHERE b.n < 5) AS slices) AS t");
     }
 
     InMemoryRelease getRelease() {

@@ -98,6 +98,17 @@ class LargeValueTest {
         assertThat(rows.getFirst().getFirst()).hasToString(Long.toString(8000L * 8192 - 8000L * 7999 / 2));
     }
 
+    /** The arrays grow in window order, so the spilled partition is rewritten in shorter blocks. */
+    @Test
+    void evaluatesAWindowOverGrowingArrays() {
+        String sql =
+                "SELECT COUNT(*) FROM (SELECT n, ROW_NUMBER() OVER (ORDER BY n) AS row_index, LAG(a, 100, a) OVER (ORDER BY n) AS earlier, COUNT(DISTINCT a) OVER (ORDER BY n ROWS 1999 PRECEDING) AS array_count FROM (SELECT n, ARRAY_SLICE(numbers, 1, n + 1) AS a FROM measurement JOIN large ON MOD(n, 2) = id WHERE n < 3000) AS slices) AS t"
+                        + " WHERE row_index = n + 1 AND CARDINALITY(earlier) = CASE WHEN n < 100 THEN n + 1 ELSE n - 99 END AND array_count = LEAST(n + 1, 2000)";
+
+        assertThat(PlanRunner.execute(QUERIES.getRelease(), QUERIES.planQuery(sql), 1, LargeValueQueries.MEMORY_BYTES))
+                .hasToString("[[3000]]");
+    }
+
     /** The slices exceed the bytes that a graph retains, so the shared one is evicted and computed again. */
     @Test
     void computesManyFunctionsOfALongArray() {

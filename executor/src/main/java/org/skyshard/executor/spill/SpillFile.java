@@ -5,9 +5,10 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
@@ -29,7 +30,9 @@ import org.skyshard.executor.api.FrameCodec;
 public final class SpillFile implements AutoCloseable {
     private final ExecutionContext context;
     private @Nullable Path path;
-    private @Nullable OutputStream output;
+    /** A channel, because its OutputStream would retain the last frame while the file is open. */
+    private @Nullable WritableByteChannel output;
+
     private long identity = ThreadLocalRandom.current().nextLong();
     private long byteCount;
     private long rowCount;
@@ -49,9 +52,19 @@ public final class SpillFile implements AutoCloseable {
         try {
             if (path == null) {
                 path = context.createSpillFile();
-                output = DiskFiles.newOutputStream(path, context.getSpillIoClass());
+                output = DiskFiles.openChannel(
+                        path,
+                        context.getSpillIoClass(),
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.TRUNCATE_EXISTING,
+                        StandardOpenOption.WRITE);
             }
-            frame.writeTo(Objects.requireNonNull(output, "append after finishWriting"));
+            WritableByteChannel channel = Objects.requireNonNull(output, "append after finishWriting");
+            for (ByteBuffer buffer : frame.asReadOnlyByteBufferList()) {
+                while (buffer.hasRemaining()) {
+                    channel.write(buffer);
+                }
+            }
         } catch (IOException failure) {
             throw createFailure(ErrorCode.RESOURCE_EXHAUSTED, "write", failure);
         }
@@ -69,7 +82,7 @@ public final class SpillFile implements AutoCloseable {
     /** Releases the file descriptor. {@link #openReader} calls it too. */
     public void finishWriting() {
         if (output != null) {
-            try (OutputStream _ = output) {
+            try (WritableByteChannel _ = output) {
                 output = null;
             } catch (IOException failure) {
                 throw createFailure(ErrorCode.RESOURCE_EXHAUSTED, "write", failure);
@@ -102,7 +115,7 @@ public final class SpillFile implements AutoCloseable {
     /** Deletes the file. The object is then empty, and can be appended to again. */
     @Override
     public void close() {
-        try (OutputStream _ = output) {
+        try (WritableByteChannel _ = output) {
             if (path != null) {
                 HungDisks.deleteFile(path);
             }

@@ -3,10 +3,13 @@ package org.skyshard.executor.window;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.aggregate.input.Indexes;
@@ -39,20 +42,28 @@ final class LargePartition implements AutoCloseable {
     private final List<DataType> types;
     private final ExecutionContext context;
     private final WindowEvaluator evaluator;
-    private final int blockRowCount;
-    private final PartitionBlocks blocks;
+    private final long maximumBlockBytes;
     private final MemoryReservation memory;
     private final List<CallSummary> summaries = new ArrayList<>();
     /** Empty until the memory is exceeded, and then one element for each call. */
     private final List<@Nullable SpilledCall> spilledCalls = new ArrayList<>();
 
+    private int blockRowCount;
+    private PartitionBlocks blocks;
     private BatchBuilder buffer;
 
-    LargePartition(PlanNode node, ExecutionContext context, WindowEvaluator evaluator, int blockRowCount) {
+    /** {@code blockRowCount} decreases if the texts and arrays of a block exceed {@code maximumBlockBytes}. */
+    LargePartition(
+            PlanNode node,
+            ExecutionContext context,
+            WindowEvaluator evaluator,
+            int blockRowCount,
+            long maximumBlockBytes) {
         this.node = node;
         this.context = context;
         this.evaluator = evaluator;
         this.blockRowCount = blockRowCount;
+        this.maximumBlockBytes = maximumBlockBytes;
         types = PlanTypes.getOutputTypes(node.getInputs(0));
         blocks = new PartitionBlocks(types, blockRowCount, context);
         memory = new MemoryReservation(context.getMemory());
@@ -64,7 +75,9 @@ final class LargePartition implements AutoCloseable {
         for (int row = start, count; row < end; row += count) {
             count = Math.min(end - row, blockRowCount - buffer.getRowCount());
             buffer.appendRange(batch, row, count);
-            if (buffer.getRowCount() == blockRowCount) {
+            if (isBufferOversized()) {
+                shrinkBlocks();
+            } else if (buffer.getRowCount() == blockRowCount) {
                 blocks.appendBlock(buffer.build());
             }
         }
@@ -108,6 +121,38 @@ final class LargePartition implements AutoCloseable {
         spilledCalls.stream().filter(Objects::nonNull).forEach(SpilledCall::close);
         memory.close();
         blocks.close();
+    }
+
+    /** Ignores the longest value of each column, so that rare long values do not make all blocks short. */
+    private boolean isBufferOversized() {
+        if (buffer.getRetainedBytes() <= maximumBlockBytes) {
+            return false;
+        }
+        long bytes = 0;
+        for (ColumnVector column : buffer.getBatch().columns()) {
+            if (column instanceof BytesColumn(int[] _, BytesDictionary dictionary)) {
+                bytes += dictionary.offsets()[dictionary.size()]
+                        - IntStream.range(0, dictionary.size())
+                                .map(dictionary::getLength)
+                                .max()
+                                .orElse(0);
+            }
+        }
+        return bytes > maximumBlockBytes;
+    }
+
+    /** Rewrites all rows so far in blocks of half the buffered rows. */
+    private void shrinkBlocks() {
+        Batch pendingRows = buffer.build();
+        blockRowCount = Math.max(1, pendingRows.rowCount() / 2);
+        try (PartitionBlocks previousBlocks = blocks) {
+            blocks = new PartitionBlocks(types, blockRowCount, context);
+            for (int index = 0; index < previousBlocks.getBlockCount(); index++) {
+                Batch block = previousBlocks.getBlock(index);
+                appendRows(block, 0, block.rowCount());
+            }
+        }
+        appendRows(pendingRows, 0, pendingRows.rowCount());
     }
 
     private void summarizeBlocks(int blockCount) {

@@ -29,6 +29,7 @@ final class SortingWindowOperator extends ForwardingOperator {
     /** Lowers {@link #MINIMUM_ROW_LIMIT} for wide rows, which would otherwise take a large part of a small heap. */
     private static final long WIDE_BUFFER_BYTES = 48 << 20;
 
+    private static final long MINIMUM_DICTIONARY_LIMIT_BYTES = 8 << 20;
     private static final int MAXIMUM_ROW_LIMIT = 1 << 17;
     private static final int BLOCKS_PER_ROW_LIMIT = 12;
 
@@ -36,9 +37,10 @@ final class SortingWindowOperator extends ForwardingOperator {
     private final WindowEvaluator evaluator;
     private final RowComparator partitionComparator;
     /** The size from which a partition is evaluated from a spill file. */
-    private int maximumRowCount;
+    private final int maximumRowCount;
 
-    private final boolean hasArrays;
+    /** Likewise for the bytes of its texts and arrays. */
+    private final long maximumDictionaryBytes;
 
     private final ExternalSorter sorter;
     private final ClusterAligner aligner;
@@ -57,7 +59,8 @@ final class SortingWindowOperator extends ForwardingOperator {
         keys.addAll(window.getOrderKeysList());
         sorter = new ExternalSorter(types, keys, context);
         this.node = node;
-        hasArrays = types.stream().anyMatch(DataType::isArray);
+        maximumDictionaryBytes =
+                Math.clamp(context.getMemory().getLimitBytes() / 4, MINIMUM_DICTIONARY_LIMIT_BYTES, WIDE_BUFFER_BYTES);
         evaluator = new WindowEvaluator(node, context);
         aligner =
                 new ClusterAligner(types, window.getPartitionColumnsList(), context.getMemory(), this::emitPartitions);
@@ -78,14 +81,10 @@ final class SortingWindowOperator extends ForwardingOperator {
         Batch batch = sorted.readBatch();
         while (batch != null && !downstream.isSatisfied()) {
             context.checkCancelled();
-            if (hasArrays) {
-                maximumRowCount = Math.clamp(
-                        WIDE_BUFFER_BYTES * batch.rowCount() / (Batches.getByteSize(batch) + 1),
-                        BLOCKS_PER_ROW_LIMIT,
-                        maximumRowCount);
-            }
             aligner.addBatch(new PlainRowBatch(batch));
-            batch = aligner.getBufferedRowCount() > maximumRowCount ? emitLargePartition(sorted) : sorted.readBatch();
+            boolean isFull = aligner.getBufferedRowCount() > maximumRowCount
+                    || aligner.getBufferedDictionaryBytes() > maximumDictionaryBytes;
+            batch = isFull ? emitLargePartition(sorted) : sorted.readBatch();
         }
         aligner.finishInput();
         sorter.reset();
@@ -106,8 +105,10 @@ final class SortingWindowOperator extends ForwardingOperator {
 
     /** Completes the partition that the aligner has begun, and returns the rows after it, or null at the end. */
     private @Nullable Batch emitLargePartition(BatchSource sorted) {
-        try (LargePartition partition =
-                new LargePartition(node, context, evaluator, maximumRowCount / BLOCKS_PER_ROW_LIMIT)) {
+        int blockRowCount =
+                Math.clamp(aligner.getBufferedRowCount(), BLOCKS_PER_ROW_LIMIT, maximumRowCount) / BLOCKS_PER_ROW_LIMIT;
+        try (LargePartition partition = new LargePartition(
+                node, context, evaluator, blockRowCount, 2 * maximumDictionaryBytes / BLOCKS_PER_ROW_LIMIT)) {
             Batch firstRows = aligner.removeLastCluster();
             partition.appendRows(firstRows, 0, firstRows.rowCount());
             Batch remainder = null;

@@ -34,6 +34,7 @@ final class SpilledRanks implements RankedValues, AutoCloseable {
     /** The first argument for each rank. */
     private final PartitionBlocks sortedValues;
 
+    private final int valueBlockRowCount;
     private final IntList ranks;
     private int maximumRank;
 
@@ -43,7 +44,8 @@ final class SpilledRanks implements RankedValues, AutoCloseable {
         this.context = context;
         argumentTypes =
                 call.getArgumentTypesList().stream().map(PlanTypes::toDataType).toList();
-        sortedValues = new PartitionBlocks(argumentTypes.subList(0, 1), VALUE_BLOCK_ROW_COUNT, context);
+        valueBlockRowCount = Math.clamp(blocks.getStart(1), 2, VALUE_BLOCK_ROW_COUNT);
+        sortedValues = new PartitionBlocks(argumentTypes.subList(0, 1), valueBlockRowCount, context);
         ranks = createArray(blocks.getStart(blocks.getBlockCount()));
     }
 
@@ -99,6 +101,11 @@ final class SpilledRanks implements RankedValues, AutoCloseable {
     }
 
     @Override
+    public int getBatchRowCount() {
+        return Math.min(Batch.TARGET_ROW_COUNT, blocks.getStart(1));
+    }
+
+    @Override
     public IntList createArray(int size) {
         arrays.add(new SpilledIntArray(size, context));
         return arrays.getLast();
@@ -125,7 +132,7 @@ final class SpilledRanks implements RankedValues, AutoCloseable {
                 if (!isDuplicate) {
                     maximumRank++;
                     values.appendRow(batch, row);
-                    if (values.getRowCount() == VALUE_BLOCK_ROW_COUNT) {
+                    if (values.getRowCount() == valueBlockRowCount) {
                         sortedValues.appendBlock(values.build());
                     }
                 }

@@ -8,6 +8,8 @@ import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.executor.aggregate.input.Segments;
 import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.executor.operator.ArrayLease;
@@ -30,6 +32,7 @@ public final class ClusterAligner implements AutoCloseable {
     private static final int MINIMUM_DIRECT_ROW_COUNT = 128;
 
     private final List<Integer> keyColumns;
+    private final int[] bytesColumns;
     private final BiConsumer<RowBatch, Clusters> consumer;
     private final BatchBuilder buffer;
     private final MemoryReservation memory;
@@ -43,6 +46,9 @@ public final class ClusterAligner implements AutoCloseable {
             BiConsumer<RowBatch, Clusters> consumer) {
         this.keyColumns = keyColumns;
         this.consumer = consumer;
+        bytesColumns = IntStream.range(0, types.size())
+                .filter(index -> types.get(index).isBytes())
+                .toArray();
         buffer = new BatchBuilder(types);
         memory = new MemoryReservation(budget);
         comparator = new RowComparator(IntStream.range(0, keyColumns.size())
@@ -91,6 +97,16 @@ public final class ClusterAligner implements AutoCloseable {
 
     public int getBufferedRowCount() {
         return buffer.getRowCount();
+    }
+
+    /** Returns the bytes of the buffered texts and arrays. */
+    public long getBufferedDictionaryBytes() {
+        long bytes = 0;
+        for (int index : bytesColumns) {
+            BytesDictionary dictionary = ((BytesColumn) buffer.getColumn(index).getVector()).dictionary();
+            bytes += dictionary.offsets()[dictionary.size()];
+        }
+        return bytes;
     }
 
     long getBufferedBytes() {

@@ -50,7 +50,7 @@ public final class DistinctIntervals {
             positions.add(position);
             starts.add(entryIndexes.getInt(rank));
             ends.add(frameIndex);
-            if (positions.size() == Batch.TARGET_ROW_COUNT) {
+            if (positions.size() == values.getBatchRowCount()) {
                 flushIntervals();
             }
         }

@@ -21,6 +21,11 @@ public interface RankedValues {
     /** Returns the arguments at each of {@code positions}. */
     Batch gatherByPosition(int[] positions);
 
+    /** Returns the number of positions whose arguments fit in one batch. */
+    default int getBatchRowCount() {
+        return Batch.TARGET_ROW_COUNT;
+    }
+
     /** Returns {@code size} zeros, which are valid as long as this object. */
     IntList createArray(int size);
 
