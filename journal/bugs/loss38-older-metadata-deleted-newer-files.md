@@ -23,13 +23,16 @@ a witness that has not returned to an older state with it. A user's own deletion
 
 | case | witness | cost | test |
 | --- | --- | --- | --- |
-| A job that only newer metadata had extended, or whose `CREATE TABLE` only it had completed, expired after the day, or before a worker's proof. | An extension first writes a replicated marker. `ExpiryGuard` searches the workers for markers and for the table's parts before a job of an earlier generation expires. | An extension needs workers in two failure domains, like an upload. The expiry of such a job makes one request to each worker, and waits while two domains have an absent one. A `CREATE TABLE` that a restart of all members interrupts, and that then fails, stays until it is deleted. | `JobFileCollectionTest.expiresNoJobThatOnlyNewerMetadataHasExtendedOrMadeATable` |
+| A job that only newer metadata had extended, or whose `CREATE TABLE` only it had completed, expired after the day, or before a worker's proof. | An extension first writes a replicated marker. `ExpiryGuard` searches the workers for markers and for the table's parts before a job of an earlier generation expires. | An extension waits up to 2 s for its marker. The expiry of such a job makes one request to each worker, and waits while two domains have an absent one. A `CREATE TABLE` that a restart of all members interrupts, and that then fails, stays until it is deleted. | `JobFileCollectionTest.expiresNoJobThatOnlyNewerMetadataHasExtendedOrMadeATable` |
 | The deletion of a base removed files of derived releases that only newer metadata has. The manual's advice to drop such a base again did so too. | Each worker has every release's manifest. `DroppedFileCollector` also reads those in directories without a record or a tombstone. | The shared files stay as long as that directory, also after a restore that was intended, and for a derived load that moved to a new directory. An unreadable manifest there stops that worker's deletions, with a warning. | `SharedFileTest.keepsTheFilesThatAReleaseOfNewerMetadataSharesWithADroppedBase` |
 | A resumed load overwrote the files of a worker that was absent at the start of its attempt. | See [the load's entry](loss-restored-load-overwrote-published-release.md). | | |
 | A member discarded its newer log once members from old copies had overtaken its epoch. | Such a start compares the logs of all members, and each voter stores which processes it has compared (`VoteHistories`). If the leader names one that never ran on the member's directory, the log is kept in `replaced/`. | One synced write for each start. A member that is killed between that comparison and its own start keeps a needless copy. | `MemberIdentityTest.keepsNewerLogWhoseEpochMembersFromOldCopiesHaveOvertaken` |
 
 An independent model-run test of the operator's tools reached the first case within seconds: the newer metadata had deleted the upload of a completed `CREATE TABLE`, so the older one
 deleted the job as lost. That deletion asks `ExpiryGuard` too.
+
+The marker first needed two failure domains, like an upload. An independent model-run test showed that with one of two workers stopped, an extension failed after 10 s and the result expired.
+The marker now goes to the live domains, and the extension is committed even without it (`JobFileCollectionTest.extendsAJobWithTheMarkerReplicasThatCanBeStored`).
 
 **Rejected,** by reasoning:
 - Never expire a job of an earlier generation. Each restart of a local cluster would keep all its results for ever.
@@ -38,5 +41,6 @@ deleted the job as lost. That deletion asks `ExpiryGuard` too.
 - Always keep a member's log at a restart. The copies would fill its disk, and a rotation could delete the one that matters.
 
 **Limits.** The witness must exist. An extension by 0.4.0 has no marker, and neither has one whose marker's holders have all been emptied since; both have only the day.
+So has an extension during which no worker could store the marker, or whose only marker is on a worker that is down at the search.
 A worker that was down from before a derived release's staging until the recovery lacks its manifest, and deletes its own replicas of the base.
 Members of 0.4.0 store no compared processes.

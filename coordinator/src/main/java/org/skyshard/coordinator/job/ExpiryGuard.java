@@ -2,6 +2,9 @@ package org.skyshard.coordinator.job;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.job.store.DirectorySearch;
 import org.skyshard.coordinator.job.store.JobFiles;
@@ -11,6 +14,8 @@ import org.skyshard.coordinator.job.store.TableDirectory;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.query.TableChanges;
 import org.skyshard.planner.api.TableChange;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps older metadata from expiring a job that newer metadata retains. The workers' files do not return to an older state with the
@@ -18,19 +23,47 @@ import org.skyshard.planner.api.TableChange;
  * for markers that its record does not know. Thread-safe.
  */
 record ExpiryGuard(JobStorage storage) {
+    private static final Logger LOG = LoggerFactory.getLogger(ExpiryGuard.class);
+
     /** By this time, repeatedly, a CREATE TABLE is postponed whose unlisted result may be a table of newer metadata. */
     private static final Duration TABLE_EXTENSION = Duration.ofDays(7);
 
     private static final Duration SEARCH_RETRY_DELAY = Duration.ofMinutes(10);
 
-    /** Sets the destruction time of {@code record}, after writing a marker if that extends it. */
+    private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Sets the destruction time of {@code record}. An extension first writes a marker, but does not depend on that write's success. */
     void setDestructionTime(JobRecord.Builder record, long destructionMillis) {
         if (destructionMillis > record.getDestructionTime()) {
             long markerMillis = Math.max(destructionMillis, record.getRetentionMarkerTime() + 1);
-            JobRemover.addFormerHolders(record, storage.files().writeRetentionMarker(record.getId(), markerMillis));
-            record.setRetentionMarkerTime(markerMillis);
+            List<String> holderIds = tryWriteMarker(record.getId(), markerMillis);
+            // The new marker time makes earlier markers obsolete, so it needs a confirmed replica.
+            if (!holderIds.isEmpty()) {
+                JobRemover.addFormerHolders(record, holderIds);
+                record.setRetentionMarkerTime(markerMillis);
+            }
         }
         record.setDestructionTime(destructionMillis);
+    }
+
+    /** Returns no holder IDs if the write fails or exceeds {@link #MARKER_TIMEOUT}. It then continues, and its replicas stay valid. */
+    private List<String> tryWriteMarker(String jobId, long markerMillis) {
+        int liveDomainCount = (int) storage.membership().getWorkers().stream()
+                .map(NodeInfo::failureDomain)
+                .distinct()
+                .count();
+        if (liveDomainCount == 0) {
+            return List.of();
+        }
+        return CompletableFuture.supplyAsync(
+                        () -> storage.files().writeRetentionMarker(jobId, markerMillis, liveDomainCount),
+                        Thread::startVirtualThread)
+                .orTimeout(MARKER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(failure -> {
+                    LOG.info("job {} is extended without a confirmed retention marker: {}", jobId, failure.toString());
+                    return List.of();
+                })
+                .join();
     }
 
     /** Returns the time before which the job of {@code record} must not expire, or 0. */

@@ -245,6 +245,32 @@ class JobFileCollectionTest {
     }
 
     @Test
+    void extendsAJobWithTheMarkerReplicasThatCanBeStored() throws Exception {
+        cluster = ProcessCluster.startCluster(directory, 1, 1, 2, Map.of());
+        String jobId = completeJob();
+        postForm("/" + jobId + "/destruction", "DESTRUCTION=" + Instant.now().plus(Duration.ofHours(1)));
+        cluster.stopNodes("worker-1");
+        checkExtension(jobId, Duration.ofDays(1));
+        Path markerDirectory = getJobDirectory(jobId).resolve("retention");
+        await().atMost(TIMEOUT)
+                .until(() -> Files.exists(markerDirectory)
+                        && !NodeDisks.listFiles(markerDirectory).isEmpty());
+        cluster.killNodes("worker-0");
+        checkExtension(jobId, Duration.ofDays(2));
+    }
+
+    private void checkExtension(String jobId, Duration lifetime) throws Exception {
+        Instant time = Instant.now().plus(lifetime).truncatedTo(ChronoUnit.SECONDS);
+        postForm("/" + jobId + "/destruction", "DESTRUCTION=" + time);
+        try (ZooKeeperStore metadata =
+                new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null)) {
+            assertThat(new JobStore(metadata, null, null).findRecord(jobId))
+                    .hasValueSatisfying(
+                            record -> assertThat(record.getDestructionTime()).isEqualTo(time.toEpochMilli()));
+        }
+    }
+
+    @Test
     @ExpectedToFail(value = "N17", withExceptions = AssertionError.class)
     void collectsUnlistedFileOfAJobThatWasDeletedBeforeARestartOfAllMembers() throws IOException {
         cluster = ProcessCluster.startCluster(directory, 1, 1, 1, Map.of("repair.deletion_delay", "0s"));

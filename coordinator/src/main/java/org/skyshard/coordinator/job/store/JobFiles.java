@@ -164,10 +164,14 @@ public final class JobFiles {
                         .build();
     }
 
-    /** Writes an empty file whose name has {@code millis} as its sequence number, and returns the IDs of its holders. */
-    public List<String> writeRetentionMarker(String jobId, long millis) {
-        return writeRequestFile(createName(jobId, RETENTION_DIRECTORY, millis), List.of(new byte[0]))
-                .getHolderIdsList();
+    /** Writes an empty file whose name has {@code millis} as its sequence number to at most {@code domainCount} failure domains. Returns its holders' IDs. */
+    public List<String> writeRetentionMarker(String jobId, long millis, int domainCount) {
+        return requestFiles
+                .writeFile(
+                        createName(jobId, RETENTION_DIRECTORY, millis),
+                        List.of(new byte[0]),
+                        Math.min(replicaCount, domainCount))
+                .holderIds();
     }
 
     FileReferenceMessage writeRequestFile(String name, Iterable<byte[]> pieces) {
