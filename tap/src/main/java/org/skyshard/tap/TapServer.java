@@ -10,13 +10,12 @@ import java.net.InetAddress;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.setting.NodeSettings;
@@ -57,6 +56,7 @@ import org.skyshard.tap.protocol.SyncRoutes;
 import org.skyshard.tap.protocol.UploadReader;
 import org.skyshard.tap.protocol.VosiRoutes;
 import org.skyshard.tap.security.Authenticator;
+import org.skyshard.tap.security.PeerVerifier;
 
 /** A coordinator's HTTP server: TAP, the console, monitoring and the operator routes. */
 public final class TapServer implements AutoCloseable {
@@ -188,7 +188,10 @@ public final class TapServer implements AutoCloseable {
                                 new DocumentStreamer(
                                         new BufferBudget(memory.jobDocuments), configuration.getStallTimeout())),
                         new ResultRoutes(
-                                backend, context, new DownloadRelay(backend, readCertificate(options, configuration))),
+                                backend,
+                                context,
+                                new DownloadRelay(
+                                        backend, new PeerVerifier(readCertificateChain(options, configuration)))),
                         new JobWriteRoutes(backend.getJobService(), context, memory),
                         new VosiRoutes(
                                 backend,
@@ -200,12 +203,12 @@ public final class TapServer implements AutoCloseable {
         return router;
     }
 
-    private static @Nullable Certificate readCertificate(TapOptions options, TapConfiguration configuration) {
+    private static List<X509Certificate> readCertificateChain(TapOptions options, TapConfiguration configuration) {
         return configuration.tls() == null || options.configurationFile() == null
-                ? null
+                ? List.of()
                 : configuration
                         .tls()
-                        .readCertificate(
+                        .readCertificateChain(
                                 options.configurationFile().toAbsolutePath().resolveSibling(""));
     }
 

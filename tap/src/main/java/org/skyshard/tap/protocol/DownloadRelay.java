@@ -9,17 +9,13 @@ import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
-import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLSession;
-import org.apache.hc.core5.ssl.SSLContexts;
 import org.eclipse.jetty.http.HttpStatus;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -27,14 +23,13 @@ import org.skyshard.common.client.TapHeaders;
 import org.skyshard.tap.backend.TapBackend;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.http.HttpCall;
+import org.skyshard.tap.security.PeerVerifier;
 
 /**
  * Sends a result file with the bytes of a coordinator of an earlier version. Such a coordinator continues any partial download
  * with its own encoding, so while one may be running, no client may get the start of another. Thread-safe.
- *
- * @param ownCertificate the certificate of this server's TLS, which is also accepted from the peer under any host name
  */
-public record DownloadRelay(TapBackend backend, @Nullable Certificate ownCertificate) {
+public record DownloadRelay(TapBackend backend, PeerVerifier verifier) {
     /** Stops a loop if the peer's URL leads to an upgraded coordinator. */
     private static final String RELAYED_HEADER = "Skyshard-Relayed";
 
@@ -61,9 +56,11 @@ public record DownloadRelay(TapBackend backend, @Nullable Certificate ownCertifi
                 && backend.getJobService().mayHaveEarlierEncoding(jobId);
     }
 
-    /** Returns false if no outdated coordinator remains. Throws UNAVAILABLE if none answers, since it may only be paused. */
+    /** Returns false if no outdated coordinator remains. Throws UNAVAILABLE if none answers, since it may only be paused.
+     * If only its certificate prevents the relay, redirects a client that can follow. */
     boolean tryRelay(HttpCall call, ResultFile file) throws IOException {
         String cause = "it is not registered, and left without a planned shutdown";
+        String unverifiedUrl = null;
         for (NodeInfo peer : backend.listOutdatedCoordinators()) {
             if (call.getHeader(RELAYED_HEADER) != null) {
                 cause = "its URL leads to an upgraded coordinator";
@@ -71,6 +68,12 @@ public record DownloadRelay(TapBackend backend, @Nullable Certificate ownCertifi
                 HttpURLConnection connection;
                 try {
                     connection = sendRequest(call, file, peer);
+                } catch (CertificateException e) {
+                    unverifiedUrl = peer.url().replaceFirst("/+$", "");
+                    cause = "the certificate of " + peer.url() + " is not verified (" + e.getMessage()
+                            + "); it must name that host, and the operator must append its authority's certificate to"
+                            + " this coordinator's certificate_file";
+                    continue;
                 } catch (IOException | GeneralSecurityException e) {
                     cause = "the request to " + peer.url() + " failed: " + e.getMessage();
                     continue;
@@ -86,6 +89,10 @@ public record DownloadRelay(TapBackend backend, @Nullable Certificate ownCertifi
         List<NodeInfo> peers = backend.listOutdatedCoordinators();
         if (peers.isEmpty()) {
             return false;
+        }
+        if (unverifiedUrl != null && call.canRedirectToServer()) {
+            call.redirectToServer(unverifiedUrl, null);
+            return true;
         }
         throw new SkyshardException(
                 ErrorCode.UNAVAILABLE,
@@ -103,14 +110,6 @@ public record DownloadRelay(TapBackend backend, @Nullable Certificate ownCertifi
                 + (call.getParameters().getValue("RESULT_ID") == null ? "" : "&RESULT_ID=" + file.endMillis());
         HttpURLConnection connection =
                 (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
-        if (connection instanceof HttpsURLConnection secured) {
-            secured.setSSLSocketFactory(SSLContexts.custom()
-                    .loadTrustMaterial((chain, _) -> chain[0].equals(ownCertificate))
-                    .build()
-                    .getSocketFactory());
-            // It is asked only if the certificate does not name the host.
-            secured.setHostnameVerifier((_, session) -> isOwnCertificate(session));
-        }
         connection.setRequestMethod(call.getMethod());
         connection.setInstanceFollowRedirects(false);
         connection.setConnectTimeout((int) CONNECT_TIMEOUT.toMillis());
@@ -124,16 +123,11 @@ public record DownloadRelay(TapBackend backend, @Nullable Certificate ownCertifi
             // An HTTP/1.0 client detects a truncated body only by its Content-Length, which a range has.
             connection.setRequestProperty("Range", "bytes=0-");
         }
+        if (connection instanceof HttpsURLConnection secured) {
+            verifier.connectVerified(secured);
+        }
         var _ = connection.getResponseCode();
         return connection;
-    }
-
-    private boolean isOwnCertificate(SSLSession session) {
-        try {
-            return session.getPeerCertificates()[0].equals(ownCertificate);
-        } catch (SSLPeerUnverifiedException _) {
-            return false;
-        }
     }
 
     private static void copyResponse(HttpURLConnection connection, HttpCall call) throws IOException {

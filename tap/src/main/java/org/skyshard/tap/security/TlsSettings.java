@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.KeyStoreException;
-import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.stream.Stream;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -21,10 +23,12 @@ public record TlsSettings(String certificateFile, String privateKeyFile) {
         }
     }
 
-    /** Returns the first certificate of the chain. */
-    public Certificate readCertificate(Path baseDirectory) {
+    /** Returns the certificates of {@code certificateFile}, starting with the server's. */
+    public List<X509Certificate> readCertificateChain(Path baseDirectory) {
         try {
-            return createContextFactory(baseDirectory).getKeyStore().getCertificate("server");
+            return Stream.of(createContextFactory(baseDirectory).getKeyStore().getCertificateChain("server"))
+                    .map(X509Certificate.class::cast)
+                    .toList();
         } catch (KeyStoreException e) {
             throw SkyshardException.classify(e);
         }
