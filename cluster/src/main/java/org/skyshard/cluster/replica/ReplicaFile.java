@@ -89,18 +89,30 @@ final class ReplicaFile {
         return sinceNanos != null && System.nanoTime() - sinceNanos >= duration.toNanos();
     }
 
-    synchronized void recordDeletion() {
+    void recordDeletion() {
         wasStored = false;
         checkSize();
     }
 
-    synchronized void checkSize() {
-        if (!store.hasExpectedSize(info)) {
+    /** Holds no lock during the disk call, which may never return. A concurrent change of the state repeats that call. */
+    void checkSize() {
+        State previous;
+        do {
+            previous = state;
+        } while (!recordSize(previous, store.hasExpectedSize(info)));
+    }
+
+    private synchronized boolean recordSize(State expectedState, boolean hasExpectedSize) {
+        if (state != expectedState) {
+            return false;
+        }
+        if (!hasExpectedSize) {
             state = State.MISSING;
         } else if (state == State.MISSING) {
             wasStored = true;
             state = State.SUSPECT;
         }
+        return true;
     }
 
     /** Reads the whole file, and returns whether it matches its checksum. */
