@@ -13,3 +13,17 @@ with 50 million cached detections, 240 scans, 80 at once, and 500 interactive qu
 DuckDB confirmed all 240 scans and 1,000 interactive answers of every run. The later commit was slower in each pair, but the ranges overlap and a list takes under 3 s,
 so the size of the cost is not established. The additional bytes were not traced. Wide rows, disks and several machines were not measured again.
 Each `bug-*` file states the cost of its own fix.
+
+## 0.5.0 against 0.4.0
+
+The same command and size ran `2c5af1cb` and `14454597` in three alternating pairs, on an idle machine with 32 cores. The later fixes of windows, Parquet pages and downloads are not included.
+
+| | 2c5af1cb | 14454597 | ratio of medians |
+| --- | --- | --- | --- |
+| scans per hour | 305,231, 286,248, 304,871 | 315,993, 306,856, 318,382 | 1.04 |
+| p99 of the worst interactive class, ms | 47, 43, 43 | 56, 58, 92 | 1.35 |
+| processor seconds of the nodes | 67, 71, 64 | 64, 67, 65 | 0.97 |
+| GB that scans read | 6.5, 6.8, 6.4 | 6.4, 6.6, 6.8 | 1.02 |
+
+DuckDB confirmed all 240 scans and 1,000 interactive answers of every run. Scans cost no more. The interactive p99 was higher in each pair, and stayed under the goal of 100 ms;
+a run has only about 1,400 such queries, and the cause was not traced.
