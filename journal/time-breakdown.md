@@ -42,7 +42,7 @@ the lookups. For 400 scans, its 10 ns of decoding count once and the other 80 fi
 ## What it shows
 
 - **Limited by reads, as at production size, the pass is within 6% of one read of the data.** It read 18.9 GB, and has no tail. Only fewer bytes would help.
-- **Cached, the workers are busy, so each must do less.** Scan threads take 200 ns for each detection, 2.2 times the estimate. Neither a tail nor coordination matters at 12 workers.
+- **Cached, the workers are busy, so each must do less.** Scan threads take about 180 ns for each detection, twice the estimate. Neither a tail nor coordination matters at 12 workers.
 - **Compilation is the hard case after a start.** Workers of two cores on loopback do not warm up. Their first 240 scans took 36.9 s, 2.6 times the warm time, and the compilers had 40% of the cores. They still had 8% after 900 scans.
 - **Ten times the lookups overload the eight shared cores.** The failures that were printed were refusals by a full queue. By the coordinators' logs, accepted queries took 0.1 to 0.3 s at the median
   and at most 1.3 s at the p99 of each 10 s, so most of the client's 6 s passed before a coordinator timed them. The client's backlog was not separated from the coordinators' connection queues.
