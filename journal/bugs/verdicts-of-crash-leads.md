@@ -32,4 +32,7 @@ Another user sent five lookups per second and a scan every 2 s, and compared the
 
 No answer was wrong in any run. 70 s after the last, the live heaps were 40 to 49 MB, from 35 to 36 MB, and each worker had one more file. The nodes had 18 to 54 more descriptors,
 and the coordinator and one worker 85 and 53 more threads; whether those end later was not observed.
-The last run was too short to be conclusive: the second had its first heap error after five minutes, and lost its worker after twelve. No build has yet passed a run of 30 minutes.
+The last run was too short to be conclusive: the second had its first heap error after five minutes, and lost its worker after twelve.
+
+`46d7d5ca` then ran for 30 minutes at a load average of 25 to 111, with no violation. The 8,895 lookups had a p99 of 0.13 s and a maximum of 0.9 s, and none of them or of the 849 scans failed.
+70 s later the live heaps were 41 to 51 MB, from 36 MB. The coordinator and one worker still had 95 and 53 more threads, and the nodes 18 to 53 more descriptors.
