@@ -66,6 +66,12 @@ public final class RpcErrors {
                 && !(cause instanceof ConnectException || cause instanceof NoRouteToHostException);
     }
 
+    /** Returns whether {@code failure} is a node's own reply to a call, which shows that the node is reachable. */
+    public static boolean isReply(Throwable failure) {
+        Metadata trailers = Status.trailersFromThrowable(failure);
+        return trailers != null && trailers.containsKey(CODE_KEY);
+    }
+
     /** Completes a unary call with the handler's result or failure. */
     public static <T> void sendResponse(StreamObserver<T> observer, Callable<T> handler) {
         T response;

@@ -153,6 +153,10 @@ final class IdLocator {
                     handleReply(reply);
                     // Each request of a long list takes long, so only a silence counts.
                     deadlineNanos = priorityClass == PriorityClass.BULK ? System.nanoTime() + waitNanos : deadlineNanos;
+                } else if (release.isDeleted()) {
+                    throw new SkyshardException(
+                            ErrorCode.UNAVAILABLE,
+                            "release " + release.getManifest().getName() + " was deleted" + lastError);
                 } else {
                     checkGracePeriod(startNanos, waitNanos);
                     hedgeRequests(waitNanos >= RETRY_NANOS);
@@ -228,7 +232,7 @@ final class IdLocator {
                                 || ++localErrorCount >= ErrorCode.MAXIMUM_LOCAL_ERROR_COUNT)) {
                     throw failure;
                 }
-                if (failure.getCode() == ErrorCode.UNAVAILABLE) {
+                if (failure.getCode() == ErrorCode.UNAVAILABLE && !RpcErrors.isReply(failure)) {
                     health.reportFailure(reply.worker().id());
                 }
                 lastError = " (last error: " + failure.getMessage() + ")";

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,19 @@ class IdLocatorTest {
     private final AtomicInteger requestCount = new AtomicInteger();
     private volatile int failureCount;
 
-    private record IndexedRelease(ReleaseManifest manifest) implements PinnedRelease {
+    private volatile ErrorCode failureCode = ErrorCode.INVALID_INPUT;
+    private volatile boolean isReleaseDeleted;
+
+    /** Runs on the lookup's thread before each selection of a replica. */
+    private volatile Runnable selectionListener = () -> {};
+
+    private final class IndexedRelease implements PinnedRelease {
+        private final ReleaseManifest manifest;
+
+        IndexedRelease(ReleaseManifest manifest) {
+            this.manifest = manifest;
+        }
+
         @Override
         public ReleaseManifest getManifest() {
             return manifest;
@@ -48,13 +61,14 @@ class IdLocatorTest {
 
         @Override
         public Placement getPlacement() {
+            selectionListener.run();
             return Placement.fromReplicaLists(
                     Collections.nCopies(manifest.getUnitCount(), List.of("worker")), Map.of("worker", "rack"), 1);
         }
 
         @Override
         public boolean isDeleted() {
-            return false;
+            return isReleaseDeleted;
         }
 
         @Override
@@ -72,7 +86,7 @@ class IdLocatorTest {
             public void locateIds(LocateIdsRequest request, StreamObserver<ChunkRowsList> observer) {
                 if (requestCount.incrementAndGet() <= failureCount) {
                     RpcErrors.sendResponse(observer, () -> {
-                        throw new SkyshardException(ErrorCode.INVALID_INPUT, "release catalog has format version 2");
+                        throw new SkyshardException(failureCode, "release catalog has format version 2");
                     });
                 } else if (answers) {
                     RpcErrors.sendResponse(
@@ -118,12 +132,16 @@ class IdLocatorTest {
         return lookup;
     }
 
+    /** The fifth selection of a replica is the last within {@code GRACE_PERIOD}, after waits of 2.6 s. */
     @Test
     void namesAShardWhoseReplicaReturnedTooLateToAnswer() {
-        Future<?> lookup = startLookup();
-        Concurrency.sleepFor(GRACE_PERIOD.minusMillis(600));
-        startWorker(false);
-        assertThatThrownBy(lookup::get)
+        AtomicInteger selectionCount = new AtomicInteger();
+        selectionListener = () -> {
+            if (selectionCount.incrementAndGet() == 5) {
+                startWorker(false);
+            }
+        };
+        assertThatThrownBy(startLookup()::get)
                 .hasMessageContaining("no reachable replica of the ID index of object, index chunks [0]");
     }
 
@@ -139,6 +157,31 @@ class IdLocatorTest {
         failureCount = 1;
         startWorker(true);
         assertThat(startLookup().get()).containsOnlyKeys(7);
+    }
+
+    @Test
+    void keepsAWorkerReachableThatRepliesWithAnError() throws Exception {
+        failureCode = ErrorCode.UNAVAILABLE;
+        failureCount = 1;
+        startWorker(true);
+        List<String> reachableWorkers = new ArrayList<>();
+        selectionListener = () -> {
+            if (requestCount.get() == 1) {
+                reachableWorkers.add(String.join(",", nodes.health.getReachableWorkers()));
+            }
+        };
+        assertThat(startLookup().get()).containsOnlyKeys(7);
+        assertThat(reachableWorkers).containsOnly("worker");
+    }
+
+    @Test
+    void stopsAskingForADeletedRelease() {
+        failureCode = ErrorCode.UNAVAILABLE;
+        failureCount = Integer.MAX_VALUE;
+        isReleaseDeleted = true;
+        startWorker(true);
+        assertThatThrownBy(startLookup()::get).hasMessageContaining("release dr1 was deleted");
+        assertThat(requestCount.get()).isLessThanOrEqualTo(1);
     }
 
     @Test

@@ -3,9 +3,9 @@ package org.skyshard.coordinator.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.collect.Comparators;
+import com.google.common.base.Splitter;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -15,11 +15,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
-import jdk.jfr.Recording;
-import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.cluster.concurrent.Concurrency;
 
 class QueryGateTest {
@@ -183,9 +180,9 @@ class QueryGateTest {
         await().until(() -> admittedCount.sum() == 24);
     }
 
-    /** The processors stay busy, so the query waits for all of {@code QUEUE_TIMEOUT}. A wait counts up to its requested timeout, which excludes the machine's delays. */
+    /** The processors stay busy, so the query waits for all of {@code QUEUE_TIMEOUT}. */
     @Test
-    void admitsOrRefusesAQueryWithinTwoSecondsOfAnOverload(@TempDir Path directory) throws IOException {
+    void admitsOrRefusesAQueryWithinTwoSecondsOfAnOverload() throws IOException {
         QueryGate gate = new QueryGate(
                 4,
                 10,
@@ -199,30 +196,16 @@ class QueryGateTest {
                 System::nanoTime);
         submitQueries(gate, 3);
         await().until(() -> admittedCount.sum() == 3);
-        Path file = directory.resolve("waits.jfr");
-        long cpuNanos;
-        try (Recording recording = new Recording()) {
-            Stream.of("jdk.ThreadPark", "jdk.JavaMonitorWait", "jdk.JavaMonitorEnter", "jdk.ThreadSleep")
-                    .forEach(name -> recording.enable(name).withoutThreshold().withStackTrace());
-            recording.start();
-            long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-            var _ = gate.awaitTurn("flooder");
-            cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos;
-            recording.dump(file);
-        }
-        List<Duration> waits = RecordingFile.readAllEvents(file).stream()
-                .filter(event -> event.getThread().getJavaThreadId()
-                                == Thread.currentThread().threadId()
-                        && event.getStackTrace().getFrames().stream()
-                                .anyMatch(frame -> frame.getMethod().getName().equals("awaitTurn")))
-                .map(event -> event.hasField("timeout")
-                                && event.getDuration("timeout").isPositive()
-                        ? Comparators.min(event.getDuration("timeout"), event.getDuration())
-                        : event.getDuration())
-                .toList();
-        assertThat(waits).isNotEmpty();
-        assertThat(waits.stream().reduce(Duration.ofNanos(cpuNanos), Duration::plus))
-                .isLessThan(Duration.ofSeconds(2));
+        long startNanos = readUncontendedNanos();
+        var _ = gate.awaitTurn("flooder");
+        assertThat(Duration.ofNanos(readUncontendedNanos() - startNanos)).isLessThan(Duration.ofSeconds(2));
+    }
+
+    /** Returns the system's clock less the time for which this thread was runnable, but had no processor. */
+    private static long readUncontendedNanos() throws IOException {
+        List<String> schedulerStatistics =
+                Splitter.on(' ').splitToList(Files.readString(Path.of("/proc/thread-self/schedstat")));
+        return System.nanoTime() - Long.parseLong(schedulerStatistics.get(1));
     }
 
     /** The workers serve 500 lookups per second in arrival order, and are offered 1,500 for 3 s. Without a limit, the last would take 6 s. */

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -190,8 +192,13 @@ class FailedSubmissionTest {
             List<Path> earlierFiles = listJobFiles();
             assertThat(earlierFiles).hasSize(2);
             cluster.pauseNode("worker-1");
-            var response = http.sendAsync(createUploadRequest(jobId, 2), BodyHandlers.discarding());
-            await().atMost(TIMEOUT).until(() -> listJobFiles().size() == 3);
+            Future<HttpResponse<Void>> response;
+            // The breakpoint keeps the third file until the poll has seen it, even if the upload has timed out by then.
+            try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("worker-0"))) {
+                debugger.addBreakpoint("cluster.transfer.FileService.deleteFiles");
+                response = http.sendAsync(createUploadRequest(jobId, 2), BodyHandlers.discarding());
+                await().atMost(TIMEOUT).until(() -> listJobFiles().size() == 3);
+            }
             cluster.killNodes("worker-1");
             assertThat(response.get().statusCode()).isEqualTo(503);
 
