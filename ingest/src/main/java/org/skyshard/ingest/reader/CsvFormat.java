@@ -28,6 +28,7 @@ import org.skyshard.ingest.reader.csv.CsvRow;
 import org.skyshard.ingest.reader.csv.CsvRows;
 import org.skyshard.ingest.reader.csv.CsvSplitter;
 import org.skyshard.ingest.reader.csv.DescribedUnits;
+import org.skyshard.ingest.reader.csv.OtherTables;
 import org.skyshard.ingest.reader.frame.VizierFrames;
 import org.skyshard.ingest.reader.input.DateOrder;
 import org.skyshard.ingest.reader.input.FileLayout;
@@ -57,6 +58,7 @@ final class CsvFormat implements TableFormat {
     FileLayout inspectRows(TableFile file, boolean isAppended) throws IOException {
         BitSet roundedColumns = new BitSet();
         CsvHeader header = CsvHeaderDetector.detectHeader(file);
+        OtherTables.checkAlignment(file, header);
         CsvSplitter splitter = new CsvSplitter(file, splitBytes);
         try (CsvRows rows = new CsvRows(file, header, splitter, true)) {
             List<String> names = rows.getNames();

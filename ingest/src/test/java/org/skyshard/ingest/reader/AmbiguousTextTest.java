@@ -16,6 +16,8 @@ class AmbiguousTextTest {
     @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
             t.txt => `# name Vega~# mjd flux~1.5 2.5` => is ambiguous
             t.txt => `# mjd flux~# name Vega~1.5 2.5` => is ambiguous
+            t.txt => `   id      y  g mag~0   8  160.1  194.2~      id        y      g mag~0  33256  347.485 -62.573833` => second table starts at line 3
+            t.txt => `sp type  star            Object   type~qso      Alpha Cen       η Car    g   ~qso      Barnard's star  NGC 224  star~g        M 33            NGC 224  A0V ` => is ambiguous
             t.txt => `# Object "SN 2011fe"~# mjd flux~1.5 2.5` => is ambiguous
             t.txt => `# Source ID J1234~# mjd flux err~1.5 2.5 0.5` => is ambiguous
             t.txt => `# object_id 12345~1.5 2.5` => is ambiguous
@@ -63,6 +65,7 @@ class AmbiguousTextTest {
             t.txt => `# mjd mag~1.5 2.5~# 3 mag outliers removed~3.5 4.5` => [mjd, mag] [[1.5, 2.5], [3.5, 4.5]]
             t.csv => g mag~12,5~13,25 => [g mag] [[12.5], [13.25]]
             t.csv => mag~12,5~13,25 => [mag] [[12.5], [13.25]]
+            t.csv => mag~-29,81038~mag~-58,345153~267,0 => [mag] [[-29.81038], [-58.345153], [267.0]]
             t.csv => ra,dec,3.6,4.5~1.5,2.5,3.5,4.25 => [ra, dec, 3.6, 4.5] [[1.5, 2.5, 3.5, 4.25]]
             """)
     void readsAFileWithOneReading(String name, String text, String expected) {

@@ -9,14 +9,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.ingest.reader.input.TableFile;
 
 /** In each text, a tilde is a line break. */
 class ConcatenatedTextTest {
     @Test
-    @ExpectedToFail(value = "INPUT31", withExceptions = AssertionError.class)
+    void refusesToNameTheIndexOfRealignedTables() {
+        String text = "       g mag  survey~" + "0  -2.339000  galaxy~".repeat(30) + "        g mag survey~"
+                + "0  131.746000    qso~".repeat(30);
+        assertThatThrownBy(() -> countRows(text)).hasMessageContaining("second table starts at line 32");
+    }
+
+    @Test
     void refusesANarrowerTableAfterOneInRestructuredText() {
         String text =
                 "===== ======~otype period~===== ======~    r  112.4~    g  173.8~===== ======~=====~visit~=====~    4~=====~";
@@ -73,6 +78,17 @@ class ConcatenatedTextTest {
                 "\"\",\"flag\"~\"1\",4~\"2\",7~\"\",\"flux\"~\"1\",-52.8~\"2\",350.9~",
                 "\"star\",\"n\"~\"Vega\",4~\"Mira\",7~\"host\",\"count\"~\"M31\",5~",
                 "kind~----~ A0V~star~host~----~Vega~",
+                "=====~ kind~=====~  A0V~=====~=====~visit~=====~    4~=====~",
+                "count~-----~    9~ 9037~Seq~---~  6~",
+                "|   type |~| galaxy |~|    A0V |~|       err |~| -18.62126 |~|   319.366 |~",
+                "  Vmag  parallax     ra~ 53.10   235.163 101.64~212.19   -12.667 257.00~filter~     r~  star~",
+                "   host~NGC 224~    M31~         y~218.285000~ 63.869000~186.831458~",
+                "# host~NGC 224~# flux~-61.940117~216.890187~",
+                "# survey,otype~galaxy,qso~# nobs,mjd~48701,-64.486599~",
+                "# source_id ccd mjd type~26623 82753 -40.42068 A0V~# teff~348.6~352.738332~-65.946~",
+                "# Object count mjd otype~\"Alpha Cen\" 43111 32.7 galaxy~# survey name~qso \"3C 273\"~qso Mira~r Mira~",
+                "id ra dec~1 10.5 -2.5~# id dec ra~2 -3.5 20.5~",
+                "# id ra dec~1 10.5 -2.5~# dec ra below~2 -3.5 20.5~",
                 "period\tg mag~1\t33.5\t239.2~2\t85.8\t147.4~period\tg mag~1\t228.4\t-18.5~2\t-13.2\t-39.2~3\t9.5\t26.5~"
             })
     void refusesTablesThatMayDiffer(String text) {
@@ -87,6 +103,16 @@ class ConcatenatedTextTest {
             `id ra dec~# first observing run~1 10.5 -2.5~id ra dec~# second observing run~2 20.5 -3.5~` => 2
             `"z"~2.5~"z"~-6.5~3.5~` => 3
             `mjd,mag~1.5,2.5~# bad mag~3.5,4.5~` => 2
+            `mjd mag~1.5 2.5~# cloudy sky~3.5 4.5~` => 2
+            `A B C~x y z~# bad B value~u v w~` => 2
+            `id ra dec mag~1 1.5 2.5 3.5~# high dec targets below~2 4.5 85.5 6.5~` => 2
+            `# id ra dec mag~1 1.5 2.5 3.5~# high dec targets below~2 4.5 85.5 6.5~` => 2
+            `# id,ra,dec,mag~1,1.5,2.5,3.5~# high dec targets below~2,4.5,85.5,6.5~` => 2
+            `# mjd mag~1.5 2.5~# second night~3.5 4.5~# Dome closed.~5.5 6.5~` => 3
+            `# Filter V~# source_id Vmag~7 12.5~14 13.5~` => 2
+            `# mjd ra~# Filter V~7 12.5~14 13.5~` => 2
+            `name   type~Vega   star~Mira   qso~M31    agn~` => 3
+            `| name |~| Vega |~| Deneb |~| Spica |~` => 3
             `"id","kind"~"123","star"~"Vega","qso"~` => 2
             a,b~123,456~NGC 224,M31~ => 2
             name,survey~1,3C 273,qso~2,M31,galaxy~ => 2
@@ -97,7 +123,7 @@ class ConcatenatedTextTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"A B C~x y z~B A C~", "A B C~x y z~# bad B value~u v w~"})
+    @ValueSource(strings = {"A B C~x y z~B A C~", "# A B C~x y z~# p q r~u v w~"})
     void readsAPossibleHeaderWithTheSuggestedOptions(String text) {
         assertThatThrownBy(() -> countRows(text + "p q r")).hasMessageContaining("header=false");
         TableFile file = TableFile.wrapBytes(text.replace('~', '\n').getBytes(StandardCharsets.UTF_8), "t.txt")

@@ -84,6 +84,10 @@ public final class CsvHeaderDetector {
                     "a second table starts at line " + reading.names().lineNumber()
                             + "; save each table in its own file, or set skip_lines if the lines above it are no table");
         }
+        long commentLineNumber = options.header() == null ? OtherTables.findSecondCommentedHeader(text, reading) : 0;
+        if (commentLineNumber > 0) {
+            throw OtherTables.createError(file, commentLineNumber);
+        }
         if (reading.getDelimiter().kind() == Delimiter.Kind.WHITESPACE && options.getDeclaredDelimiter() == null) {
             candidates.stream()
                     .filter(other -> other.getDelimiter().kind() == Delimiter.Kind.FIXED_WIDTH

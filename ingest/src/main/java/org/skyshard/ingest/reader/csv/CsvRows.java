@@ -91,10 +91,8 @@ public final class CsvRows implements AutoCloseable {
                 continue;
             }
             if (nextTableLineNumber > 0 || otherNamesLineNumber > 0) {
-                throw file.createError(
-                        "a second table starts at line "
-                                + (otherNamesLineNumber > 0 ? otherNamesLineNumber : nextTableLineNumber)
-                                + "; save each table in its own file or, if that line is no header, delete it or set header=false, skip_lines and column_names");
+                throw OtherTables.createError(
+                        file, otherNamesLineNumber > 0 ? otherNamesLineNumber : nextTableLineNumber);
             }
             otherNamesLineNumber = 0;
             if (ambiguousLineNumber > 0) {
@@ -174,7 +172,7 @@ public final class CsvRows implements AutoCloseable {
             nextTableLineNumber = getLineNumber(row);
         } else if (OtherTables.repeatsHeader(header, row)) {
             otherNamesLineNumber = -1;
-        } else if (row.startsWithHash() && OtherTables.isHeaderComment(header, row)) {
+        } else if (row.startsWithHash() && OtherTables.isHeaderComment(header, row, otherNamesLineNumber < 0)) {
             if (OtherTables.isUnitComment(header, row) || row.getField(0).matches("#+ *\\d.*")) {
                 nextTableLineNumber = getLineNumber(row);
             } else if (otherNamesLineNumber == 0

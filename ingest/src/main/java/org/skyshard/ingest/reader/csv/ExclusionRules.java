@@ -52,6 +52,13 @@ final class ExclusionRules {
                 && otherDelimiter.isSpace()
                 && reading.names().lineNumber() == other.names().lineNumber();
         if (!splitsSameNames && reading.isConfirmed() != other.isConfirmed()) {
+            if (delimiter.isSpace()
+                    && otherDelimiter.columns() != null
+                    && reading.startsAfter(other)
+                    && !HeaderRows.hasKnownName(reading.names())) {
+                // The title is aligned with every row.
+                return false;
+            }
             return reading.isConfirmed();
         }
         if (other.startsAfter(reading)) {

@@ -138,6 +138,7 @@ final class HeaderRows {
                 sample.typedColumns.stream().mapToObj(row::getField).toList();
         return !row.hasNumber()
                 && !fields.isEmpty()
+                && row.fields().size() >= Math.min(2, sample.fieldCount)
                 && (fields.stream().anyMatch(UNIT)
                         || fields.stream().filter(POSSIBLE_UNIT).count() > 1
                         || row.getPopulatedCount() > 0

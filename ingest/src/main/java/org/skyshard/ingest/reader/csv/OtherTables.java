@@ -2,29 +2,143 @@ package org.skyshard.ingest.reader.csv;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import java.io.BufferedReader;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.skyshard.common.DataType;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.ingest.reader.column.TextValues;
 import org.skyshard.ingest.reader.csv.TextSample.Line;
+import org.skyshard.ingest.reader.input.TableFile;
 
 /** Finds another table above a reading's header or among its rows. It can only refuse a reading. */
-final class OtherTables {
+public final class OtherTables {
     private static final Splitter WORD_SPLITTER =
             Splitter.on(CharMatcher.anyOf(" \t,;|\"")).omitEmptyStrings();
 
+    /** Words and punctuation of a remark that column names do not have. */
+    private static final Predicate<String> REMARK = Pattern.compile(
+                    "(?i)^(after|second|third|fourth|next|new|more|another|bad) |\\p{L}{5}[.!?]$|(?<!\\S)(below|above|here|there|follows?|following"
+                            + "|these|those|this|that|was|were|has|have|been|not|but|only|until|during|again|now|then|onwards?"
+                            + "|(start|begin|end|resume|continue)s|continued|resumed|removed|omitted|skipped|added|changed)(?!\\S)")
+            .asPredicate();
+
+    private static final Predicate<String> RULE_LINE =
+            Pattern.compile("[-=+|,;\\s]*").asMatchPredicate();
+
     private OtherTables() {}
+
+    /** Reads a padded table to its end, so it is not part of the detection that each split repeats. */
+    public static void checkAlignment(TableFile file, CsvHeader header) throws IOException {
+        long lineNumber = findRealignedHeader(file, header);
+        if (lineNumber > 0) {
+            throw createError(file, lineNumber);
+        }
+    }
+
+    /**
+     * Programs pad the lines of an aligned table to one length. Returns the first line of other words that starts lines of another
+     * length, or that follows a closing and an opening border, or else 0. Reading ends at the first line that is not padded.
+     */
+    private static long findRealignedHeader(TableFile file, CsvHeader header) throws IOException {
+        try (BufferedReader reader = new BufferedReader(file.openText())) {
+            CsvRow names = null;
+            String namesLine = "";
+            boolean hasIndex = false;
+            int ruleCount = 0;
+            int rowCount = 0;
+            boolean hasTopBorder = false;
+            BitSet indents = new BitSet();
+            String line;
+            for (long number = 1; header.form() == Reading.Form.ROW && (line = reader.readLine()) != null; number++) {
+                // Under a top border, a first table of words may have been taken for titles.
+                hasTopBorder |= number == file.options().skipLines() + 1 && line.startsWith("=");
+                if (number < header.names().lineNumber() && !hasTopBorder || line.isBlank() || line.startsWith("#")) {
+                    continue;
+                }
+                if (RULE_LINE.test(line)) {
+                    ruleCount += line.contains("=") || line.startsWith("+") ? 1 : 0;
+                    continue;
+                }
+                indents.set(getIndent(line));
+                if (names == null
+                        || line.length() != namesLine.length()
+                        || ruleCount > 1
+                        || hasIndex
+                                && !line.equals(namesLine)
+                                && line.startsWith(" ")
+                                && splitWords(line).equals(names)) {
+                    CsvRow words = splitWords(line);
+                    if (names != null
+                            && !words.equals(names)
+                            && number > header.names().lineNumber()) {
+                        String next = Objects.toString(reader.readLine(), "");
+                        indents.set(getIndent(next));
+                        boolean isHeader = ruleCount > 1
+                                || next.length() == line.length()
+                                        && (indents.cardinality() > 1 || RULE_LINE.test(next));
+                        return isHeader && rowCount > 0 && !words.hasNumber() ? number : 0;
+                    }
+                    if (hasIndex && header.delimiter().kind() == Delimiter.Kind.WHITESPACE) {
+                        return number;
+                    }
+                    names = words;
+                    namesLine = line;
+                } else {
+                    rowCount++;
+                    // White space gives the first name to a column that is left of it, such as pandas' index.
+                    hasIndex = !line.startsWith(" ") && line.indexOf(' ') < getIndent(namesLine) - 1;
+                }
+                ruleCount = 0;
+            }
+            return 0;
+        }
+    }
+
+    static SkyshardException createError(TableFile file, long lineNumber) {
+        return file.createError(
+                "a second table starts at line " + lineNumber
+                        + "; save each table in its own file or, if that line is no header, delete it or set header=false, skip_lines and column_names");
+    }
+
+    private static int getIndent(String line) {
+        return Math.max(0, CharMatcher.noneOf("| ").indexIn(line));
+    }
+
+    /** Returns the line of a comment that may be a second header, if the row of names may be data under a first one, or else 0. */
+    static long findSecondCommentedHeader(TextSample text, Reading reading) {
+        CsvRow names = reading.names();
+        boolean mayBeData = reading.form() == Reading.Form.ROW
+                && !HeaderRows.hasKnownName(names)
+                && text.comments().stream()
+                        .filter(comment ->
+                                comment.number() + 1 == names.lineNumber() && mayBeNames(splitWords(comment.text())))
+                        .anyMatch(comment ->
+                                splitWords(text.getLine(names.lineNumber())).hasNumber()
+                                        || comment.text().matches("\\S+,\\S+"));
+        return text.comments().stream()
+                .filter(comment -> mayBeData && comment.number() > names.lineNumber() && !REMARK.test(comment.text()))
+                .filter(comment -> {
+                    CsvRow words = splitWords(comment.text());
+                    return words.getWidth() == names.getWidth() && mayBeNames(words) && !HeaderRows.hasOnlyUnits(words);
+                })
+                .mapToLong(Line::number)
+                .findFirst()
+                .orElse(0);
+    }
 
     /** Returns whether the lines above {@code names} have a possible header and a row under it, or a row of numbers. */
     static boolean hasTableAbove(TextSample text, CsvRow names) {
         List<Line> lines = Stream.concat(text.comments().stream(), text.lines().stream())
-                .filter(line ->
-                        line.number() < names.lineNumber() && !line.text().matches("[-=+|,;\\s]*"))
+                .filter(line -> line.number() < names.lineNumber() && !RULE_LINE.test(line.text()))
                 .sorted(Comparator.comparingLong(Line::number))
                 .toList();
         return IntStream.range(0, lines.size())
@@ -36,7 +150,7 @@ final class OtherTables {
 
     private static boolean mayBeRow(String previousLine, String line) {
         CsvRow names = splitWords(previousLine);
-        CsvRow row = splitWords(line);
+        CsvRow row = splitWords(line.replaceAll("\"[^\"]* [^\"]*\"", "text"));
         boolean isCaption =
                 previousLine.matches("\\p{Lu}[^\\s,;|]*(,? [^\\s,;|]+)+") && names.getWidth() != row.getWidth()
                         || previousLine.matches("[^,;\t]*[,;\t]+");
@@ -76,8 +190,8 @@ final class OtherTables {
                                 || HeaderRows.hasKnownName(row));
     }
 
-    /** Returns whether a comment may hold other names or units than {@code header}. */
-    static boolean isHeaderComment(CsvHeader header, CsvRow comment) {
+    /** Returns whether a comment may hold other names or units than {@code header}. With {@code followsHeader}, it is directly under a repeated header. */
+    static boolean isHeaderComment(CsvHeader header, CsvRow comment, boolean followsHeader) {
         List<String> names = header.columnNames();
         boolean hasNames = header.form() != Reading.Form.NONE;
         Matcher column = CommentedHeaders.NUMBERED_COLUMN.matcher(getText(comment));
@@ -95,13 +209,16 @@ final class OtherTables {
             return hasNames && !HeaderRows.parseUnits(other).equals(header.units());
         }
         long sharedCount = countSharedNames(names, other);
-        // Under a row of names, a comment needs their delimiter. "# faint, too" in a column of text is prose.
-        boolean isDelimited = header.delimiter().isSpace()
-                || comment.fields().size() == names.size()
-                        && (sharedCount > 0 || header.typedColumns().get(0));
-        return header.form() == Reading.Form.COMMENT
-                || sharedCount > 1
-                || hasNames && (names.size() > 1 && isDelimited || HeaderRows.countKnownNames(other) > 1);
+        // Under a row of names, a comment needs their delimiter, other than spaces. "# faint, too" in a column of text
+        // is prose.
+        boolean isDelimited = !header.delimiter().isSpace()
+                && names.size() > 1
+                && comment.fields().size() == names.size()
+                && (sharedCount > 0 || header.typedColumns().get(0));
+        return sharedCount > 1
+                || hasNames && (isDelimited || HeaderRows.countKnownNames(other) > 1)
+                || (header.form() == Reading.Form.COMMENT || hasNames && followsHeader)
+                        && !REMARK.test(getText(comment));
     }
 
     /** A table without rows puts the next table's header directly under its own, where only some files have comments. */
