@@ -303,4 +303,4 @@ of their coordinator, which would have excused both errors below.
 | 704, after both fixes | `--append --omit-keys` | 10 | 0 |
 
 In seed 703, two lookups took 3.0 and 3.5 s, and one 2.1 s, all on coordinator-1. That was within 15 s after its pause of 18 s, while the other coordinator was restarted, a release was
-published and a worker's disk became read-only, at a load average of about 50. The cause was not isolated.
+published and a worker's disk became read-only, at a load average of about 50. The cause was [found later](bugs/fail55-dropped-release-marks-workers-unreachable.md) from this record.

@@ -4,7 +4,7 @@ An independent model-run review of 0.4.0's documents listed 19 contradictions (C
 
 | rows | verdict |
 | --- | --- |
-| CT1, CT8 | An accepted scan is never dropped. A finite coordinator must refuse some requests before it accepts them; the guarantees and the table of statuses now say which. |
+| CT1, CT8 | A bug: [FAIL57](fail57-overload-refuses-synchronous-scans.md). The table of statuses now names the 503 of an overload. |
 | CT2 | The guarantee keeps its two exceptions. K8 and K18 are bugs, not exceptions. |
 | CT3, WK6 | Bugs: WRONG39 and FAIL39. |
 | CT4 | The manual no longer has the operator delete such a directory (LOSS39). |

@@ -37,4 +37,6 @@ The second row passed the unit test. In reality so few lookups ended that the li
 a lookup that finds an idle socket bypasses it. The machine's load average rose from 32 to 52 over the last three rows, so the counts are not comparable.
 With the last row, a new cluster once failed 656 of its first lookups at 600 per second, so the first 10,000 queries are exempt from both limits.
 
-**Tests.** `QueryGateTest`.
+**Open.** The 64 lookups that each worker is given before the gate closes, and the wait at the gate, can together exceed 2 s on slow workers.
+
+**Tests.** `QueryGateTest`; its `keepsTwoSecondsInASuddenTenfoldOverload` is expected to fail.

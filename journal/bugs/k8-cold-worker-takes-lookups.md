@@ -16,6 +16,7 @@ It now fails during that warm-up, for at most 30 s, but only while a coordinator
 Two coordinators were restarted in turn under 500 lookups per second from a client that follows readiness. The slowest lookup took 0.17 s, against 1.8 s before, and each restart took 7 to 10 s longer.
 That is one run each on a busy machine, which was busier in the slower one. Full load on an entirely cold cluster still gave a p99 of 3.9 s.
 
-**Open.** A cold coordinator still serves the clients that ignore its readiness.
+**Open.** A cold coordinator still serves the clients that ignore its readiness, and lets them wait for up to 10 s rather than refuse them.
+`QueryGateTest.admitsOrRefusesAQueryWithinTwoSecondsOnAColdCoordinator` is expected to fail.
 
 **Tests.** `LookupLoadsTest`, `ServiceMetadataTest.isNotReadyDuringItsWarmUpWhileAnEarlierCoordinatorRuns`.

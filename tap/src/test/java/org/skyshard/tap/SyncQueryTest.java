@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapQuery;
@@ -89,6 +90,15 @@ class SyncQueryTest extends ServerFixture {
         assertThat(backend.lastRequest).isNull();
         backend.overloaded = false;
         assertThat(client.fetchRows("one")).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "FAIL57", withExceptions = AssertionError.class)
+    void queuesAScanWhileLookupsAreRefused() throws Exception {
+        backend.results.put("SELECT COUNT(*) FROM detection", backend.results.get("one"));
+        backend.overloaded = true;
+        assertThat(sendPost("/tap/sync", "QUERY=SELECT+COUNT(*)+FROM+detection").statusCode())
+                .isEqualTo(200);
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cluster.concurrent.Concurrency;
 
 class QueryGateTest {
@@ -183,11 +184,21 @@ class QueryGateTest {
     /** The processors stay busy, so the query waits for all of {@code QUEUE_TIMEOUT}. */
     @Test
     void admitsOrRefusesAQueryWithinTwoSecondsOfAnOverload() throws IOException {
+        assertDecisionWithinTwoSeconds(0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K8", withExceptions = AssertionError.class)
+    void admitsOrRefusesAQueryWithinTwoSecondsOnAColdCoordinator() throws IOException {
+        assertDecisionWithinTwoSeconds(4);
+    }
+
+    private void assertDecisionWithinTwoSeconds(int coldQueryCount) throws IOException {
         QueryGate gate = new QueryGate(
                 4,
                 10,
                 QueryGate.QUEUE_TIMEOUT,
-                0,
+                coldQueryCount,
                 () -> true,
                 this::waitForProcessor,
                 () -> 32,
@@ -219,6 +230,18 @@ class QueryGateTest {
         assertThat(simulation.getMaximumLatency()).isLessThan(Duration.ofSeconds(2));
         assertThat(simulation.refusedUsers).containsExactly("flooder");
         assertThat(refusalCount.sum()).isLessThan(3000);
+    }
+
+    /** Three workers serve 100 lookups per second, and are offered 1,000 for 1 s. */
+    @Test
+    @ExpectedToFail(value = "K18", withExceptions = AssertionError.class)
+    void keepsTwoSecondsInASuddenTenfoldOverload() {
+        GateSimulation simulation = new GateSimulation(Duration.ofMillis(10), 3 * 64, refusalCount);
+        for (int index = 0; index < 1000; index++) {
+            simulation.submitLookup("user", index * 1_000_000L);
+        }
+        simulation.finishLookups();
+        assertThat(simulation.getMaximumLatency()).isLessThan(Duration.ofSeconds(2));
     }
 
     /** Three workers serve 10,000 lookups per second, are offered 500, and stall for 1.2 s. */
