@@ -269,7 +269,7 @@ final class LargeValueQueries {
         return List.of(id, text, id + " ".repeat(VALUE_BYTES), "[" + text + "]", numbers.array(), polygon, polygon);
     }
 
-    private static InMemoryRelease.Table createTable(String name, List<ColumnSchema> columns, List<List<Object>> rows) {
+    static InMemoryRelease.Table createTable(String name, List<ColumnSchema> columns, List<List<Object>> rows) {
         return new InMemoryRelease.Table(
                 new TableSchema(name, TableKind.REPLICATED, "", columns, -1, -1, -1, "", 0, List.of()), rows);
     }

@@ -98,7 +98,7 @@ class LargeValueTest {
         assertThat(rows.getFirst().getFirst()).hasToString(Long.toString(8000L * 8192 - 8000L * 7999 / 2));
     }
 
-    /** The arrays grow in window order, so the spilled partition is rewritten in shorter blocks. */
+    /** The arrays grow in window order, so the spilled partition has ever shorter blocks. */
     @Test
     void evaluatesAWindowOverGrowingArrays() {
         String sql =
@@ -163,9 +163,9 @@ class LargeValueTest {
     }
 
     @Test
-    void checksForCancellationBetweenTheFramesOfAMovingMode() {
+    void checksForCancellationBetweenTheFramesOfAMovingDeviation() {
         AtomicInteger checkCount = new AtomicInteger();
-        String sql = "SELECT MODE(x) OVER (ORDER BY n ROWS 999 PRECEDING) FROM measurement";
+        String sql = "SELECT MAD(x) OVER (ORDER BY n ROWS 999 PRECEDING) FROM measurement";
         List<List<Object>> rows = new PlanRunner(QUERIES.getRelease(), QUERIES.planQuery(sql), 1, 1L << 30) {
             @Override
             public void checkCancelled() {

@@ -3,6 +3,7 @@ package org.skyshard.common.vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
@@ -76,9 +77,15 @@ public final class Batches {
 
     /** Returns how many of the rows {@code [firstRow, firstRow + count)} it takes for their arrays to reach {@code byteLimit}, or {@code count}. */
     public static int limitRowCount(Batch batch, List<DataType> types, int firstRow, int count, long byteLimit) {
+        return limitRowCount(batch, types, DataType::isArray, firstRow, count, byteLimit);
+    }
+
+    /** Counts the columns whose types pass {@code isCounted}, which accepts only texts or arrays. */
+    public static int limitRowCount(
+            Batch batch, List<DataType> types, Predicate<DataType> isCounted, int firstRow, int count, long byteLimit) {
         List<BytesColumn> arrays = new ArrayList<>();
         for (int column = 0; column < types.size(); column++) {
-            if (types.get(column).isArray()) {
+            if (isCounted.test(types.get(column))) {
                 arrays.add((BytesColumn) batch.getColumn(column));
             }
         }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnBuilder;
@@ -48,11 +49,11 @@ final class LargePartition implements AutoCloseable {
     /** Empty until the memory is exceeded, and then one element for each call. */
     private final List<@Nullable SpilledCall> spilledCalls = new ArrayList<>();
 
-    private int blockRowCount;
-    private PartitionBlocks blocks;
+    private final int blockRowCount;
+    private final PartitionBlocks blocks;
     private BatchBuilder buffer;
 
-    /** {@code blockRowCount} decreases if the texts and arrays of a block exceed {@code maximumBlockBytes}. */
+    /** A block ends at {@code blockRowCount} rows, or once its texts and arrays exceed {@code maximumBlockBytes}. */
     LargePartition(
             PlanNode node,
             ExecutionContext context,
@@ -65,7 +66,7 @@ final class LargePartition implements AutoCloseable {
         this.blockRowCount = blockRowCount;
         this.maximumBlockBytes = maximumBlockBytes;
         types = PlanTypes.getOutputTypes(node.getInputs(0));
-        blocks = new PartitionBlocks(types, blockRowCount, context);
+        blocks = new PartitionBlocks(types, context);
         memory = new MemoryReservation(context.getMemory());
         buffer = new BatchBuilder(types);
     }
@@ -73,10 +74,10 @@ final class LargePartition implements AutoCloseable {
     /** Appends the rows [start, end) of a batch, in window order. */
     void appendRows(Batch batch, int start, int end) {
         for (int row = start, count; row < end; row += count) {
-            count = Math.min(end - row, blockRowCount - buffer.getRowCount());
+            count = limitRowCount(batch, row, Math.min(end - row, blockRowCount - buffer.getRowCount()));
             buffer.appendRange(batch, row, count);
             if (isBufferOversized()) {
-                shrinkBlocks();
+                blocks.appendDenseBlock(buffer.build());
             } else if (buffer.getRowCount() == blockRowCount) {
                 blocks.appendBlock(buffer.build());
             }
@@ -85,33 +86,33 @@ final class LargePartition implements AutoCloseable {
 
     void emitRows(Operator downstream) {
         blocks.appendBlock(buffer.build());
-        int blockCount = blocks.getBlockCount();
-        summarizeBlocks(blockCount);
+        summarizeBlocks(blocks.getBlockCount());
         PartitionExcerpt location = new PartitionExcerpt(0, blocks.getRowCount(), 0, 0);
-        int firstBlock = 0;
-        int emittedBlock = 0;
-        int endBlock = 0;
-        while (emittedBlock < blockCount && !downstream.isSatisfied()) {
-            // Doubling the excerpt bounds the work that is repeated for the retained blocks.
-            int target = Math.min(blockCount, endBlock + Math.max(MINIMUM_READ_BLOCK_COUNT, endBlock - firstBlock));
-            for (; endBlock < target; endBlock++) {
-                buffer.append(blocks.getBlock(endBlock));
+        // These are positions, because switchToSpilledCalls may renumber the blocks.
+        int firstPosition = 0;
+        int emittedPosition = 0;
+        while (emittedPosition < blocks.getRowCount() && !downstream.isSatisfied()) {
+            extendExcerpt(firstPosition);
+            if (reserveMemory(countExcerptBlocks(firstPosition))) {
+                retainRows(0, emittedPosition - firstPosition);
+                continue;
             }
-            reserveMemory();
             OrderedRows excerpt = createExcerpt(location);
             List<int[]> bounds = new ArrayList<>();
             summaries.forEach(summary -> bounds.addAll(summary.computeRequiredBounds(excerpt)));
-            int start = (emittedBlock - firstBlock) * blockRowCount;
-            int end = endBlock == blockCount ? excerpt.getCount() : findCompleteEnd(bounds, start);
+            boolean isLast = firstPosition + excerpt.getCount() == blocks.getRowCount();
+            int start = emittedPosition - firstPosition;
+            int end = isLast ? excerpt.getCount() : findCompleteEnd(bounds, firstPosition, start);
             if (end > start) {
-                emitExcerpt(excerpt, start, end, firstBlock, endBlock, downstream);
+                emitExcerpt(excerpt, start, end, firstPosition, downstream);
             }
-            emittedBlock += Math.ceilDiv(end - start, blockRowCount);
-            if (endBlock < blockCount) {
-                int droppedBlockCount = findFirstRequired(bounds, end) / blockRowCount;
-                location = location.skipRows(droppedBlockCount * blockRowCount, excerpt.getPeerGroups());
-                dropRows(droppedBlockCount * blockRowCount);
-                firstBlock += droppedBlockCount;
+            emittedPosition = firstPosition + end;
+            if (!isLast) {
+                int droppedRowCount = blocks.getStart(blocks.findBlock(firstPosition + findFirstRequired(bounds, end)))
+                        - firstPosition;
+                location = location.skipRows(droppedRowCount, excerpt.getPeerGroups());
+                retainRows(droppedRowCount, excerpt.getCount());
+                firstPosition += droppedRowCount;
             }
         }
     }
@@ -141,18 +142,31 @@ final class LargePartition implements AutoCloseable {
         return bytes > maximumBlockBytes;
     }
 
-    /** Rewrites all rows so far in blocks of half the buffered rows. */
-    private void shrinkBlocks() {
-        Batch pendingRows = buffer.build();
-        blockRowCount = Math.max(1, pendingRows.rowCount() / 2);
-        try (PartitionBlocks previousBlocks = blocks) {
-            blocks = new PartitionBlocks(types, blockRowCount, context);
-            for (int index = 0; index < previousBlocks.getBlockCount(); index++) {
-                Batch block = previousBlocks.getBlock(index);
-                appendRows(block, 0, block.rowCount());
-            }
+    /** Returns how many of the {@code count} rows from {@code firstRow} may be buffered before the buffer's size is checked. */
+    private int limitRowCount(Batch batch, int firstRow, int count) {
+        return Batches.limitRowCount(batch, types, DataType::isBytes, firstRow, count, maximumBlockBytes / 4);
+    }
+
+    /** Doubles the excerpt in blocks or in bytes, which bounds the work that is repeated for the retained blocks. */
+    private void extendExcerpt(int firstPosition) {
+        int endBlock = blocks.findBlock(firstPosition + buffer.getRowCount());
+        int maximumCount = Math.min(
+                blocks.getBlockCount() - endBlock,
+                Math.max(MINIMUM_READ_BLOCK_COUNT, spilledCalls.isEmpty() ? countExcerptBlocks(firstPosition) : 0));
+        long targetBytes = 2 * computeExcerptBytes();
+        for (int count = 0;
+                count < maximumCount && (count < MINIMUM_READ_BLOCK_COUNT || computeExcerptBytes() < targetBytes);
+                count++) {
+            buffer.append(blocks.getBlock(endBlock + count));
         }
-        appendRows(pendingRows, 0, pendingRows.rowCount());
+    }
+
+    private int countExcerptBlocks(int firstPosition) {
+        return blocks.findBlock(firstPosition + buffer.getRowCount()) - blocks.findBlock(firstPosition);
+    }
+
+    private long computeExcerptBytes() {
+        return buffer.getRetainedBytes() + buffer.getRowCount() * evaluator.getWorkingBytesPerRow();
     }
 
     private void summarizeBlocks(int blockCount) {
@@ -166,7 +180,7 @@ final class LargePartition implements AutoCloseable {
             for (CallSummary summary : summaries) {
                 summary.addBlock(blocks.getBlock(block));
             }
-            reserveMemory();
+            var _ = reserveMemory(0);
         }
     }
 
@@ -177,12 +191,13 @@ final class LargePartition implements AutoCloseable {
                 batch, node.getWindow().getOrderKeysList(), batch.getSelection().getRows(), partition, location);
     }
 
-    private void emitExcerpt(
-            OrderedRows excerpt, int start, int end, int firstBlock, int endBlock, Operator downstream) {
+    private void emitExcerpt(OrderedRows excerpt, int start, int end, int firstPosition, Operator downstream) {
+        int firstBlock = blocks.findBlock(firstPosition);
+        int endBlock = firstBlock + countExcerptBlocks(firstPosition);
         RowBatch output = new WindowBatch(excerpt.getBatch(), node, call -> {
             ColumnVector results = spilledCalls.isEmpty()
                     ? summaries.get(call).evaluateCall(excerpt, firstBlock, endBlock, context)
-                    : evaluateSpilledCall(call, firstBlock, start, end);
+                    : evaluateSpilledCall(call, firstPosition, start, end);
             return results == null ? evaluator.evaluateCall(call, excerpt) : results;
         });
         int[] rows = Indexes.createSequence(start, end - start);
@@ -191,7 +206,7 @@ final class LargePartition implements AutoCloseable {
     }
 
     /** Returns results for the rows [start, end) of the excerpt, and NULL for the others; null if the call needs no frame. */
-    private @Nullable ColumnVector evaluateSpilledCall(int call, int firstBlock, int start, int end) {
+    private @Nullable ColumnVector evaluateSpilledCall(int call, int firstPosition, int start, int end) {
         SpilledCall spilled = spilledCalls.get(call);
         if (spilled == null) {
             return null;
@@ -201,7 +216,7 @@ final class LargePartition implements AutoCloseable {
         while (results.getRowCount() < buffer.getRowCount()) {
             int row = results.getRowCount();
             if (row >= start && row < end) {
-                spilled.evaluateBlock(firstBlock + row / blockRowCount, results);
+                spilled.evaluateBlock(blocks.findBlock(firstPosition + row), results);
             } else {
                 results.appendObject(null);
             }
@@ -210,49 +225,53 @@ final class LargePartition implements AutoCloseable {
     }
 
     /** Returns the end of the blocks, from {@code start} on, that depend on no later row. The last never counts. */
-    private int findCompleteEnd(List<int[]> bounds, int start) {
+    private int findCompleteEnd(List<int[]> bounds, int firstPosition, int start) {
         int rowCount = buffer.getRowCount();
-        int end = start;
-        while (end + blockRowCount < rowCount) {
-            int lastRow = end + blockRowCount - 1;
-            if (bounds.stream().anyMatch(positions -> positions[lastRow] >= rowCount)) {
-                break;
+        for (int block = blocks.findBlock(firstPosition + start); ; block++) {
+            int lastRow = blocks.getStart(block + 1) - firstPosition - 1;
+            if (lastRow == rowCount - 1 || bounds.stream().anyMatch(positions -> positions[lastRow] >= rowCount)) {
+                return blocks.getStart(block) - firstPosition;
             }
-            end += blockRowCount;
         }
-        return end;
     }
 
     private static int findFirstRequired(List<int[]> bounds, int position) {
         return bounds.stream().mapToInt(positions -> positions[position]).reduce(position, Math::min);
     }
 
-    private void dropRows(int count) {
+    private void retainRows(int start, int end) {
         Batch previous = buffer.getBatch();
         buffer = new BatchBuilder(types);
-        buffer.appendRange(previous, count, previous.rowCount() - count);
+        buffer.appendRange(previous, start, end - start);
     }
 
-    private void reserveMemory() {
-        long bytes = buffer.getRetainedBytes()
-                + buffer.getRowCount() * evaluator.getWorkingBytesPerRow()
+    /** Returns true if it has switched to spilled calls. */
+    private boolean reserveMemory(int excerptBlockCount) {
+        long bytes = computeExcerptBytes()
                 + summaries.stream().mapToLong(CallSummary::getRetainedBytes).sum()
                 + spilledCalls.stream()
                         .mapToLong(call -> call == null ? 0 : call.getRetainedBytes())
                         .sum();
         long limitBytes = context.getMemory().getLimitBytes();
-        if (spilledCalls.isEmpty()
+        boolean switches = spilledCalls.isEmpty()
                 && (ExternalSorter.requiresGrowthReservation(types.size(), bytes)
                         ? !memory.tryResize(EXCERPT_GROWTH_FACTOR * bytes)
                         : bytes > limitBytes)
-                && (buffer.getRowCount() == 0 || buffer.getRowCount() > 4 * MINIMUM_READ_BLOCK_COUNT * blockRowCount)) {
+                && (excerptBlockCount == 0 || excerptBlockCount > 4 * MINIMUM_READ_BLOCK_COUNT);
+        if (switches) {
             switchToSpilledCalls();
         }
         memory.forceResize(bytes);
+        return switches;
     }
 
     private void switchToSpilledCalls() {
         summaries.clear();
+        // A spilled call copies a result for each row of a block, and the results of short rows may be the longest
+        // values.
+        if (PlanTypes.getOutputTypes(node).stream().skip(types.size()).anyMatch(DataType::isBytes)) {
+            blocks.divideBlocks();
+        }
         SpilledFrames frames = new SpilledFrames(blocks, node.getWindow().getOrderKeysList());
         node.getWindow()
                 .getCallsList()

@@ -24,7 +24,7 @@ final class RankedAggregate implements SpilledCall {
         this.frames = frames;
         this.context = context;
         resultBlocks = new PartitionBlocks(
-                List.of(PlanTypes.toDataType(call.getAggregate().getResultType())), blocks.getStart(1), context);
+                List.of(PlanTypes.toDataType(call.getAggregate().getResultType())), context);
     }
 
     @Override

@@ -105,8 +105,7 @@ final class SortingWindowOperator extends ForwardingOperator {
 
     /** Completes the partition that the aligner has begun, and returns the rows after it, or null at the end. */
     private @Nullable Batch emitLargePartition(BatchSource sorted) {
-        int blockRowCount =
-                Math.clamp(aligner.getBufferedRowCount(), BLOCKS_PER_ROW_LIMIT, maximumRowCount) / BLOCKS_PER_ROW_LIMIT;
+        int blockRowCount = maximumRowCount / BLOCKS_PER_ROW_LIMIT;
         try (LargePartition partition = new LargePartition(
                 node, context, evaluator, blockRowCount, 2 * maximumDictionaryBytes / BLOCKS_PER_ROW_LIMIT)) {
             Batch firstRows = aligner.removeLastCluster();

@@ -44,8 +44,8 @@ final class SpilledRanks implements RankedValues, AutoCloseable {
         this.context = context;
         argumentTypes =
                 call.getArgumentTypesList().stream().map(PlanTypes::toDataType).toList();
-        valueBlockRowCount = Math.clamp(blocks.getStart(1), 2, VALUE_BLOCK_ROW_COUNT);
-        sortedValues = new PartitionBlocks(argumentTypes.subList(0, 1), valueBlockRowCount, context);
+        valueBlockRowCount = Math.clamp(getBatchRowCount(), 2, VALUE_BLOCK_ROW_COUNT);
+        sortedValues = new PartitionBlocks(argumentTypes.subList(0, 1), context);
         ranks = createArray(blocks.getStart(blocks.getBlockCount()));
     }
 
@@ -102,7 +102,11 @@ final class SpilledRanks implements RankedValues, AutoCloseable {
 
     @Override
     public int getBatchRowCount() {
-        return Math.min(Batch.TARGET_ROW_COUNT, blocks.getStart(1));
+        return Math.min(
+                Batch.TARGET_ROW_COUNT,
+                argumentTypes.stream().anyMatch(DataType::isBytes)
+                        ? blocks.getDenseRowCount()
+                        : blocks.getMaximumBlockRowCount());
     }
 
     @Override

@@ -21,6 +21,11 @@ record BatchBlocks(RowBatch batch, int[] rows, int rowCount, int blockRowCount) 
     }
 
     @Override
+    public int getMaximumBlockRowCount() {
+        return blockRowCount;
+    }
+
+    @Override
     public LoadedRows loadBlocks(int... blocks) {
         return new LoadedRows(
                 batch,

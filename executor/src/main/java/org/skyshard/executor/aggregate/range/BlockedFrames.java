@@ -42,7 +42,7 @@ public final class BlockedFrames {
         int frameCount = parts.getFirst().starts().length;
         for (int start = 0, end; start < frameCount; start = end) {
             int[] edges = findEdgeBlocks(parts, start);
-            int limit = Math.min(frameCount, start + blocks.getStart(1));
+            int limit = Math.min(frameCount, start + blocks.getMaximumBlockRowCount());
             end = start + 1;
             while (end < limit && tryMergeEdges(edges, findEdgeBlocks(parts, end))) {
                 end++;
@@ -119,7 +119,11 @@ public final class BlockedFrames {
 
     /** Returns the number of rows before a loaded block that are not loaded. */
     private int getShift(int[] loaded, int block) {
-        return blocks.getStart(block) - blocks.getStart(Arrays.binarySearch(loaded, block));
+        int shift = blocks.getStart(block);
+        for (int index = 0; loaded[index] < block; index++) {
+            shift -= blocks.getStart(loaded[index] + 1) - blocks.getStart(loaded[index]);
+        }
+        return shift;
     }
 
     /** An empty range may lie outside the loaded blocks, so it moves to the end of the previous one. */

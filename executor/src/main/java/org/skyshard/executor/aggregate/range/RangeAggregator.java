@@ -75,7 +75,7 @@ public final class RangeAggregator {
 
     /** Returns false if each frame has to be aggregated from its rows. */
     public boolean isIncremental() {
-        return definition.getSampleFunction() == null && call.getFunction() != AggregateFunction.MODE;
+        return definition.getSampleFunction() == null;
     }
 
     /**

@@ -2,7 +2,7 @@ package org.skyshard.executor.aggregate.range;
 
 import org.skyshard.executor.operator.RowBatch;
 
-/** The ordered rows of a window, as blocks of equal size. A position is a row's index in that order. */
+/** The ordered rows of a window, as blocks. A position is a row's index in that order. */
 public interface RowBlocks {
     /** {@code rows} has the index in {@code batch} of each loaded row, in order. */
     record LoadedRows(RowBatch batch, int[] rows) {}
@@ -13,6 +13,8 @@ public interface RowBlocks {
     int getStart(int block);
 
     int findBlock(int position);
+
+    int getMaximumBlockRowCount();
 
     /** {@code blocks} is ascending. */
     LoadedRows loadBlocks(int... blocks);

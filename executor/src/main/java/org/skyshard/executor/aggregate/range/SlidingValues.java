@@ -3,6 +3,7 @@ package org.skyshard.executor.aggregate.range;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
@@ -12,7 +13,7 @@ import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
 
 /**
- * Percentiles and distinct counts over wide window frames. Values are replaced by their ranks, and a Fenwick tree counts
+ * Percentiles, modes and distinct counts over wide window frames. Values are replaced by their ranks, and a Fenwick tree counts
  * the ranks in the frame, so a row that enters or leaves it costs logarithmic time.
  */
 public final class SlidingValues {
@@ -23,19 +24,23 @@ public final class SlidingValues {
     private final int nodeCount;
 
     private final IntList tree;
+    /** Replaces the Fenwick tree for MODE. */
+    private final @Nullable RankFrequencies frequencies;
+
     private int valueCount;
 
     public SlidingValues(AggregateCall call, RankedValues values) {
         this.call = call;
         this.values = values;
         frame = new SlidingFrame(values, call.getDistinct(), (rank, _, change) -> countValue(rank, change));
-        nodeCount = call.getFunction() == AggregateFunction.COUNT ? 0 : values.getMaximumRank();
+        frequencies = call.getFunction() == AggregateFunction.MODE ? new RankFrequencies(values) : null;
+        nodeCount = call.getFunction() == AggregateFunction.COUNT || frequencies != null ? 0 : values.getMaximumRank();
         tree = values.createArray(Math.addExact(nodeCount + 1, nodeCount / SpilledIntArray.PAGE_SIZE));
     }
 
     public static boolean supportsCall(AggregateCall call) {
         return switch (call.getFunction()) {
-            case COUNT, PERCENTILE_CONT, PERCENTILE_DISC -> true;
+            case COUNT, PERCENTILE_CONT, PERCENTILE_DISC, MODE -> true;
             default -> false;
         };
     }
@@ -50,6 +55,14 @@ public final class SlidingValues {
                 results.appendLong(valueCount);
             }
             return results.build();
+        }
+        if (frequencies != null) {
+            int[] ranks = new int[count];
+            for (int index = 0; index < count; index++) {
+                frame.moveTo(frames, index);
+                ranks[index] = frequencies.findMode();
+            }
+            return values.gatherByRank(ranks);
         }
         int[] valueCounts = new int[count];
         int[] lowerRanks = new int[count];
@@ -89,6 +102,9 @@ public final class SlidingValues {
 
     private void countValue(int rank, int change) {
         valueCount += change;
+        if (frequencies != null) {
+            frequencies.countRank(rank, change);
+        }
         for (long node = rank; node <= nodeCount; node += Long.lowestOneBit(node)) {
             int index = getIndex((int) node);
             tree.set(index, tree.getInt(index) + change);
