@@ -53,6 +53,8 @@ final class Fuzzer {
         PASSED_CONSISTENT,
         /** DuckDB's answer changes with its optimizer off, to one that equals the engine's. */
         PASSED_WITHOUT_REFERENCE_OPTIMIZER,
+        /** The engine gave the error of {@link UnitRefusals}, and the right answer to the corrected query. */
+        PASSED_AFTER_UNIT_REFUSAL,
         /** The reference failed, timed out or returned too many rows, so the engine did not run the query. */
         SKIPPED,
 
@@ -127,6 +129,10 @@ final class Fuzzer {
     void verifyGeneratorRounds(Generator generator, LongFunction<FuzzCatalog> catalogFactory) throws Exception {
         runRounds(false, catalogFactory, generator);
         assertThat(counts.get(Outcome.PASSED)).isGreaterThan(options.roundCount() * options.queriesPerRound() * 3 / 4);
+    }
+
+    int getOutcomeCount(Outcome outcome) {
+        return counts.getOrDefault(outcome, 0);
     }
 
     static FuzzCatalog createCatalog(long seed, boolean hasLightCurves) {
@@ -379,7 +385,13 @@ final class Fuzzer {
                 actual = engine.executeSharedQuery(
                         query.sql(), hasLightCurves ? generateConcurrentSql(index) : List.of());
             } catch (RuntimeException | AssertionError | StackOverflowError failure) {
-
+                String correctedSql = UnitRefusals.findCorrection(query.sql(), failure);
+                if (correctedSql != null) {
+                    Verdict corrected = checkQuery(index, query.withSql(correctedSql), false);
+                    return corrected.outcome() == Outcome.PASSED || corrected.outcome() == Outcome.PASSED_EMPTY
+                            ? new Verdict(Outcome.PASSED_AFTER_UNIT_REFUSAL, failure.getMessage())
+                            : corrected;
+                }
                 List<StackTraceElement> frames = Arrays.stream(
                                 Throwables.getRootCause(failure).getStackTrace())
                         .limit(3)

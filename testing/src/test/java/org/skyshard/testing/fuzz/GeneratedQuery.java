@@ -10,4 +10,8 @@ import java.util.List;
  * @param limit {@link Long#MAX_VALUE} if there is none
  */
 record GeneratedQuery(
-        String sql, String referenceSql, List<Term> outputs, List<Term> sortKeys, long offset, long limit) {}
+        String sql, String referenceSql, List<Term> outputs, List<Term> sortKeys, long offset, long limit) {
+    GeneratedQuery withSql(String newSql) {
+        return new GeneratedQuery(newSql, referenceSql, outputs, sortKeys, offset, limit);
+    }
+}

@@ -111,17 +111,12 @@ final class GeometryGenerator {
                                 "(degrees(degrees(4 * asin(sin(radians(" + size + " / 2)) * sin(radians(" + height
                                         + " / 2))))) + 0 * " + position.ra() + ")"),
                         5e4);
-            case 4 -> createInexact(removeUnit("{IN_UNIT@}(" + distance + "{, 'arcmin'@ * 60})"), 180 * 60);
+            case 4 -> createInexact("{IN_UNIT@}(" + distance + "{, 'arcmin'@ * 60})", 180 * 60);
             default ->
                 createInexact(
-                        removeUnit("{IN_UNIT@radians}(" + frame.formatLatitude(position.toString()) + "{, 'rad'@})"),
+                        "{IN_UNIT@radians}(" + frame.formatLatitude(position.toString()) + "{, 'rad'@})",
                         2);
         };
-    }
-
-    /** The planner refuses the difference of a distance and an angle in another unit. The magnitude of the flux 1 is exactly the zero point. */
-    private static String removeUnit(String angle) {
-        return "{FLUX_TO_MAG(1, @(}" + angle + ")";
     }
 
     /** Compares a triangle of each row with a constant polygon or circle. The triangle avoids the poles. */
