@@ -6,7 +6,7 @@ An independent model-run test in Chromium found these. Each test is in `ConsoleT
 | --- | --- | --- | --- | --- |
 | UI16 | A histogram of a large result showed its sample's counts as rows. | The labels did not depend on sampling. | The axis and the count of omitted rows name the sample. Scaling is impossible for *Run*, whose total is unknown. | `scalesOrLabelsTheHistogramOfASample` |
 | UI17 | A plot kept the period, *log* or *flip* of an earlier query. | Only new columns cleared the period, and nothing cleared the scales. | Every result clears the period, and new columns clear the scales. | `clearsThePeriodForAnotherLightCurve`, `clearsTheScalesForOtherColumns` |
-| UI18 | *Plot* showed the rows of a personal table that was replaced after the query. | The sample repeats the query. | The hash of the user's tables before the query must equal that after the sample. A change of another personal table thus also needs a new *Run*. | `plotsNoRowsOfATableThatWasReplacedAfterTheQuery` |
+| UI18 | *Plot* showed the rows of a personal table that was replaced after the query. | The sample repeats the query. | The hashes of the personal tables that the query names must be equal before the query and after the sample. A first fix compared all of the user's tables, so an unrelated change failed the plot. | `plotsNoRowsOfATableThatWasReplacedAfterTheQuery`, `plotsASampleAfterAnUnrelatedPersonalTableChanged` |
 | UI19 | In a low window the canvas was too small, and its note was cut off. | Both had only the remaining height. | The canvas has a minimum, the note and legend wrap above it (a later test found the legend over the points), and the column scrolls. | `keepsThePlotReadableInALowWindow` |
 | UI20 | *View* on a finished job during *Run* silently discarded the result. | The later request owned the panel. | The outcome of *Run* always takes the panel, since a preview can be opened again. | `showsOrReportsAResultThatArrivesAfterAPreview` |
 | UI21 | The remaining time had no basis, and depended on the browser's clock. | Before its first unit, an executing scan got the mean duration of other scans. | It has no estimate until then. The console uses the coordinator's `Date` header. | `estimatesTheRemainingTimeIndependentlyOfTheBrowserClock`, `ProgressTrackerTest` |

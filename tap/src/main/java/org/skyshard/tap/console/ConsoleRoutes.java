@@ -51,6 +51,8 @@ public final class ConsoleRoutes implements Routes {
             List<String> manifestHashes,
             List<String> problems) {}
 
+    private record TableHash(String name, String hash) {}
+
     private record Health(long coordinatorCount, long workerCount, TapBackend.ReplicaHealth replicas) {}
 
     private final TapBackend backend;
@@ -75,6 +77,13 @@ public final class ConsoleRoutes implements Routes {
                 "/api/personal-tables/hash",
                 Access.USER,
                 call -> call.sendJson(hashTables(jobs.listPersonalTables(call))));
+        router.addRoute(
+                "GET",
+                "/api/personal-tables/hashes",
+                Access.USER,
+                call -> call.sendJson(jobs.listPersonalTables(call).stream()
+                        .map(table -> new TableHash(table.name(), hashTables(List.of(table))))
+                        .toList()));
         router.addRoute("GET", "/api/releases/{name}/sky-map", Access.USER, call -> {
             ReleaseSchema release = getRelease(call);
             call.sendJson(rastersByManifestHash.get(

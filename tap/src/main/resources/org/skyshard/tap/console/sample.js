@@ -9,8 +9,20 @@ import { readResult } from "./votable.js";
 /** A literal, a quoted name, a comment, or a semicolon outside of them. */
 const SEMICOLON_CONTEXT = /'[^']*'|"[^"]*"|--.*|\/\*[^]*?\*\/|;/g;
 
-/** Returns a hash that changes when one of the user's personal tables does. @type {(signal: AbortSignal) => Promise<string>} */
-export const fetchTablesHash = async signal => (await sendRequest("api/personal-tables/hash", { signal })).json();
+/** @type {(text: string) => string[]} */
+const listWords = text => text.toLowerCase().match(/\w+/g) ?? [];
+
+/**
+ * Returns a hash that changes when a personal table does whose name is in `query`. TAP_SCHEMA describes all of them.
+ * @type {(query: string, signal: AbortSignal) => Promise<string>}
+ */
+export async function fetchTablesHash(query, signal) {
+  /** @type {{name: string, hash: string}[]} */
+  const tables = await (await sendRequest("api/personal-tables/hashes", { signal })).json();
+  const words = new Set(listWords(query));
+  return tables.filter(table => words.has("tap_schema") || listWords(table.name).every(word => words.has(word)))
+    .map(table => table.hash).join();
+}
 
 /**
  * @param {URLSearchParams | FormData} body the request for the whole result, which the loader takes over
@@ -28,8 +40,8 @@ export function createSampleLoader(body, columnCount, tablesHash) {
     body.set("QUERY",
       `SELECT TOP ${MAX_PREVIEW_ROWS} ${columns.map(column => aliases[column])} FROM (\n${query}\n) AS plotted (${aliases}) ORDER BY RAND()`);
     const rows = await readResult(await postQuery("tap/sync", body, signal));
-    if (tablesHash !== null && tablesHash !== await fetchTablesHash(signal)) {
-      throw new Error("your personal tables have changed since the query ran; run it again");
+    if (tablesHash !== null && tablesHash !== await fetchTablesHash(query, signal)) {
+      throw new Error("a personal table of the query has changed since it ran; run it again");
     }
     return rows;
   };

@@ -77,7 +77,7 @@ async function toggleQuery() {
   try {
     const body = createForm({ RESPONSEFORMAT: "votable/b2", MAXREC: String(MAX_PREVIEW_ROWS), RUNID: runId });
     await checkUpload(body);
-    const tablesHash = /\bmydb\b/i.test(query) && !changesTable ? await fetchTablesHash(signal) : null;
+    const tablesHash = /\bmydb\b/i.test(query) && !changesTable ? await fetchTablesHash(query, signal) : null;
     const response = await postQuery("tap/sync", body, signal);
     const duration = formatDuration(performance.now() - startMillis);
     const result = await readResult(response);

@@ -581,6 +581,23 @@ class ConsoleTest {
     }
 
     @Test
+    void plotsASampleAfterAnUnrelatedPersonalTableChanged() {
+        signIn(userToken);
+        browser.waitForText("#account", "Sign out alice");
+        try (TapClient user = new TapClient(url, Credentials.createBearer(userToken))) {
+            user.fetchRows("CREATE TABLE mydb.unchanged AS SELECT x FROM dr1.object, (VALUES (1), (2)) AS t (x)");
+            runQuery("SELECT x FROM MYDB.Unchanged");
+            browser.waitForText("#result-status", "20,000 rows");
+            user.fetchRows("CREATE TABLE mydb.changed AS SELECT 1 AS x");
+            browser.clickElement("#result-tabs [value=plot]");
+            browser.waitForText("#plot-note", "sample");
+            user.fetchRows("DROP TABLE mydb.changed");
+            user.fetchRows("DROP TABLE mydb.unchanged");
+        }
+        assertThat(browser.findElement("#plot-note").getText()).contains("A uniform sample of 20,000 rows");
+    }
+
+    @Test
     void keepsThePlotReadableInALowWindow() {
         runQuery("SELECT * FROM (VALUES (1, 5), (2, 6)) AS t (x, y)");
         browser.waitForText("#result-status", "2 rows");
