@@ -1,5 +1,6 @@
 package org.skyshard.plan;
 
+import org.skyshard.common.DataType;
 import static org.skyshard.plan.ValueType.BIGINT;
 import static org.skyshard.plan.ValueType.DOUBLE;
 import static org.skyshard.plan.ValueType.VARCHAR;
@@ -205,11 +206,29 @@ public final class FunctionRegistry {
         return getDefinition(function).traits().contains(trait);
     }
 
-    /** Returns true if a call fails for some arguments, of which the first has {@code argumentType}. Excludes CAST and integer overflow. */
+    /** Returns true if a call fails for some arguments, of which the first has {@code argumentType}. Excludes {@link #canCastFail} and integer overflow. */
     public static boolean canFail(Function function, ValueType argumentType) {
         return hasTrait(function, Trait.FAILS)
                 || (argumentType == ValueType.DECIMAL_ARRAY
                         && (function == Function.ARRAY_SUM || function == Function.ARRAY_AVG));
+    }
+
+    /** Returns true if a CAST between two different types fails for some values. */
+    public static boolean canCastFail(DataType source, DataType target) {
+        if (source.isArray() && target.isArray()) {
+            return canCastFail(source.getElementType(), target.getElementType());
+        }
+        return switch (source) {
+            case BOOLEAN, SMALLINT, INTEGER, BIGINT, DECIMAL, REAL, DOUBLE ->
+                switch (target) {
+                    case BOOLEAN, DOUBLE, VARCHAR -> false;
+                    case REAL -> source == DataType.DOUBLE;
+                    case SMALLINT, INTEGER, BIGINT, DECIMAL ->
+                        source == DataType.REAL || source == DataType.DOUBLE || source.compareTo(target) > 0;
+                    default -> true;
+                };
+            default -> target != DataType.VARCHAR;
+        };
     }
 
     private static void registerAll(Family family, Set<Trait> traits, Function... functions) {

@@ -75,8 +75,9 @@ public final class ArrayKernels {
 
     /** Returns a cast between two array types, or between one and VARCHAR. */
     public static Operation createCast(DataType source, DataType target) {
+        boolean canFail = FunctionRegistry.canCastFail(source, target);
         if (target == DataType.VARCHAR) {
-            return new Operation(new ArrayTextKernel(source), target, ARRAY_NANOS);
+            return new Operation(new ArrayTextKernel(source), target, ARRAY_NANOS, canFail);
         }
         DataType arrayType = source.getElementType().getArrayType();
         Kernel elementCast = arrayType == target
@@ -95,7 +96,7 @@ public final class ArrayKernels {
                     })
                     .getVector(output.getInts(rowCount));
         };
-        return new Operation(kernel, target, ARRAY_NANOS, true);
+        return new Operation(kernel, target, ARRAY_NANOS, canFail);
     }
 
     /** Returns arrays of the elements' texts. */

@@ -1,5 +1,6 @@
 package org.skyshard.planner.scalar;
 
+import org.skyshard.plan.PlanTypes;
 import java.math.BigInteger;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -167,7 +168,7 @@ public final class Scalars {
                     .anyMatch(argument -> contains(argument, Column.class::isInstance));
         }
         return call.function() == Function.CAST
-                ? !Types.isWidening(call.getArgument(0).type(), call.type())
+                ? FunctionRegistry.canCastFail(PlanTypes.toDataType(Types.toPlanType(call.getArgument(0).type())), PlanTypes.toDataType(Types.toPlanType(call.type())))
                 : Types.isInteger(call.type()) && FunctionRegistry.hasTrait(call.function(), Trait.OVERFLOWS);
     }
 

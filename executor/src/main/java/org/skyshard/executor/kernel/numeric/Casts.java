@@ -1,5 +1,6 @@
 package org.skyshard.executor.kernel.numeric;
 
+import org.skyshard.plan.FunctionRegistry;
 import static org.skyshard.executor.kernel.Operation.SCALAR_NANOS;
 import static org.skyshard.executor.kernel.Operation.SIMD_NANOS;
 
@@ -34,6 +35,10 @@ public final class Casts {
 
     /** Returns the cast between two different types. */
     public static Operation create(DataType source, DataType target) {
+        return createKernel(source, target).withCanFail(FunctionRegistry.canCastFail(source, target));
+    }
+
+    private static Operation createKernel(DataType source, DataType target) {
         boolean fromInt = source == DataType.SMALLINT || source == DataType.INTEGER;
         if (source == DataType.REAL && target == DataType.DOUBLE) {
             return new Operation(Casts::convertFloatsToDoubles, target, SIMD_NANOS);
@@ -48,20 +53,19 @@ public final class Casts {
             return new Operation(Casts::copyInts, target, SIMD_NANOS);
         }
         if (source == DataType.DOUBLE && target == DataType.REAL) {
-            return new Operation(Casts::convertDoublesToFloats, target, SCALAR_NANOS, true);
+            return new Operation(Casts::convertDoublesToFloats, target, SCALAR_NANOS);
         }
         if (source == DataType.DOUBLE && target == DataType.BIGINT) {
-            return new Operation(Casts::convertDoublesToLongs, target, 3 * SIMD_NANOS, true);
+            return new Operation(Casts::convertDoublesToLongs, target, 3 * SIMD_NANOS);
         }
         if (source == DataType.BIGINT && (target == DataType.SMALLINT || target == DataType.INTEGER)) {
             Kernel kernel = (arguments, rowCount, output) -> convertLongsToInts(arguments, rowCount, output, target);
-            return new Operation(kernel, target, 3 * SIMD_NANOS, true);
+            return new Operation(kernel, target, 3 * SIMD_NANOS);
         }
         if ((fromInt || source == DataType.BIGINT) && target == DataType.VARCHAR) {
             return new Operation(new IntegerTextKernel(), target, Operation.CALL_NANOS);
         }
-        return RowKernels.createFunction(target, values -> convertValue(values[0], source, target))
-                .withCanFail(target != DataType.VARCHAR);
+        return RowKernels.createFunction(target, values -> convertValue(values[0], source, target));
     }
 
     static BigInteger toBigInteger(Object integer) {
