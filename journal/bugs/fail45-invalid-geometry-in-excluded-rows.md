@@ -14,3 +14,19 @@
 - **No fix:** In `ON a.id = b.id AND DISTANCE(...) < r`, or a product that a later join reduces, the position may be computed first. SQL gives conjuncts no order, and the alternative compares all pairs.
 - **Cost of the second fix:** A semi join for a nearest match on geometry text with a join condition; not measured.
 - **Tests:** `FallibleFunctionTest`, `FallibleKernelTest`.
+
+## Rows that a subquery excludes
+
+- **Found by:** an independent model-run test of the fix.
+- **Symptom:** `id IN (subquery) AND CONTAINS(..., REGION(text)) = 1` failed for the text of a row that the subquery excludes.
+- **Cause:** The semi join followed all plain conditions and all joins.
+- **Fix:** `SemiJoinPushdown` moves a semi or anti join below a condition that validates a geometry of the same input.
+- **Cost:** The semi join reads the rows that this condition would have removed; not measured.
+- **Test:** `FallibleFunctionTest.skipsRowsThatAJoinConditionExcludes`.
+
+## Casts
+
+- **Found by:** a model-run review. No query is known to have failed.
+- **Cause:** The planner and the executor each had a rule for casts. Both took casts such as `BOOLEAN` to `INTEGER` to be fallible, and they differed for casts to text.
+- **Fix:** Both use `FunctionRegistry.canCastFail`.
+- **Test:** `FallibleCastTest` compares both with the kernel's outcome for the extreme values of each pair of types.

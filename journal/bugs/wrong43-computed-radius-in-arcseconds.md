@@ -14,7 +14,7 @@
 - **No fix:** A parallax may have any factor below 1, because published searches for binaries use `1.4e-2 * parallax`. `size / 1800` may be meant as a plain fraction.
 - **Regression:** A second model-run test found that `DISTANCE(...) * 3600 < 10 * radius * 60` was refused. A pair of factors now counts too. It also found that `3 * parallax_error`, which 0.4.0 refused, was read as degrees; so the exemption ends at the factor 1.
 - **FAIL53:** A factor counts if its column has one value or a unit that cancels the angle's. More names of a parallax, and lengths in kpc, are known. An element of a constructed array has its own unit.
-  A factor that varies by row or is an aggregate is still refused: the planner cannot tell `size / scale` from `fwhm / snr`, which is in arcseconds. The error shows a form that is accepted.
+  See [the later fix](fail53-factors-and-stored-arrays.md) for factors that vary, and for stored arrays.
 - **Cost:** `0.001 * size` must be written as `3.6 * size / 3600`. A cached plan that returns a multiple of an angle in another unit is valid only for that factor. Planning time was not measured.
 - **Tests:** `RadiusUnitTest`, `PositionPropertyTest`.
 

@@ -161,9 +161,25 @@ class FrameTest(unittest.TestCase):
     def test_result_keeps_a_frame_that_is_only_suggested(self):
         upload = Path("radesys").read_bytes()
         for result_format in ("votable", "fits", "parquet"):
-            result = send_query("SELECT ARRAY[ra, dec] AS a FROM TAP_UPLOAD.t", upload, result_format).content
+            result = send_query("SELECT ARRAY[ra] || ARRAY[dec] AS a FROM TAP_UPLOAD.t", upload, result_format).content
             response = send_query("SELECT DISTANCE(POINT(a[1], a[2]), POINT('ICRS', 1, 2)) FROM TAP_UPLOAD.t", result)
             self.assertIn("its columns suggest FK4", response.text, result_format)
+
+    def test_array_results_keep_their_position(self):
+        size = "IN_UNIT(DISTANCE(0, 0, 0, 1), 'arcsec')"
+        table = "(SELECT x0, y0, a[1] AS p, a[2] AS q FROM TAP_UPLOAD.t) AS s"
+        arrays = {
+            "radesys": "ra, dec",
+            "radians": "ra, dec, id",
+            "coosys_galactic": "l, b",
+            "coosys": f"ra, dec, {size}",
+            "sky_0_ecsv": f"x0, y0, {size} / 2",
+        }
+        for name, elements in arrays.items():
+            for result_format in ("votable", "fits", "parquet"):
+                sql = f"SELECT x0, y0, ARRAY[{elements}] AS a FROM TAP_UPLOAD.t"
+                with self.subTest(file=name, result_format=result_format):
+                    self.check_positions(table, "pq", send_query(sql, Path(name).read_bytes(), result_format).content)
 
     def test_table_frame_does_not_apply_to_a_j2000_position(self):
         name, columns = write_fits("j2000", create_plain_table("icrs", ("RAJ2000", "DEJ2000")), {"EQUINOX": 1950.0})

@@ -1,6 +1,5 @@
 package org.skyshard.plan;
 
-import org.skyshard.common.DataType;
 import static org.skyshard.plan.ValueType.BIGINT;
 import static org.skyshard.plan.ValueType.DOUBLE;
 import static org.skyshard.plan.ValueType.VARCHAR;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.skyshard.common.DataType;
 import org.skyshard.plan.FunctionDefinition.Family;
 import org.skyshard.plan.FunctionDefinition.Signature;
 import org.skyshard.plan.FunctionDefinition.Trait;

@@ -2,11 +2,13 @@ package org.skyshard.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.skyshard.planner.FunctionDomainTest.executeQuery;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests -0.0 and NULL in geometries, and times at the bound of a RANGE frame. */
@@ -71,6 +73,44 @@ class BoundaryValueTest {
             assertThatThrownBy(() -> executeQuery("SELECT " + value + " FROM object"))
                     .hasMessageContaining("use DECIMAL to keep its digits");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            CAST('6.02e23' AS DECIMAL(30, 2)) | 6.02e23
+            MAX(CAST(CONCAT(n, '.086e16') AS DECIMAL(38, 2))) | 10.086e16
+            CAST('-6.02e23' AS NUMERIC) | -6.02e23
+            CAST(1700000000000000000 AS DECIMAL(25, 2)) | 1.7e18
+            CAST(1700000000123456789 AS DECIMAL(25, 2)) / 1e9 | 1700000000.123456789
+            CAST(SUM(n * 1000000007 * 1000003) AS DECIMAL(38, 4)) / COUNT(*) | 5500016538500115.5
+            -100 * CAST(SUM(n * 1000000007 * 1000003) AS DECIMAL(38, 4)) / COUNT(*) | -550001653850011550
+            11 / NULLIF(CAST(SUM(n * 1000000007 * 1000003) AS DECIMAL(38, 4)), 0) | 1.99999398601804204e-16
+            """)
+    void answersALargeDecimalWithAScale(String expression, double expected) {
+        Object value = executeQuery("SELECT " + expression + " FROM generate_series(1, 10) n")
+                .getFirst()
+                .getFirst();
+        assertThat((Double) value).isCloseTo(expected, withinPercentage(1e-12));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CAST('9007199254740993' AS DECIMAL(25, 2))",
+                "CAST(9007199254740992 + n AS DECIMAL(25, 2))",
+                "CAST(9007199254740992 + n AS DECIMAL(25, 2)) * 3",
+                "(CAST(9007199254740992 + n AS DECIMAL(25, 2)) - 9007199254740992) / 2"
+            })
+    void rejectsALargeDecimalThatWouldLoseDigits(String expression) {
+        assertThatThrownBy(() -> executeQuery("SELECT " + expression + " FROM generate_series(1, 10) n"))
+                .hasMessageContaining("use DECIMAL to keep its digits");
+    }
+
+    @Test
+    void dividesAGroupingKeyThatIsADecimalWithAScale() {
+        assertThat(executeQuery("SELECT CAST(n AS DECIMAL(25, 2)) / 2 FROM generate_series(7, 7) n"
+                        + " GROUP BY CAST(n AS DECIMAL(25, 2))"))
+                .containsExactly(List.of(3.5));
     }
 
     private static Object countCompleteFrames(int year, String grouping) {

@@ -1,7 +1,5 @@
 package org.skyshard.planner;
 
-import org.skyshard.planner.scalar.Call;
-import org.skyshard.plan.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -12,7 +10,9 @@ import org.skyshard.common.DataType;
 import org.skyshard.executor.array.ArrayKernels;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.kernel.numeric.Casts;
+import org.skyshard.plan.Function;
 import org.skyshard.plan.PlanTypes;
+import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;

@@ -50,6 +50,16 @@ class FallibleFunctionTest {
                 "SELECT COUNT(*) FROM $v LEFT JOIN object o ON v.id = o.flags OR (v.id < 29 AND $contains)",
                 "SELECT COUNT(*) FROM $v FULL JOIN object o ON v.id < 29 AND (v.id = o.flags OR $contains)",
                 "SELECT COUNT(*) FROM $v WHERE EXISTS (SELECT 1 FROM object o WHERE v.id = o.flags OR (v.id < 29 AND $contains))",
+                "SELECT COUNT(*) FROM $v WHERE v.id IN $valid AND AREA(REGION(v.region)) > 0",
+                "SELECT COUNT(*) FROM $v WHERE AREA(REGION(v.region)) > 0 AND v.id IN $valid AND v.id > 3",
+                "SELECT COUNT(*) FROM $v WHERE v.id NOT IN (SELECT visit_id FROM visit WHERE visit_id >= 29) AND AREA(REGION(v.region)) > 0",
+                "SELECT COUNT(*) FROM $v WHERE EXISTS (SELECT 1 FROM $valid w WHERE w.visit_id = v.id) AND AREA(REGION(v.region)) > 0",
+                "SELECT COUNT(*) FROM $v WHERE v.id IN (SELECT visit_id FROM visit) AND v.id IN $valid AND AREA(REGION(v.region)) > 0",
+                "SELECT COUNT(*) FROM $v, object o WHERE v.id IN $valid AND $contains",
+                "SELECT COUNT(*) FROM object o JOIN $v ON $contains WHERE v.id IN $valid",
+                "SELECT COUNT(*), COUNT(o.ra) FROM $v LEFT JOIN object o ON $distance < 1 WHERE v.id IN $valid",
+                "SELECT COUNT(*) FROM $v, object o, detection d WHERE d.object_id = o.object_id AND v.id IN $valid AND $contains",
+                "SELECT COUNT(*) FROM $v JOIN object o ON v.id = o.flags WHERE o.flags IN $valid AND AREA(REGION(v.region)) > 0",
                 "SELECT v.id, MIN($distance) FROM $v JOIN object o ON v.id < 29 GROUP BY v.id",
                 "SELECT v.id, MIN($distance) FROM $v JOIN object o ON v.id = o.flags GROUP BY v.id",
                 "SELECT v.id, MIN($distance) FROM $v JOIN object o ON v.id < o.flags GROUP BY v.id",
@@ -58,6 +68,7 @@ class FallibleFunctionTest {
             })
     void skipsRowsThatAJoinConditionExcludes(String template) {
         String sql = template.replace("$contains", "CONTAINS(POINT(o.ra, o.dec), REGION(v.region)) = 1")
+                .replace("$valid", "(SELECT visit_id FROM visit WHERE visit_id < 29)")
                 .replace("$distance", "DISTANCE(POINT(o.ra, o.dec), CAST(v.point AS POINT))")
                 .replace(
                         "$v",

@@ -241,6 +241,91 @@ class PositionPropertyTest {
                 .hasMessageContaining("must be in degrees");
     }
 
+    /** The factors vary by row, or are aggregates. Each bound is from 0.005 to 0.03 degrees. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT $test size * weight FROM $t",
+                "SELECT $test size / divisor FROM $t",
+                "SELECT $test size / scale FROM (SELECT size, divisor AS scale FROM $t) s",
+                "SELECT $test MAX(size) / AVG(divisor) FROM $t",
+                "SELECT $test size * MAX(weight) OVER () FROM $t",
+                "SELECT $test size / (SELECT AVG(divisor) FROM $t) FROM $t",
+                "SELECT $test size / (SELECT MAX(snr) FROM $t) FROM $t",
+                "SELECT $test size / scale FROM $t, (SELECT MIN(divisor) AS scale FROM $t) s",
+                "SELECT $test size / scale FROM $t, (VALUES (3600), (1800)) v (scale)"
+            })
+    void acceptsAFactorWhoseValuesAllConvert(String template) {
+        assertThat(executeQuery(createFactorTable(), template.replace("$test", "DISTANCE(0, 0, 0, 0.004) <")))
+                .containsOnly(List.of(true));
+        assertThat(executeQuery(createFactorTable(), template.replace("$test", "DISTANCE(0, 0, 0, 0.04) <")))
+                .containsOnly(List.of(false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "size / snr",
+                "size / weight",
+                "size * divisor",
+                "size / (SELECT MIN(snr) FROM $t)",
+                "size / (SELECT MAX(snr) FROM $t WHERE snr < 100)",
+                "size / (SELECT MAX(snr) FILTER (WHERE snr < 100) FROM $t)",
+                "size / COALESCE(snr, divisor)"
+            })
+    void rejectsAFactorWithAValueThatDoesNotConvert(String radius) {
+        assertThatThrownBy(() -> executeQuery(createFactorTable(), "SELECT CIRCLE(0, 0, " + radius + ") FROM $t"))
+                .hasMessageContaining("must be in degrees");
+    }
+
+    private static InMemoryRelease.Table createFactorTable() {
+        return createTable(
+                List.of(
+                        new ColumnSchema("size", DataType.DOUBLE, "arcsec", "", ""),
+                        new ColumnSchema("weight", DataType.DOUBLE),
+                        new ColumnSchema("divisor", DataType.DOUBLE),
+                        new ColumnSchema("snr", DataType.DOUBLE)),
+                List.of(List.of(36.0, 1 / 3600.0, 3600.0, 5.0), List.of(36.0, 2.5 / 3600, 1500.0, 3600.0)));
+    }
+
+    /** PlanRunner returns an array as text, so the elements are numbers whose bytes are ASCII. test_frames.py has others. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            x, y; 0.01
+            x, y, size; a[3] / 3600
+            x, y, size; IN_UNIT(a[3], 'deg')
+            x, y, size / 2; a[3] / 1800
+            """)
+    void acceptsAPositionFromAStoredArray(String elements, String radius) {
+        for (List<String> ucds :
+                List.of(List.of("pos.galactic.lon", "pos.galactic.lat"), List.of("pos.eq.ra", "pos.eq.dec"))) {
+            InMemoryRelease.Table table = createTable(UNITS.getFirst(), ucds, 40, 25);
+            String frame = ucds.getFirst().contains("galactic") ? "'GALACTIC'" : "'ICRS'";
+            String test = "CONTAINS(POINT(" + frame + ", 40, %s), CIRCLE(a[1], a[2], " + radius + "))";
+            String query = "SELECT " + test.formatted(25.0099) + " - " + test.formatted(25.0101) + " = 1 FROM $t";
+            for (String step : List.of(PERSONAL_TABLE, UPLOAD)) {
+                assertThat(findError(table, "$v", List.of("SELECT ARRAY[" + elements + "] AS a FROM $t", step), query))
+                        .as("the error for %s after %s", frame, step)
+                        .isNull();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT CIRCLE(a[1], a[2], a[3]) FROM $t",
+                "SELECT CIRCLE(0, 0, a[id + 2]) FROM $t",
+                "SELECT CIRCLE(0, 0, ARRAY_MIN(a)) FROM $t",
+                "SELECT CIRCLE(0, 0, b[1]) FROM (SELECT ARRAY_SLICE(a, 3, 3) AS b FROM $t) s"
+            })
+    void rejectsAnUnconvertedRadiusFromAStoredArray(String query) {
+        for (String step : List.of(PERSONAL_TABLE, UPLOAD)) {
+            List<String> steps = List.of("SELECT id, ARRAY[x, y, size] AS a FROM $t", step);
+            assertThat(findError(createGalacticTable(), "$v", steps, query)).contains("must be in degrees");
+        }
+    }
+
     private static <T> T choose(Random random, List<T> values) {
         return values.get(random.nextInt(values.size()));
     }

@@ -56,6 +56,14 @@ class RadiusUnitTest {
 
     @Test
     @ExpectedToFail(value = "FAIL53", withExceptions = AssertionError.class)
+    void acceptsAConversionFactorThatNoStatisticsBound() {
+        assertThatCode(
+                        () -> executeQuery(
+                                "SELECT COUNT(*) FROM $t WHERE DISTANCE(ra, dec, 10, 20) < r / (SELECT COUNT(*) FROM generate_series(1, 3600) x)"))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
     void acceptsAConversionFactorFromAColumn() {
         assertThatCode(
                         () -> executeQuery(

@@ -16,6 +16,7 @@ import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.typing.AngleFacts;
 import org.skyshard.planner.typing.AngleScale;
+import org.skyshard.planner.typing.ArrayDescriptions;
 import org.skyshard.planner.typing.CoordinateSystem;
 import org.skyshard.planner.typing.ValueOrigin;
 
@@ -71,7 +72,10 @@ public record Field(
         return (merged.scale().hasOtherUnit() && isParallax()
                         ? merged.withScale(merged.scale().markParallax())
                         : merged)
-                .withElements(origin.elements());
+                .withElements(
+                        origin.elements().isEmpty() && Types.isArray(column.type())
+                                ? ArrayDescriptions.parseElements(schema.description())
+                                : origin.elements());
     }
 
     private AngleScale getDeclaredScale() {
@@ -139,13 +143,17 @@ public record Field(
         Coordinate coordinate = schema.coordinate();
         // A stored or uploaded result keeps the unit of a computed coordinate, and the scale of any other angle.
         String unit = schema.unit().isEmpty() ? getCoordinateUnit() : schema.unit();
-        String description = unit.isEmpty() && schema.description().isEmpty()
-                ? angleFacts.origin().scale().formatDescription()
-                : schema.description();
+        String description = schema.description().isEmpty() ? describeOrigin(unit) : schema.description();
         return schema.withAnnotations(unit, getResultUcd(), description)
                 .withGeometryType(null)
                 .withCoordinate(coordinate == null ? null : coordinate.limitEvidence(Coordinate.Evidence.DECLARED))
                 .withFrameInUcd();
+    }
+
+    private String describeOrigin(String unit) {
+        ValueOrigin origin = angleFacts.origin();
+        String elements = Types.isArray(column.type()) ? ArrayDescriptions.formatElements(origin.elements()) : "";
+        return elements.isEmpty() && unit.isEmpty() ? origin.scale().formatDescription() : elements;
     }
 
     /** A file declares only certain frames, and its reader takes {@code pos.eq} for ICRS. Any other such frame must be marked as unknown. */

@@ -100,6 +100,12 @@ final class FromBinder {
     }
 
     private BoundQuery bindTable(SqlNode node, List<Field> lateralFields) {
+        BoundQuery table = bindTableNode(node, lateralFields);
+        queries.getFactorRanges().addQuery(table);
+        return table;
+    }
+
+    private BoundQuery bindTableNode(SqlNode node, List<Field> lateralFields) {
         if (node instanceof SqlIdentifier name) {
             BoundQuery commonTable = name.isSimple() ? parent.findCommonTable(name.getSimple()) : null;
             return commonTable == null ? queries.getTables().bindTable(name) : qualify(commonTable.copyColumns(), name);

@@ -1,11 +1,13 @@
 package org.skyshard.planner.binding;
 
 import java.util.List;
+import java.util.stream.DoubleStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.planner.logical.ValueRange;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Types;
@@ -15,6 +17,12 @@ import org.skyshard.planner.typing.ValueOrigin;
 /** Derives the columns, angle units and constant factors that a bound expression is computed from. */
 final class OriginBinder {
     private static final AngleScale DEGREES_PER_RADIAN = AngleScale.fromConstant(Constant.of(180 / Math.PI));
+
+    /** Admits 1/3.4 to 3.4 times the conversion of arcseconds. A wider range would admit {@code fwhm / snr} for bright stars. */
+    private static final double MAXIMUM_EXPONENT_ERROR = 0.15;
+
+    /** Many other quantities are near a smaller conversion, such as 60. */
+    private static final double MINIMUM_INEXACT_CONVERSION = 1000;
 
     private final ExpressionBinder expressions;
 
@@ -61,8 +69,9 @@ final class OriginBinder {
         if (call.getKind() == SqlKind.TIMES || call.getKind() == SqlKind.DIVIDE) {
             ValueOrigin left = deriveOrigin(call.operand(0));
             ValueOrigin right = deriveOrigin(call.operand(1));
-            AngleScale leftScale = deriveFactor(call.operand(0), left.scale(), right.scale());
-            AngleScale rightScale = deriveFactor(call.operand(1), right.scale(), left.scale());
+            int power = call.getKind() == SqlKind.TIMES ? 1 : -1;
+            AngleScale leftScale = deriveFactor(call.operand(0), left.scale(), right.scale(), power);
+            AngleScale rightScale = deriveFactor(call.operand(1), right.scale(), left.scale(), power);
             return call.getKind() == SqlKind.TIMES
                     ? left.mergeWith(right).withScale(leftScale.multiply(rightScale))
                     : left.withScale(leftScale.divide(rightScale));
@@ -89,15 +98,24 @@ final class OriginBinder {
         };
     }
 
-    /** A column that has one conversion factor in all rows converts an angle as a constant does. */
-    private AngleScale deriveFactor(SqlNode node, AngleScale scale, AngleScale otherScale) {
-        Field field = otherScale.hasAngle() && scale.equals(AngleScale.NONE) && node instanceof SqlIdentifier identifier
-                ? expressions.findField(identifier)
-                : null;
-        double value = field == null
-                ? Double.NaN
-                : expressions.getQueries().getTables().findOnlyValue(field.column());
-        return AngleScale.isConversionFactor(value) ? AngleScale.fromConstant(Constant.of(value)) : scale;
+    /**
+     * A value without a unit converts an angle as a constant does, if it is one conversion factor in all rows, or always near the one
+     * that {@code otherScale} needs. {@code power} is -1 in a quotient, and 1 in a product.
+     */
+    private AngleScale deriveFactor(SqlNode node, AngleScale scale, AngleScale otherScale, int power) {
+        if (!otherScale.hasAngle() || !scale.equals(AngleScale.NONE)) {
+            return scale;
+        }
+        ValueRange range = expressions.getQueries().getFactorRanges().deriveRange(expressions, node);
+        if (range.getWidth() == 0 && AngleScale.isConversionFactor(range.minimum())) {
+            return AngleScale.fromConstant(Constant.of(range.minimum()));
+        }
+        double conversion = Math.pow(otherScale.unit().degrees(), power * otherScale.exponent());
+        boolean converts = Math.max(conversion, 1 / conversion) >= MINIMUM_INEXACT_CONVERSION
+                && DoubleStream.of(range.minimum(), range.maximum())
+                        .allMatch(
+                                bound -> Math.abs(Math.log(bound) / Math.log(conversion) - 1) < MAXIMUM_EXPONENT_ERROR);
+        return converts ? AngleScale.fromConstant(Constant.of(conversion)) : scale;
     }
 
     /** Returns the scale of a power, or of a statistic that is no value of its operand; null for any other call. */

@@ -43,6 +43,7 @@ public final class QueryBinder {
     private final IdentityHashMap<SqlCall, Integer> randomCallIndexes = new IdentityHashMap<>(2);
     private final SelectedColumns selectedColumns = new SelectedColumns();
     private final NumericCasts numericCasts = new NumericCasts();
+    private final FactorRanges factorRanges = new FactorRanges();
     private final List<Scope> selectScopes = new ArrayList<>();
     /** For each subquery of an expression, its own scopes and the enclosing ones. */
     private final IdentityHashMap<SqlNode, List<Scope>> subqueryScopes = new IdentityHashMap<>(2);
@@ -122,6 +123,10 @@ public final class QueryBinder {
     /** Returns true once a call of DISTANCE is bound. */
     boolean hasDistance() {
         return hasDistance;
+    }
+
+    FactorRanges getFactorRanges() {
+        return factorRanges;
     }
 
     NumericCasts getNumericCasts() {

@@ -42,7 +42,6 @@ import org.skyshard.planner.geometry.GeometryColumns;
 import org.skyshard.planner.logical.ChunkMaps;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
-import org.skyshard.planner.logical.ValueRange;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.syntax.SqlErrors;
@@ -70,8 +69,6 @@ final class TableResolver {
     private final SqlNode statement;
     private final ChunkMaps chunkMaps = new ChunkMaps();
     private final Map<String, String> schemaNamesByTable = new HashMap<>();
-    private final List<Relation.Scan> scans = new ArrayList<>();
-    private final Map<Column, Double> onlyValues = new HashMap<>();
     private @Nullable ReleaseSchema release;
 
     TableResolver(PlanningContext context, SqlNode statement) {
@@ -261,21 +258,7 @@ final class TableResolver {
                             GeometryColumns.createStoredGeometry(table, bounds, List.copyOf(indexes.keySet()))));
         }
         Relation.Scan scan = new Relation.Scan(table, indexes, batches);
-        scans.add(scan);
         return new BoundQuery(scan, fields.subList(0, BoundsColumns.countVisibleColumns(table)));
-    }
-
-    /** Returns the value that a table's numeric {@code column} has in all rows where it is not NULL, or NaN if that is not known. */
-    double findOnlyValue(Column column) {
-        return onlyValues.computeIfAbsent(
-                column,
-                _ -> scans.stream()
-                        .filter(scan -> scan.indexes().containsKey(column))
-                        .map(scan -> ValueRange.derive(scan, column))
-                        .filter(range -> range.getWidth() == 0)
-                        .map(ValueRange::minimum)
-                        .findFirst()
-                        .orElse(Double.NaN));
     }
 
     private void addStoredPosition(TableSchema table, List<Field> fields) {

@@ -98,13 +98,13 @@ final class ValueOperands {
         return ExpressionBinder.getFunctionName(node).equals(ArraySyntax.CONSTRUCTOR_NAME);
     }
 
-    /** Returns the attributes of the element that {@code call} selects from a subquery's constructed array; null for any other call. */
+    /** Returns the attributes of the element that {@code call} selects from a subquery's or a result's constructed array; null for any other call. */
     static ValueOrigin.@Nullable Element findFieldElement(ExpressionBinder expressions, SqlCall call) {
         Field field = call.getKind() == SqlKind.ITEM && call.operand(0) instanceof SqlIdentifier identifier
                 ? expressions.findField(identifier)
                 : null;
         List<ValueOrigin.Element> elements =
-                field == null ? List.of() : field.angleFacts().origin().elements();
+                field == null ? List.of() : field.getOrigin().elements();
         int index = elements.isEmpty() ? -1 : findElementIndex(expressions.getScope(), call);
         return index >= 0 && index < elements.size() ? elements.get(index) : null;
     }

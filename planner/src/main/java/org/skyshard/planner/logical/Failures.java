@@ -1,9 +1,10 @@
 package org.skyshard.planner.logical;
 
+import java.util.Collection;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.FunctionRegistry;
-import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Call;
+import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
@@ -30,9 +31,23 @@ public final class Failures {
                 value,
                 term -> term instanceof Call call
                         && Scalars.isFallible(call)
-                        && !FunctionRegistry.canFail(
-                                call.function(), call.getArgument(0).type())
+                        && !validatesArguments(call)
                         && !isSafe(relation, call));
+    }
+
+    /** Returns true if {@code value} can fail for an invalid geometry or array that is computed from one of {@code columns}. */
+    public static boolean canFailInValidation(Relation relation, Scalar value, Collection<Column> columns) {
+        return Scalars.contains(
+                value,
+                term -> term instanceof Call call
+                        && Scalars.isFallible(call)
+                        && validatesArguments(call)
+                        && Scalars.referencesAny(call, columns)
+                        && !isSafe(relation, call));
+    }
+
+    private static boolean validatesArguments(Call call) {
+        return FunctionRegistry.canFail(call.function(), call.getArgument(0).type());
     }
 
     /** Returns true if an expression of any operator in the tree can fail. */
@@ -50,6 +65,10 @@ public final class Failures {
         }
         return switch (call.function()) {
             case OR -> call.arguments().stream().allMatch(term -> isNeverTrue(relation, term));
+            case CASE ->
+                call.arguments().size() == 3
+                        && isNeverTrue(relation, call.getArgument(0))
+                        && isNeverTrue(relation, call.getArgument(2));
             case IS_NULL -> Nullability.isNeverNull(relation, call.getArgument(0));
             case GREATER_OR_EQUAL ->
                 ValueRange.derive(relation, call.getArgument(0)).maximum()
@@ -62,13 +81,10 @@ public final class Failures {
         if (call.function() == Function.FAIL_IF) {
             return isNeverTrue(relation, call.getArgument(0));
         }
-        if (FunctionRegistry.canFail(call.function(), call.getArgument(0).type())) {
+        if (validatesArguments(call)) {
             return false;
         }
         boolean isCast = call.function() == Function.CAST;
-        if (isCast && (call.type() == ValueType.VARCHAR || call.getArgument(0).type() == ValueType.BOOLEAN)) {
-            return true;
-        }
         ValueRange range =
                 ValueRange.derive(relation, isCast || call.function() == Function.DIVIDE ? call.getArgument(0) : call);
         return range.isWithin(

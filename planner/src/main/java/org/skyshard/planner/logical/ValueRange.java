@@ -19,7 +19,7 @@ import org.skyshard.planner.scalar.Types;
 
 /** Bounds on the non-NULL values of a numeric expression; infinite where nothing is known. */
 public record ValueRange(double minimum, double maximum) {
-    private static final ValueRange UNBOUNDED = new ValueRange(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+    public static final ValueRange UNBOUNDED = new ValueRange(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
 
     private static final double MAXIMUM_COUNT = 1e15;
     /** Exceeds the magnitude of the natural logarithm of every finite DOUBLE. */

@@ -30,7 +30,7 @@ public final class Optimizer {
     public Relation optimize(Relation root, List<Column> columns) {
         Set<Column> required = new HashSet<>(columns);
         Relation relation = PredicatePushdown.rewrite(ProjectionPullUp.rewrite(Determinism.inlineUnshared(root)));
-        relation = new JoinOrdering(estimator, options, chunkMaps).rewrite(relation);
+        relation = new JoinOrdering(estimator, options, chunkMaps).rewrite(SemiJoinPushdown.rewrite(relation));
         relation = new DisjunctiveJoins(estimator, options).rewrite(relation);
         relation = ColumnPruning.prune(NullKeySplitting.rewrite(LimitPushdown.rewrite(relation)), required);
         Relation reduced = reduceExchanges(relation);

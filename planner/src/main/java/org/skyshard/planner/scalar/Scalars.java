@@ -1,6 +1,5 @@
 package org.skyshard.planner.scalar;
 
-import org.skyshard.plan.PlanTypes;
 import java.math.BigInteger;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.FunctionDefinition.Trait;
 import org.skyshard.plan.FunctionRegistry;
+import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.ValueType;
 
 /** Builds and traverses expressions. Nothing here checks types or simplifies. */
@@ -168,7 +168,10 @@ public final class Scalars {
                     .anyMatch(argument -> contains(argument, Column.class::isInstance));
         }
         return call.function() == Function.CAST
-                ? FunctionRegistry.canCastFail(PlanTypes.toDataType(Types.toPlanType(call.getArgument(0).type())), PlanTypes.toDataType(Types.toPlanType(call.type())))
+                ? FunctionRegistry.canCastFail(
+                        PlanTypes.toDataType(
+                                Types.toPlanType(call.getArgument(0).type())),
+                        PlanTypes.toDataType(Types.toPlanType(call.type())))
                 : Types.isInteger(call.type()) && FunctionRegistry.hasTrait(call.function(), Trait.OVERFLOWS);
     }
 

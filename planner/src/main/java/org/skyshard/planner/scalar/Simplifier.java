@@ -47,6 +47,10 @@ public final class Simplifier {
                         ? new Call(function, call.type(), call.arguments().reversed())
                         : call;
             case CASE -> simplifyCase(call);
+            case DIVIDE -> {
+                Call unchecked = call.mapArguments(ExactDoubles::removeFactorChecks);
+                yield unchecked == call ? call : simplify(unchecked);
+            }
             case CAST -> {
                 // SIGN is an integer, and usually an operand of floating-point arithmetic again.
                 Call inner = Scalars.matchCall(call.getArgument(0), Function.CAST);

@@ -117,12 +117,14 @@ public record AngleScale(
         return new AngleScale(new Symbol(symbol, Unit.getConversionFactor(symbol, "deg")), 1, 0, List.of());
     }
 
-    /** Returns the scale that {@link #formatDescription} wrote; NONE for any other {@code description}. */
+    /** Returns the scale that {@link #formatDescription} or {@link ArrayDescriptions} wrote; NONE for any other {@code description}. */
     public static AngleScale fromDescription(String description) {
         Matcher matcher = DESCRIPTION.matcher(description);
         return matcher.matches()
                 ? fromUnit(matcher.group(1)).multiply(fromConstant(Constant.of(Double.parseDouble(matcher.group(2)))))
-                : NONE;
+                : ArrayDescriptions.parseElements(description).stream()
+                        .map(element -> element.origin().scale())
+                        .reduce(NONE, AngleScale::mergeWith);
     }
 
     /**
@@ -130,9 +132,13 @@ public record AngleScale(
      * would be a guess: {@code size / 0.2} may be in arcseconds or in pixels.
      */
     public String formatDescription() {
+        return formatProduct("Computed from values in %s, multiplied by %s");
+    }
+
+    /** As {@link #formatDescription}, with a {@code template} for the unit and the factor. */
+    String formatProduct(String template) {
         return (exponent == 1 || exponent == 2) && degreeExponent == 0 && lacksConversion()
-                ? "Computed from values in " + unit.symbol() + (exponent == 2 ? "**2" : "") + ", multiplied by "
-                        + evaluateProduct(factors)
+                ? template.formatted(unit.symbol() + (exponent == 2 ? "**2" : ""), evaluateProduct(factors))
                 : "";
     }
 

@@ -1,11 +1,10 @@
 package org.skyshard.planner.typing;
 
 import java.util.function.Supplier;
-import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.ExactDoubles;
 import org.skyshard.planner.scalar.Scalar;
-import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
 
 /**
@@ -32,16 +31,12 @@ public final class NumericCasts {
         return castToExactDouble(value);
     }
 
-    /** Returns a cast that fails for an integer or text of 2^53 or more. */
+    /** Returns a cast that fails for an integer or text of 2^53 or more whose digits it would change. */
     static Scalar castToExactDouble(Scalar value) {
         Scalar number = Coercions.castExplicitly(value, ValueType.DOUBLE);
         return Types.isFloatingPoint(value.type()) || Coercions.isNanLiteral(value)
                 ? number
-                : Scalars.createFailure(
-                        Scalars.createPredicate(
-                                Function.GREATER_OR_EQUAL, Scalars.apply(Function.ABS, number), Constant.of(0x1p53)),
-                        "CAST to NUMERIC or DECIMAL(p, s) would round an integer of 2^53 or more; use DECIMAL to keep its digits, or DOUBLE",
-                        number);
+                : ExactDoubles.addCheck(value, number);
     }
 
     /** Records the value of a name or subquery, which may come from a cast elsewhere in the statement. */

@@ -113,9 +113,7 @@ final class GeometryGenerator {
                         5e4);
             case 4 -> createInexact("{IN_UNIT@}(" + distance + "{, 'arcmin'@ * 60})", 180 * 60);
             default ->
-                createInexact(
-                        "{IN_UNIT@radians}(" + frame.formatLatitude(position.toString()) + "{, 'rad'@})",
-                        2);
+                createInexact("{IN_UNIT@radians}(" + frame.formatLatitude(position.toString()) + "{, 'rad'@})", 2);
         };
     }
 

@@ -6,9 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The only refusal of a generated query that is right: a distance is compared with, or subtracted from, an angle in another unit. */
 final class UnitRefusals {
-    private static final Pattern MESSAGE = Pattern.compile("this angle has the unit (arcmin|rad), but must be in degrees");
+    private static final Pattern MESSAGE =
+            Pattern.compile("this angle has the unit (arcmin|rad), but must be in degrees");
     /** Matches an angle in degrees that is no argument of IN_UNIT. */
-    private static final Pattern DEGREES = Pattern.compile("(?<!IN_UNIT\\()\\b(DISTANCE|AREA|[A-Z]+_L(ONG|AT)ITUDE)\\(");
+    private static final Pattern DEGREES =
+            Pattern.compile("(?<!IN_UNIT\\()\\b(DISTANCE|AREA|[A-Z]+_L(ONG|AT)ITUDE)\\(");
 
     private UnitRefusals() {}
 

@@ -22,14 +22,16 @@ class UnitRefusalsTest {
             new Operand("{IN_UNIT@}(" + DISTANCE + "{, 'arcmin'@ * 60})", true, false, true),
             new Operand("{IN_UNIT@radians}(" + LATITUDE + "{, 'rad'@})", false, false, true),
             new Operand("color", false, false, false));
-    private static final List<String> OPERATIONS = List.of("%s + %s", "%s - %s", "%s * %s", "CAST(%s < %s + 0.3 AS INTEGER) + 0.5");
+    private static final List<String> OPERATIONS =
+            List.of("%s + %s", "%s - %s", "%s * %s", "CAST(%s < %s + 0.3 AS INTEGER) + 0.5");
 
     @Test
     void refusesOnlyADistanceThatIsComparedInAnotherUnit() {
         FuzzEngine engine = new InProcessEngine(new FuzzCatalog(1, 40), 1, new PlanFeatures());
         for (String operation : OPERATIONS) {
             for (List<Operand> pair : Lists.cartesianProduct(OPERANDS, OPERANDS)) {
-                String sql = createQuery(operation, pair.getFirst(), pair.getLast()).sql();
+                String sql =
+                        createQuery(operation, pair.getFirst(), pair.getLast()).sql();
                 boolean mixesUnits = operation.matches(".*[-<].*")
                         && pair.stream().anyMatch(Operand::isDistance)
                         && pair.stream().anyMatch(Operand::isInDegrees)

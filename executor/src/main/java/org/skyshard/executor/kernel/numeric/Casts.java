@@ -1,6 +1,5 @@
 package org.skyshard.executor.kernel.numeric;
 
-import org.skyshard.plan.FunctionRegistry;
 import static org.skyshard.executor.kernel.Operation.SCALAR_NANOS;
 import static org.skyshard.executor.kernel.Operation.SIMD_NANOS;
 
@@ -24,6 +23,7 @@ import org.skyshard.executor.kernel.Nulls;
 import org.skyshard.executor.kernel.Operation;
 import org.skyshard.executor.kernel.RowKernels;
 import org.skyshard.executor.kernel.VectorBuffer;
+import org.skyshard.plan.FunctionRegistry;
 
 /** CAST. Conversion to an integer rounds to nearest, ties to even; a value that the target cannot hold is an error. */
 public final class Casts {
