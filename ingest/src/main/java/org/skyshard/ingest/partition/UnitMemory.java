@@ -17,9 +17,14 @@ public final class UnitMemory {
         return Math.clamp(memoryBytes / MINIMUM_UNIT_BYTES, 1, coreCount);
     }
 
+    /** Returns the heap for a chunk's parent rows, beyond which they spill. Sorts have 30% of the heap, so this is within its share. */
+    public static long getParentBytes(long sortBytes) {
+        return sortBytes / 4 * 3;
+    }
+
     /**
      * Returns how many parent rows a chunk may have for a unit to write it in {@code unitMemoryBytes}. A VARCHAR ID counts twice,
-     * because it is kept as a string.
+     * because its bytes are kept too.
      */
     public static long getMaximumParentCount(long unitMemoryBytes, boolean hasTextIds) {
         return (long) (PARENT_MEMORY_FRACTION * unitMemoryBytes / (hasTextIds ? 2 * PARENT_BYTES : PARENT_BYTES));

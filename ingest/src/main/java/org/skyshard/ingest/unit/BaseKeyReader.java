@@ -1,5 +1,7 @@
 package org.skyshard.ingest.unit;
 
+import java.util.stream.LongStream;
+import org.skyshard.storage.parquet.IntSequence;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -79,8 +81,7 @@ final class BaseKeyReader {
     }
 
     private void readChunk(BaseChunk chunk, RowPartitioner partitioner) {
-        PrimitiveIterator.OfLong childBytes =
-                Arrays.stream(sumChildBytes(chunk)).iterator();
+        PrimitiveIterator.OfLong childBytes = sumChildBytes(chunk).iterator();
         chunk.readParents(
                 (ids, indexes) -> writeKeys(ids, indexes, _ -> ~(2 * childBytes.nextLong() + 1), partitioner));
         unsampledBytes = 0;
@@ -93,16 +94,18 @@ final class BaseKeyReader {
                 partitioner);
     }
 
-    private long[] sumChildBytes(BaseChunk chunk) {
-        long[] byteCounts = new long[chunk.getPart(unit.getTable()).getRows().getRowCount()];
+    private LongStream sumChildBytes(BaseChunk chunk) {
+        int parentCount = chunk.getPart(unit.getTable()).getRows().getRowCount();
+        IntToLongFunction getBytes = _ -> 0;
         for (int child : phase.findChildren(unit.getTable())) {
             if (chunk.getPart(child).hasRows()) {
-                int[] offsets = files.openTable(chunk.getPart(child).getRows()).getChildOffsets(0, byteCounts.length);
+                IntSequence offsets = files.openTable(chunk.getPart(child).getRows()).viewChildOffsets(parentCount);
                 long rowBytes = phase.getContext().getTables(child).getRowBytes();
-                Arrays.setAll(byteCounts, row -> byteCounts[row] + rowBytes * (offsets[row + 1] - offsets[row]));
+                IntToLongFunction getOtherBytes = getBytes;
+                getBytes = row -> getOtherBytes.applyAsLong(row) + rowBytes * (offsets.getValue(row + 1) - offsets.getValue(row));
             }
         }
-        return byteCounts;
+        return IntStream.range(0, parentCount).mapToLong(getBytes);
     }
 
     private void sampleRow(long rowBytes, LongSupplier index) {

@@ -1,5 +1,6 @@
 package org.skyshard.ingest.unit;
 
+import org.skyshard.common.io.SpillableArray;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -52,7 +53,7 @@ final class BaseRowRouter {
         chunks = phase.getChunks();
     }
 
-    UnitResult routeRows(UnitFileWriter output, ExecutionContext context) throws IOException {
+    UnitResult routeRows(UnitFileWriter output, UnitResources context) throws IOException {
         boolean isChild = table.kind() == TableKind.CHILD;
         int parent = isChild ? phase.findParent(unit.getTable()) : unit.getTable();
         if (isChild) {
@@ -66,7 +67,10 @@ final class BaseRowRouter {
                 if (!isChild) {
                     routeParents(chunk, partitioner);
                 }
-                result.addUnroutedFileCounts(isChild ? routeChildren(baseChunk, chunk, partitioner) : 0);
+                try (IdTable parents = new IdTable(context.getAllocator());
+                        SpillableArray indexes = new SpillableArray(context.getAllocator())) {
+                    result.addUnroutedFileCounts(isChild ? routeChildren(baseChunk, chunk, partitioner, parents, indexes) : 0);
+                }
                 files.close();
             }
             partitioner.finish();
@@ -109,17 +113,16 @@ final class BaseRowRouter {
                                 .toArray())));
     }
 
-    /** Returns the number of files that stay. */
-    private int routeChildren(int baseChunk, BaseChunk chunk, RowPartitioner partitioner) {
+    /** Returns the number of files that stay. {@code parents} and their {@code indexes} are empty at first. */
+    private int routeChildren(int baseChunk, BaseChunk chunk, RowPartitioner partitioner, IdTable parents, SpillableArray indexes) {
         ChunkTableEntry part = chunk.getPart(unit.getTable());
         int firstChunk = chunks.findChunk(chunk.getStartIndex());
         boolean isSplit = chunk.containsIndex(chunks.getEnd(firstChunk));
-        IdTable parents = new IdTable();
-        LongArrayList indexes = new LongArrayList();
+        
         if (isSplit) {
             BiConsumer<ColumnVector, long[]> addParents = (ids, parentIndexes) -> {
                 IntStream.range(0, parentIndexes.length).forEach(row -> parents.add(ids, row));
-                indexes.addElements(indexes.size(), parentIndexes);
+                Arrays.stream(parentIndexes).forEach(indexes::appendLong);
             };
             chunk.readParents(addParents);
             BaseChunk.UnknownParents unknown = chunk.readUnknownParents((_, _) -> {});

@@ -1,5 +1,6 @@
 package org.skyshard.ingest.unit;
 
+import org.skyshard.storage.parquet.IntSequence;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,13 +75,13 @@ final class ChildRangeSorter implements AutoCloseable {
     }
 
     /** {@code offsets} has each parent's first row in the chunk, and then the row count. All rows of these parents must have been added. */
-    BatchSource finish(int[] offsets, int firstParent, int endParent) {
+    BatchSource finish(IntSequence offsets, int firstParent, int endParent) {
         if (isExternal) {
             return externalSorter.finish(_ -> {});
         }
-        int[] order = computeOrder(Arrays.copyOfRange(offsets, firstParent, endParent + 1), firstParent);
+        int[] order = computeOrder(offsets.copyRange(firstParent, endParent + 1), firstParent);
         if (!table.orderColumns().isEmpty()) {
-            sortWithinParents(order, Arrays.copyOfRange(offsets, firstParent, endParent + 1));
+            sortWithinParents(order, offsets.copyRange(firstParent, endParent + 1));
         }
         Deque<Batch> batches = new ArrayDeque<>();
         for (int first = 0; first < order.length; first += Batch.TARGET_ROW_COUNT) {

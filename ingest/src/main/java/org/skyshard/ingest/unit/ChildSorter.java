@@ -1,5 +1,6 @@
 package org.skyshard.ingest.unit;
 
+import org.skyshard.storage.parquet.IntSequence;
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -71,7 +72,12 @@ final class ChildSorter implements AutoCloseable {
         Batch keyedRows = new Batch(rows.rowCount(), columns);
         pendingRows.add(keyedRows);
         pendingBytes += Batches.getByteSize(keyedRows);
-        if (pendingBytes > pendingLimitBytes) {
+        spillIfFull();
+    }
+
+    /** A range's sort copies the offsets of its parents. */
+    private void spillIfFull() {
+        if (pendingBytes + (long) Integer.BYTES * parentCount > pendingLimitBytes) {
             spill = spill == null ? new Spill() : spill;
             while (!pendingRows.isEmpty()) {
                 spill.writeRows(pendingRows.remove());
@@ -80,7 +86,8 @@ final class ChildSorter implements AutoCloseable {
     }
 
     /** {@code offsets} has each parent's first row in the result, and then the row count. */
-    BatchSource finish(int[] offsets) {
+    BatchSource finish(IntSequence offsets) {
+spillIfFull();
         if (spill != null) {
             return spill.openSortedRows(offsets);
         }
@@ -131,7 +138,7 @@ final class ChildSorter implements AutoCloseable {
             partitioner.addRows(rows, ranges);
         }
 
-        BatchSource openSortedRows(int[] offsets) {
+        BatchSource openSortedRows(IntSequence offsets) {
             try {
                 partitioner.finish();
                 writer.finish(UnitResult.getDefaultInstance());
@@ -147,7 +154,7 @@ final class ChildSorter implements AutoCloseable {
             };
         }
 
-        private BatchSource sortRange(int range, int[] offsets) {
+        private BatchSource sortRange(int range, IntSequence offsets) {
             rangeSorter.close();
             rangeSorter = new ChildRangeSorter(table, context);
             try (UnitFile file = writer.openFile()) {

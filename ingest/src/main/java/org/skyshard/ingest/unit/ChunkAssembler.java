@@ -1,5 +1,7 @@
 package org.skyshard.ingest.unit;
 
+import org.skyshard.common.io.SpillableArray;
+import org.skyshard.storage.parquet.IntSequence;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,17 +27,17 @@ final class ChunkAssembler {
     private final int table;
     private final int[] childTables;
     private final ChunkWriter writer;
-    private final ExecutionContext context;
+    private final UnitResources context;
     /** The number of a parent ID is its row. */
-    private final IdTable parents = new IdTable();
+    private final IdTable parents;
 
     private int parentCount;
-    private final IdTable unknownParents = new IdTable();
+    private final IdTable unknownParents;
     private final UnitFileWriter output;
     private final List<IndexEntryWriter> parentIndexes;
     private int nextOrphanRow;
 
-    ChunkAssembler(ChunkInput input, int table, ChunkWriter writer, UnitFileWriter output, ExecutionContext context) {
+    ChunkAssembler(ChunkInput input, int table, ChunkWriter writer, UnitFileWriter output, UnitResources context) {
         this.output = output;
 
         this.input = input;
@@ -43,6 +45,8 @@ final class ChunkAssembler {
         this.table = table;
         this.writer = writer;
         this.context = context;
+parents = new IdTable(context.getAllocator());
+unknownParents = new IdTable(context.getAllocator());
         childTables = input.selectWrittenTables(phase.findChildren(table));
         parentIndexes = createIndexWriters(table);
     }
@@ -59,6 +63,8 @@ final class ChunkAssembler {
             writeChildren(child);
         }
         parentIndexes.forEach(IndexEntryWriter::flushEntries);
+parents.close();
+unknownParents.close();
     }
 
     private List<IndexEntryWriter> createIndexWriters(int indexedTable) {
@@ -139,14 +145,16 @@ final class ChunkAssembler {
 
     private void writeChildren(int child) {
         TableSchema schema = phase.getTable(child);
-        int[] offsets = new int[parents.getSize() + 1];
+        
         List<IndexEntryWriter> indexes = createIndexWriters(child);
         boolean keepsIndexEntries = input.getExtension(child).getKeepsIndexEntries();
         IdTable sentinelIds = IdTable.collectSentinelIds(schema);
-        try (ChildSorter children = new ChildSorter(schema, parents.getSize(), context);
+        try (SpillableArray offsets = new SpillableArray(context.getAllocator());
+ChildSorter children = new ChildSorter(schema, parents.getSize(), context);
                 StableSorter orphans = new StableSorter(
                         schema, schema.columns().get(schema.idColumn()).type(), context)) {
-            input.readRows(child, (unit, rows) -> {
+            offsets.appendZeros(Integer.BYTES * (parents.getSize() + 1L));
+input.readRows(child, (unit, rows) -> {
                 boolean isIndexed = keepsIndexEntries && unit == ChunkInput.MERGED_UNIT;
                 List<IndexEntryWriter> rowIndexes = isIndexed ? List.of() : indexes;
                 ColumnVector ids = rows.getColumn(schema.idColumn());
@@ -157,7 +165,7 @@ final class ChunkAssembler {
                     if (parentRows[row] == IdTable.ABSENT) {
                         hasOrphans = true;
                     } else {
-                        offsets[parentRows[row] + 1]++;
+                        offsets.setInt(parentRows[row] + 1L, offsets.getInt(parentRows[row] + 1L) + 1);
                     }
                 }
 
@@ -191,16 +199,16 @@ final class ChunkAssembler {
             });
 
             for (int parent = 0; parent < parents.getSize(); parent++) {
-                offsets[parent + 1] = Math.addExact(offsets[parent + 1], offsets[parent]);
+                offsets.setInt(parent + 1L, Math.addExact(offsets.getInt(parent + 1L), offsets.getInt(parent)));
             }
-            nextOrphanRow = offsets[parents.getSize()];
+            IntSequence childOffsets = new IntSequence(parents.getSize() + 1, offsets::getInt);
+            nextOrphanRow = offsets.getInt(parents.getSize());
             BatchSource sortedOrphans =
                     orphans.finish(rows -> indexOrphans(keepsIndexEntries ? List.of() : indexes, rows));
             writer.writeChildren(
-                    schema.name(),
-                    offsets,
+                    schema.name(), childOffsets,
                     BaseFiles.concatenateSources(
-                            List.of(children.finish(offsets), sortedOrphans).iterator()),
+                            List.of(children.finish(childOffsets), sortedOrphans).iterator()),
                     input.openKeptFiles(child));
         }
         indexes.forEach(IndexEntryWriter::flushEntries);

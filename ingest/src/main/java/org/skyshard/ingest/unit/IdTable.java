@@ -1,5 +1,11 @@
 package org.skyshard.ingest.unit;
 
+import org.skyshard.common.vector.BytesDictionary;
+import org.skyshard.storage.release.IdKeys;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import org.skyshard.common.io.SpillableArray;
+import org.skyshard.common.io.SpillAllocator;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import org.skyshard.common.DataType;
@@ -11,26 +17,41 @@ import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
 
 /** Numbers distinct integer or VARCHAR IDs in the order of their insertion. For one thread. */
-final class IdTable {
+final class IdTable implements AutoCloseable {
     static final int ABSENT = -1;
 
-    private final Long2IntOpenHashMap integers = new Long2IntOpenHashMap();
-    private final Object2IntOpenHashMap<String> strings = new Object2IntOpenHashMap<>();
+    private static final int SLOT_BYTES = 3 * Integer.BYTES;
+    private static final int MINIMUM_SLOT_COUNT = 16;
+    
 
+    private final SpillAllocator allocator;
+
+    /** Open addressing. A slot has both halves of the ID's key, which identifies an integer, and its number plus 1. */
+    private SpillableArray slots;
+
+    private final SpillableArray texts;
+    private final SpillableArray textEndOffsets;
+    private int size;
+
+    /** For IDs whose number the caller bounds. */
     IdTable() {
-        integers.defaultReturnValue(ABSENT);
-        strings.defaultReturnValue(ABSENT);
+        this(SpillAllocator.createInHeap());
+    }
+
+    IdTable(SpillAllocator allocator) {
+        this.allocator = allocator;
+        slots = new SpillableArray(allocator);
+        slots.appendZeros(MINIMUM_SLOT_COUNT * SLOT_BYTES);
+        texts = new SpillableArray(allocator);
+        textEndOffsets = new SpillableArray(allocator);
+        textEndOffsets.appendLong(0);
     }
 
     /** Returns a table of the sentinel IDs of a child table. */
     static IdTable collectSentinelIds(TableSchema table) {
         IdTable ids = new IdTable();
         for (String id : table.sentinelIds()) {
-            if (table.columns().get(table.idColumn()).type() == DataType.VARCHAR) {
-                ids.strings.putIfAbsent(id, ids.getSize());
-            } else {
-                ids.integers.putIfAbsent(Long.parseLong(id), ids.getSize());
-            }
+            ids.add(createColumn(id, getIdType(table) == DataType.VARCHAR), 0);
         }
         return ids;
     }
@@ -41,7 +62,7 @@ final class IdTable {
 
     /** {@code id} has the form of {@link TableSchema#sentinelIds}. */
     boolean containsText(String id, boolean isVarchar) {
-        return isVarchar ? strings.containsKey(id) : integers.containsKey(Long.parseLong(id));
+        return containsId(createColumn(id, isVarchar), 0);
     }
 
     /** Returns the type of the builder that {@link #appendId} needs for the table's IDs or parent IDs. */
@@ -50,26 +71,102 @@ final class IdTable {
     }
 
     int getSize() {
-        return integers.size() + strings.size();
+        return size;
     }
 
     /** Returns the number of a non-NULL ID; that of a new ID is the previous size. */
     int add(ColumnVector ids, int row) {
-        int size = getSize();
-        int number = ids instanceof BytesColumn text
-                ? strings.putIfAbsent(getString(text, row), size)
-                : integers.putIfAbsent(getInteger(ids, row), size);
-        return number == ABSENT ? size : number;
+        long key = IdKeys.getKey(ids, row);
+        long slot = findSlot(key, ids, row);
+        if (getNumber(slots, slot) != ABSENT) {
+            return getNumber(slots, slot);
+        }
+        setSlot(slot, key, size++);
+        if (ids instanceof BytesColumn(int[] codes, BytesDictionary dictionary)) {
+            texts.appendBytes(dictionary.data(), dictionary.offsets()[codes[row]], dictionary.getLength(codes[row]));
+            textEndOffsets.appendLong(texts.getByteCount());
+        }
+        if (4L * size > 3 * getSlotCount()) {
+            growSlots();
+        }
+        return size - 1;
     }
 
     /** Returns {@link #ABSENT} for NULL and for an ID that was not added. */
     int find(ColumnVector ids, int row) {
-        if (ids.isNull(row)) {
-            return ABSENT;
+        return size == 0 || ids.isNull(row) ? ABSENT : getNumber(slots, findSlot(IdKeys.getKey(ids, row), ids, row));
+    }
+
+    @Override
+    public void close() {
+        slots.close();
+        texts.close();
+        textEndOffsets.close();
+    }
+
+    /** Returns the slot of the ID, or the empty one where it belongs. */
+    private long findSlot(long key, ColumnVector ids, int row) {
+        long mask = getSlotCount() - 1;
+        for (long slot = getFirstSlot(key); ; slot = (slot + 1) & mask) {
+            int number = getNumber(slots, slot);
+            if (number == ABSENT
+                    || getKey(slots, slot) == key && (!(ids instanceof BytesColumn text) || hasText(number, text, row))) {
+                return slot;
+            }
         }
-        return ids instanceof BytesColumn text
-                ? strings.getInt(getString(text, row))
-                : integers.get(getInteger(ids, row));
+    }
+
+    /** Keys are mixed again, because those of one ID partition share bits. */
+    private long getFirstSlot(long key) {
+        return HashCommon.mix(key) & (getSlotCount() - 1);
+    }
+
+    private boolean hasText(int number, BytesColumn ids, int row) {
+        byte[] text = texts.copyBytes(textEndOffsets.getLong(number), textEndOffsets.getLong(number + 1L));
+        int code = ids.codes()[row];
+        int offset = ids.dictionary().offsets()[code];
+        return Arrays.equals(text, 0, text.length, ids.dictionary().data(), offset, offset + ids.dictionary().getLength(code));
+    }
+
+    private void growSlots() {
+        try (SpillableArray oldSlots = slots) {
+            slots = new SpillableArray(allocator);
+            slots.appendZeros(2 * oldSlots.getByteCount());
+            for (long oldSlot = 0; oldSlot < oldSlots.getByteCount() / SLOT_BYTES; oldSlot++) {
+                int number = getNumber(oldSlots, oldSlot);
+                if (number != ABSENT) {
+                    long key = getKey(oldSlots, oldSlot);
+                    long slot = getFirstSlot(key);
+                    while (getNumber(slots, slot) != ABSENT) {
+                        slot = (slot + 1) & (getSlotCount() - 1);
+                    }
+                    setSlot(slot, key, number);
+                }
+            }
+        }
+    }
+
+    private long getSlotCount() {
+        return slots.getByteCount() / SLOT_BYTES;
+    }
+
+    private static int getNumber(SpillableArray slots, long slot) {
+        return slots.getInt(3 * slot + 2) - 1; }
+
+private static long getKey(SpillableArray slots, long slot) {
+return (long) slots.getInt(3 * slot) << Integer.SIZE | Integer.toUnsignedLong(slots.getInt(3 * slot + 1));
+}
+
+    private void setSlot(long slot, long key, int number) {
+        slots.setInt(3 * slot, (int) (key >>> Integer.SIZE));
+slots.setInt(3 * slot + 1, (int) key);
+slots.setInt(3 * slot + 2, number + 1);
+    }
+
+    private static ColumnVector createColumn(String id, boolean isVarchar) {
+        ColumnBuilder column = ColumnBuilder.create(isVarchar ? DataType.VARCHAR : DataType.BIGINT);
+        column.appendObject(isVarchar ? id : (Object) Long.parseLong(id));
+        return column.build();
     }
 
     /** Appends an ID to a builder of type BIGINT or VARCHAR. */
@@ -85,7 +182,5 @@ final class IdTable {
         return ids instanceof LongColumn longs ? longs.values()[row] : ((IntColumn) ids).values()[row];
     }
 
-    private static String getString(BytesColumn ids, int row) {
-        return ids.dictionary().getString(ids.codes()[row]);
-    }
+    
 }

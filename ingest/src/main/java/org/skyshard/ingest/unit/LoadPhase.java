@@ -202,7 +202,7 @@ public final class LoadPhase {
         return input;
     }
 
-    RowSource createRowSource(ExecutionContext resources, BaseFiles baseFiles, InputDigests digests) {
+    RowSource createRowSource(UnitResources resources, BaseFiles baseFiles, InputDigests digests) {
         return context.hasGenerator()
                 ? new GeneratedRows(generator.get(), this)
                 : new ShuffledRows(this, resources, baseFiles, digests);

@@ -25,7 +25,7 @@ import org.skyshard.storage.release.ChunkWriter;
 import org.skyshard.storage.release.IdKeys;
 
 /** The rows of input files, as the earlier phases have shuffled them, and of the files of the base that they are merged with. */
-record ShuffledRows(LoadPhase phase, ExecutionContext context, BaseFiles baseFiles, InputDigests digests)
+record ShuffledRows(LoadPhase phase, UnitResources context, BaseFiles baseFiles, InputDigests digests)
         implements RowSource {
 
     @Override

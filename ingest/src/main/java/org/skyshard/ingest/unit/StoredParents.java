@@ -1,5 +1,6 @@
 package org.skyshard.ingest.unit;
 
+import java.util.function.ObjLongConsumer;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -34,7 +35,7 @@ public record StoredParents(WorkerReleases releases, FileStore files) {
     static final long ORPHAN_SOURCE = -1;
 
     /** READ_KEYS for a stored table. Its output is that of {@link KeyReader}, with the first cell of each ID's chunk. */
-    UnitResult readKeys(LoadPhase phase, UnitRequest unit, UnitFileWriter output, ExecutionContext context)
+    UnitResult readKeys(LoadPhase phase, UnitRequest unit, UnitFileWriter output, UnitResources context)
             throws IOException {
         ReleaseManifest manifest = releases.getManifest(phase.getContext().getParentHash());
         TableSchema keys = phase.getTable(unit.getTable());
@@ -46,26 +47,28 @@ public record StoredParents(WorkerReleases releases, FileStore files) {
                 phase.createPartitioner(List.of(idType, DataType.BIGINT, DataType.BIGINT), rowCount, output, context)) {
             for (int chunk : unit.getStoredChunksList()) {
                 context.checkCancelled();
-                ColumnBuilder ids = readIds(manifest, keys.name(), chunk, idType);
-                long[] cells = new long[ids.getRowCount()];
-                Arrays.fill(cells, KeyReader.getCell(phase.getChunks().getStart(chunk), ChunkPlanner.MAXIMUM_ORDER));
-                long[] sources = new long[cells.length];
-                Arrays.fill(sources, manifest.getRowCount(chunk, keys.name()), sources.length, ORPHAN_SOURCE);
-                ColumnVector values = ids.getVector();
-                int[] partitions = new int[cells.length];
-                Arrays.setAll(partitions, row -> phase.getIdPartition(values, row));
-                Batch rows = new Batch(
-                        cells.length, List.of(values, new LongColumn(cells, null), new LongColumn(sources, null)));
-                for (int start = 0; start < cells.length; start += Batch.TARGET_ROW_COUNT) {
-                    int end = Math.min(cells.length, start + Batch.TARGET_ROW_COUNT);
-                    partitioner.addRows(
-                            Batches.gather(rows, IntStream.range(start, end).toArray(), 0, end - start),
-                            Arrays.copyOfRange(partitions, start, end));
+                long cell = KeyReader.getCell(phase.getChunks().getStart(chunk), ChunkPlanner.MAXIMUM_ORDER);
+                try (IdTable orphanIds = new IdTable(context.getAllocator())) {
+                    readIds(manifest, keys.name(), chunk, idType, orphanIds, (ids, source) -> writeKeys(phase, ids, cell, source, partitioner));
                 }
             }
             partitioner.finish();
         }
         return UnitResult.getDefaultInstance();
+    }
+
+    private static void writeKeys(LoadPhase phase, ColumnBuilder ids, long cell, long source, RowPartitioner partitioner) {
+        long[] cells = new long[ids.getRowCount()];
+        Arrays.fill(cells, cell);
+        long[] sources = new long[cells.length];
+        Arrays.fill(sources, source);
+        ColumnVector values = ids.build();
+        int[] partitions = new int[cells.length];
+        Arrays.setAll(partitions, row -> phase.getIdPartition(values, row));
+        if (cells.length > 0) {
+            partitioner.addRows(
+                new Batch(cells.length, List.of(values, new LongColumn(cells, null), new LongColumn(sources, null))), partitions);
+        }
     }
 
     /** Passes the base's rows of the unit's chunks. {@code projection} has the name that the table has in the derived release. */
@@ -109,18 +112,19 @@ public record StoredParents(WorkerReleases releases, FileStore files) {
                 consumer);
     }
 
-    /** Returns the IDs of a chunk's parent rows, and then the distinct parent IDs of its orphans, other than sentinels. */
-    private ColumnBuilder readIds(ReleaseManifest manifest, String tableName, int chunk, DataType idType) {
-        ColumnBuilder ids = ColumnBuilder.create(idType);
+    /** Passes batches of the IDs of a chunk's parent rows, and then of the distinct parent IDs of its orphans other than sentinels, with their source. */
+    private void readIds(ReleaseManifest manifest, String tableName, int chunk, DataType idType, IdTable orphanIds, ObjLongConsumer<ColumnBuilder> consumer) {
         ChunkEntry entry = manifest.getChunk(chunk);
         readColumns(
                 manifest,
                 manifest.getChunkTable(entry, tableName).getRows(),
                 List.of(manifest.getSchema().getTable(tableName).idColumn()),
                 0,
-                rows -> IntStream.range(0, rows.rowCount())
-                        .forEach(row -> IdTable.appendId(rows.getColumn(0), row, ids)));
-        IdTable orphanIds = new IdTable();
+                rows -> {
+                    ColumnBuilder ids = ColumnBuilder.create(idType);
+                    IntStream.range(0, rows.rowCount()).forEach(row -> IdTable.appendId(rows.getColumn(0), row, ids));
+                    consumer.accept(ids, 0);
+                });
         for (TableSchema child : manifest.getSchema().tables()) {
             if (child.parent().equals(tableName)) {
                 IdTable sentinelIds = IdTable.collectSentinelIds(child);
@@ -130,10 +134,13 @@ public record StoredParents(WorkerReleases releases, FileStore files) {
                         part.getRows(),
                         List.of(child.idColumn()),
                         part.getRows().getRowCount() - part.getOrphanCount(),
-                        rows -> appendNewIds(rows, sentinelIds, orphanIds, ids));
+                        rows -> {
+                            ColumnBuilder ids = ColumnBuilder.create(idType);
+                            appendNewIds(rows, sentinelIds, orphanIds, ids);
+                            consumer.accept(ids, ORPHAN_SOURCE);
+                        });
             }
         }
-        return ids;
     }
 
     private static void appendNewIds(Batch rows, IdTable sentinelIds, IdTable knownIds, ColumnBuilder target) {

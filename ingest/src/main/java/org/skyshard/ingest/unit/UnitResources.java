@@ -1,5 +1,7 @@
 package org.skyshard.ingest.unit;
 
+import org.skyshard.ingest.partition.UnitMemory;
+import org.skyshard.common.io.SpillAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,12 +21,19 @@ public final class UnitResources implements ExecutionContext, AutoCloseable {
     private final MemoryBudget memory;
     private final FileStore files;
     private final Path directory;
-    private final AtomicInteger spillFileCount = new AtomicInteger();
+    private final SpillAllocator allocator;
+private final AtomicInteger spillFileCount = new AtomicInteger();
 
     public UnitResources(MemoryBudget memory, FileStore files) throws IOException {
         this.memory = memory;
         this.files = files;
         directory = Files.createDirectories(files.createTemporaryPath());
+        allocator = new SpillAllocator(UnitMemory.getParentBytes(memory.getLimitBytes()), this::createSpillFile);
+    }
+
+    /** Returns the memory for what the unit keeps for each parent row of a chunk. */
+    SpillAllocator getAllocator() {
+        return allocator;
     }
 
     Path getDirectory() {
@@ -72,6 +81,7 @@ public final class UnitResources implements ExecutionContext, AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        LocalFileStore.deleteTree(directory);
+        allocator.close();
+LocalFileStore.deleteTree(directory);
     }
 }

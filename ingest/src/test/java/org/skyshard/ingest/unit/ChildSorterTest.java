@@ -1,5 +1,6 @@
 package org.skyshard.ingest.unit;
 
+import org.skyshard.storage.parquet.IntSequence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -69,7 +70,7 @@ class ChildSorterTest {
                         .thenComparing(row -> (Long) row.get(4), Comparator.nullsLast(Comparator.naturalOrder()));
             }
             expected.sort(order.thenComparingInt(row -> (int) row.get(1)));
-            assertThat(Batches.readAll(sorter.finish(offsets)).stream()
+            assertThat(Batches.readAll(sorter.finish(IntSequence.wrapArray(offsets))).stream()
                             .flatMap(batch -> Batches.toRows(batch).stream())
                             .toList())
                     .isEqualTo(expected);

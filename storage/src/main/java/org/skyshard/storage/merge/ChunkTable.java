@@ -1,5 +1,7 @@
 package org.skyshard.storage.merge;
 
+import java.util.function.IntUnaryOperator;
+import org.skyshard.storage.parquet.IntSequence;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +17,8 @@ import org.skyshard.storage.proto.FileEntry;
  * <em>file row</em> one in a file. Only a child table's files interleave; all others are concatenated. Thread-safe.
  */
 public final class ChunkTable {
+    private static final int OFFSET_WINDOW_SIZE = 1 << 16;
+
     /** The file rows {@code [firstRow, endRow)} of the file with the index {@code file}. */
     public record FileRange(int file, int firstRow, int endRow) {
         public int getRowCount() {
@@ -123,6 +127,24 @@ public final class ChunkTable {
         int[] offsets = Arrays.copyOf(stored, endParent - firstParent + 1);
         Arrays.fill(offsets, stored.length, offsets.length, stored[stored.length - 1]);
         return offsets;
+    }
+
+    /** As {@link #getChildOffsets} for the first {@code parentCount} parents, but decodes a window at a time. For one thread. */
+    public IntSequence viewChildOffsets(int parentCount) {
+        return new IntSequence(parentCount + 1, new IntUnaryOperator() {
+            private int[] window = new int[0];
+            private int windowStart;
+
+            @Override
+            public int applyAsInt(int parent) {
+                if (parent < windowStart || parent - windowStart >= window.length) {
+                    // A reader of the offsets of a parent and its successor returns to the former.
+                    windowStart = Math.max(0, parent - 1);
+                    window = getChildOffsets(windowStart, windowStart + Math.min(OFFSET_WINDOW_SIZE, parentCount - windowStart));
+                }
+                return window[parent - windowStart];
+            }
+        });
     }
 
     /** Returns the parent row of a child row, or {@code orphanResult} for an orphan. */

@@ -63,11 +63,7 @@ final class ColumnChunkWriter {
             @Nullable ColumnIndex columnIndex,
             OffsetIndex offsetIndex,
             PageEntry dictionary,
-            List<PageEntry> pages) {
-        WrittenChunk dropIndexes() {
-            return new WrittenChunk(rowCount, pageRowCount, metadata, null, new OffsetIndex(), dictionary, pages);
-        }
-    }
+            List<PageEntry> pages) {}
 
     private final CountingOutputStream output;
     private int pageRowCount;

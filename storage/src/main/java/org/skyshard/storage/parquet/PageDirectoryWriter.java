@@ -23,9 +23,9 @@ record PageDirectoryWriter(List<ColumnSchema> columns, List<List<WrittenChunk>> 
     private static final int BLOCK_OFFSET_COUNT = 4096;
 
     /** Writes the entry and child offset blocks, and returns the root. */
-    ByteSink writeBlocks(CountingOutputStream output, int[] childOffsets, List<DirectoryBlock> rowIndexBlocks)
+    ByteSink writeBlocks(CountingOutputStream output, IntSequence childOffsets, List<DirectoryBlock> rowIndexBlocks)
             throws IOException {
-        DirectoryShape shape = computeShape(childOffsets.length);
+        DirectoryShape shape = computeShape(childOffsets.size());
         List<DirectoryBlock> blocks = new ArrayList<>();
         for (List<List<WrittenChunk>> blockRowGroups : Lists.partition(rowGroups, shape.blockRowGroupCount())) {
             for (int first = 0; first < columns.size(); first += shape.blockColumnCount()) {
@@ -33,16 +33,16 @@ record PageDirectoryWriter(List<ColumnSchema> columns, List<List<WrittenChunk>> 
                 for (int column = first;
                         column < Math.min(columns.size(), first + shape.blockColumnCount());
                         column++) {
-                    List<WrittenChunk> chunks = getChunks(blockRowGroups, column);
+                    List<WrittenChunk> chunks = List.copyOf(getChunks(blockRowGroups, column));
                     chunks.forEach(chunk -> chunk.pages().forEach(page -> page.writeTo(entries)));
                     chunks.forEach(chunk -> chunk.dictionary().writeTo(entries));
                 }
                 blocks.add(DirectoryBlock.writeBlock(entries, output));
             }
         }
-        for (List<Integer> blockOffsets : Lists.partition(Ints.asList(childOffsets), BLOCK_OFFSET_COUNT)) {
+        for (int first = 0; first < childOffsets.size(); first += BLOCK_OFFSET_COUNT) {
             ByteSink offsets = new ByteSink();
-            blockOffsets.forEach(offsets::writeInt);
+            IntStream.range(first, Math.min(childOffsets.size(), first + BLOCK_OFFSET_COUNT)).map(childOffsets::getValue).forEach(offsets::writeInt);
             blocks.add(DirectoryBlock.writeBlock(offsets, output));
         }
         blocks.addAll(rowIndexBlocks);
@@ -104,6 +104,6 @@ record PageDirectoryWriter(List<ColumnSchema> columns, List<List<WrittenChunk>> 
     }
 
     private static List<WrittenChunk> getChunks(List<List<WrittenChunk>> rowGroups, int column) {
-        return rowGroups.stream().map(chunks -> chunks.get(column)).toList();
+        return Lists.transform(rowGroups, chunks -> chunks.get(column));
     }
 }

@@ -1,5 +1,7 @@
 package org.skyshard.storage.parquet;
 
+import com.google.common.collect.Lists;
+import org.skyshard.common.io.SpillAllocator;
 import com.google.common.collect.Iterables;
 import com.google.common.io.CountingOutputStream;
 import java.io.BufferedOutputStream;
@@ -78,14 +80,12 @@ public final class ParquetWriter {
     private final BatchBuilder buffer;
     private final ColumnChunkWriter chunkWriter;
     private final List<RowGroup> rowGroups = new ArrayList<>();
-    private final List<List<WrittenChunk>> indexedChunks = new ArrayList<>();
+    private final List<List<WrittenChunk>> writtenChunks = new ArrayList<>();
     private final RowCopyWriter rowCopyWriter;
-    /** Serialized as each row group ends, since their objects take ten times the memory. */
-    private final ByteSink columnIndexes = new ByteSink();
-
-    private final ByteSink offsetIndexes = new ByteSink();
+    private PageMetadata pageMetadata = new PageMetadata(SpillAllocator.createInHeap());
+    private long pageIndexOffset;
     private @Nullable RowGroupSpill spill;
-    private int[] childOffsets = new int[0];
+    private IntSequence childOffsets = IntSequence.EMPTY;
     private int rowGroupRowCount;
     private long rowCount;
 
@@ -130,17 +130,22 @@ public final class ParquetWriter {
         rowGroupRowCount = groupRowCount;
     }
 
+    /** Before the first row, selects the memory for the metadata of pages, which grows with the file. */
+    public void setMetadataAllocator(SpillAllocator allocator) {
+        pageMetadata = new PageMetadata(allocator);
+    }
+
     /**
      * Makes this the file of a child table, before the first row. The page directory stores {@code offsets}, and
      * floating-point columns are compressed for each parent.
      */
-    public void setChildOffsets(int[] offsets) {
+    public void setChildOffsets(IntSequence offsets) {
         childOffsets = offsets;
         chunkWriter.enableCompression(new SplitPageEncoder(layout.compressed, true));
     }
 
     /** Replaces what the page directory stores in place of the child offsets. Call it after the last row. */
-    public void replaceChildOffsets(int[] storedOffsets) throws IOException {
+    public void replaceChildOffsets(IntSequence storedOffsets) throws IOException {
         writeRowGroup(buffer.build());
         childOffsets = storedOffsets;
     }
@@ -172,7 +177,7 @@ public final class ParquetWriter {
     /** Finishes a file with an indexed layout, and returns its entry without the name and checksum. */
     public FileEntry.Builder finishIndexed() throws IOException {
         writeRowGroup(buffer.build());
-        PageDirectoryWriter directory = new PageDirectoryWriter(columns, indexedChunks);
+        PageDirectoryWriter directory = new PageDirectoryWriter(columns, writtenChunks);
         byte[] bytes = directory
                 .writeBlocks(output, childOffsets, rowCopyWriter.getIndexBlocks())
                 .toByteArray();
@@ -186,7 +191,7 @@ public final class ParquetWriter {
                 "skyshard.page_directory",
                 "version="
                         + DirectoryRoot.chooseVersion(
-                                childOffsets.length,
+                                childOffsets.size(),
                                 !rowCopyWriter.getIndexBlocks().isEmpty()) + ",offset=" + output.getCount() + ",length="
                         + bytes.length);
         output.write(bytes);
@@ -235,51 +240,36 @@ public final class ParquetWriter {
             return;
         }
         beginPart(lastRows);
-        if (childOffsets.length > 0) {
-            chunkWriter.beginChildRowGroup(IntStream.range(1, childOffsets.length)
-                    .filter(parent -> childOffsets[parent] > childOffsets[parent - 1])
-                    .map(parent -> childOffsets[parent] - (int) rowCount)
+        if (childOffsets.size() > 0) {
+            chunkWriter.beginChildRowGroup(IntStream.range(1, childOffsets.size())
+                    .filter(parent -> childOffsets.getValue(parent) > childOffsets.getValue(parent - 1))
+                    .map(parent -> childOffsets.getValue(parent) - (int) rowCount)
                     .filter(row -> row > 0 && row < groupRowCount)
                     .toArray());
         }
         long offset = output.getCount();
-        List<WrittenChunk> chunks = new ArrayList<>();
-        if (spill != null && spill.getRowCount() > 0) {
+        List<ColumnChunk> chunks = new ArrayList<>(); if (spill != null && spill.getRowCount() > 0) {
             spill.drainColumns(lastRows, (column, values) -> chunks.add(writeChunk(column, values, groupRowCount)));
         } else {
             for (int column = 0; column < columns.size(); column++) {
                 chunks.add(writeChunk(column, lastRows.getColumn(column), groupRowCount));
             }
         }
-        addRowGroup(chunks.stream().map(WrittenChunk::metadata).toList(), offset, groupRowCount);
-        if (layout.indexed) {
-            indexedChunks.add(chunks);
-        }
-    }
-
-    /** The offsets of the chunk's page indexes are relative until {@link #writePageIndexes}. */
-    private WrittenChunk writeChunk(int column, ColumnVector values, int groupRowCount) throws IOException {
-        WrittenChunk chunk = chunkWriter.writeChunk(columns.get(column), values, groupRowCount);
-        if (layout.indexed) {
-            ColumnIndex index = chunk.columnIndex();
-            if (index != null) {
-                int offset = columnIndexes.size();
-                Util.writeColumnIndex(index, columnIndexes);
-                chunk.metadata().setColumn_index_offset(offset).setColumn_index_length(columnIndexes.size() - offset);
-            }
-            int offset = offsetIndexes.size();
-            Util.writeOffsetIndex(chunk.offsetIndex(), offsetIndexes);
-            chunk.metadata().setOffset_index_offset(offset).setOffset_index_length(offsetIndexes.size() - offset);
-        }
-        return chunk.dropIndexes();
-    }
-
-    private void addRowGroup(List<ColumnChunk> chunks, long offset, int groupRowCount) {
-        long size = output.getCount() - offset;
-        rowGroups.add(new RowGroup(chunks, sumUncompressedBytes(chunks), groupRowCount)
+        List<WrittenChunk> storedChunks = pageMetadata.listChunks((long) rowGroups.size() * columns.size(), columns.size());
+        writtenChunks.add(storedChunks);
+        rowGroups.add(new RowGroup(
+                        Lists.transform(storedChunks, chunk -> pageMetadata.locatePageIndexes(chunk.metadata(), pageIndexOffset)),
+                        sumUncompressedBytes(chunks),
+                        groupRowCount)
                 .setFile_offset(offset)
-                .setTotal_compressed_size(size));
+                .setTotal_compressed_size(output.getCount() - offset));
         rowCount += groupRowCount;
+    }
+
+    private ColumnChunk writeChunk(int column, ColumnVector values, int groupRowCount) throws IOException {
+        WrittenChunk chunk = chunkWriter.writeChunk(columns.get(column), values, groupRowCount);
+        pageMetadata.addChunk(chunk, layout.indexed);
+        return chunk.metadata();
     }
 
     static long sumUncompressedBytes(List<ColumnChunk> chunks) {
@@ -288,18 +278,7 @@ public final class ParquetWriter {
                 .sum();
     }
 
-    private void writePageIndexes() throws IOException {
-        for (WrittenChunk chunk : Iterables.concat(indexedChunks)) {
-            ColumnChunk location = chunk.metadata();
-            if (location.isSetColumn_index_offset()) {
-                location.setColumn_index_offset(output.getCount() + location.getColumn_index_offset());
-            }
-            location.setOffset_index_offset(
-                    output.getCount() + columnIndexes.size() + location.getOffset_index_offset());
-        }
-        columnIndexes.writeTo(output);
-        offsetIndexes.writeTo(output);
-    }
+    
 
     static FileMetaData createFooter(
             List<ColumnSchema> columns, Map<String, String> metadata, long rowCount, List<RowGroup> rowGroups) {
@@ -314,10 +293,12 @@ public final class ParquetWriter {
     }
 
     private void writeFooter() throws IOException {
-        writePageIndexes();
+        pageIndexOffset = output.getCount();
+        pageMetadata.writePageIndexes(output);
+        long footerOffset = output.getCount();
+        Util.writeFileMetaData(createFooter(columns, metadata, rowCount, rowGroups), output);
         ByteSink tail = new ByteSink();
-        Util.writeFileMetaData(createFooter(columns, metadata, rowCount, rowGroups), tail);
-        tail.writeInt(tail.size());
+        tail.writeInt(Math.toIntExact(output.getCount() - footerOffset));
         tail.writeBytes(MAGIC);
         tail.writeTo(output);
         output.flush();

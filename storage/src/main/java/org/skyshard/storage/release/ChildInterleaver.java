@@ -1,5 +1,6 @@
 package org.skyshard.storage.release;
 
+import org.skyshard.storage.parquet.IntSequence;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
@@ -18,8 +19,8 @@ import org.skyshard.storage.merge.FileRuns;
  */
 final class ChildInterleaver {
     private final ChunkTable olderFiles;
-    private final int[] olderOffsets;
-    private final int[] newOffsets;
+    private final IntSequence olderOffsets;
+    private final IntSequence newOffsets;
 
     /** The parent ID, which only orphans need, and then the order columns. */
     private final List<Integer> keyColumns;
@@ -38,10 +39,10 @@ final class ChildInterleaver {
     /** The number of older rows that precede the last new row. */
     private int olderRowCount;
 
-    ChildInterleaver(TableSchema table, ChunkTable olderFiles, int[] newOffsets) {
+    ChildInterleaver(TableSchema table, ChunkTable olderFiles, IntSequence newOffsets) {
         this.olderFiles = olderFiles;
         this.newOffsets = newOffsets;
-        olderOffsets = olderFiles.getChildOffsets(0, newOffsets.length - 1);
+        olderOffsets = olderFiles.viewChildOffsets(newOffsets.size() - 1);
         keyColumns = Stream.concat(Stream.of(table.idColumn()), table.orderColumns().stream())
                 .toList();
         readers = keyColumns.stream().map(olderFiles.getRows()::openColumn).toList();
@@ -49,18 +50,18 @@ final class ChildInterleaver {
     }
 
     void addRows(Batch rows) {
-        int parentCount = newOffsets.length - 1;
+        int parentCount = newOffsets.size() - 1;
         for (int row = 0; row < rows.rowCount(); row++, newRowCount++) {
-            while (parent < parentCount && newRowCount >= newOffsets[parent + 1]) {
+            while (parent < parentCount && newRowCount >= newOffsets.getValue(parent + 1)) {
                 parent++;
             }
-            olderRowCount = Math.max(olderRowCount, olderOffsets[parent]);
+            olderRowCount = Math.max(olderRowCount, olderOffsets.getValue(parent));
             if (parent == parentCount) {
                 skipOlderRows(rows, row, 0, olderFiles.getRowCount());
             } else if (keyColumns.size() > 1) {
-                skipOlderRows(rows, row, 1, olderOffsets[parent + 1]);
+                skipOlderRows(rows, row, 1, olderOffsets.getValue(parent + 1));
             } else {
-                olderRowCount = olderOffsets[parent + 1];
+                olderRowCount = olderOffsets.getValue(parent + 1);
             }
             runs.addRow(olderRowCount);
         }
@@ -71,10 +72,13 @@ final class ChildInterleaver {
     }
 
     /** Returns the child offsets of all files together, followed by the new file's runs. */
-    int[] encodeOffsetsAndRuns() {
-        int[] offsets = new int[newOffsets.length];
-        Arrays.setAll(offsets, index -> Math.addExact(olderOffsets[index], newOffsets[index]));
-        return Ints.concat(offsets, runs.toArray());
+    IntSequence encodeOffsetsAndRuns() {
+        int[] encodedRuns = runs.toArray();
+        return new IntSequence(
+                Math.addExact(newOffsets.size(), encodedRuns.length),
+                index -> index < newOffsets.size()
+                        ? Math.addExact(olderOffsets.getValue(index), newOffsets.getValue(index))
+                        : encodedRuns[index - newOffsets.size()]);
     }
 
     /** Advances {@link #olderRowCount}, at most to {@code endRow}, past the rows whose keys from {@code firstKey} on do not exceed the row's. */

@@ -1,5 +1,7 @@
 package org.skyshard.storage.release;
 
+import org.skyshard.common.io.SpillAllocator;
+import org.skyshard.storage.parquet.IntSequence;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
@@ -33,9 +35,16 @@ public final class ChunkWriter {
     private final ChunkEntry chunk;
     private final Map<Integer, ChunkTableEntry.Builder> parts = new TreeMap<>();
     private final Map<String, ParentRows> parents = new HashMap<>();
+private final SpillAllocator allocator;
 
-    /** {@code tables} are all tables of the release, in the manifest's order. */
+    /** Keeps the IDs and positions of parent rows in the heap. */
     public ChunkWriter(Path root, String directory, List<TableSchema> tables, int chunkId, int order, long cell) {
+        this(root, directory, tables, chunkId, order, cell, SpillAllocator.createInHeap());
+    }
+
+    /** {@code tables} are all tables of the release, in the manifest's order. {@code allocator} holds the IDs and positions of parent rows. */
+    public ChunkWriter(Path root, String directory, List<TableSchema> tables, int chunkId, int order, long cell, SpillAllocator allocator) {
+        this.allocator = allocator;
         this.root = root;
         this.directory = directory;
         this.tables = List.copyOf(tables);
@@ -94,18 +103,18 @@ public final class ChunkWriter {
      * @param offsets parent row count + 1 offsets; the children of parent i are rows {@code [offsets[i], offsets[i + 1])}
      */
     public void writeChildren(String table, int[] offsets, BatchSource rows) {
-        writeChildren(table, offsets, rows, null);
+        writeChildren(table, IntSequence.wrapArray(offsets), rows, null);
     }
 
     /** Writes a file that follows {@code olderFiles}. The offsets, and the counts and bounds of the result, are those of {@code rows} alone. */
-    public void writeChildren(String table, int[] offsets, BatchSource rows, @Nullable ChunkTable olderFiles) {
+    public void writeChildren(String table, IntSequence offsets, BatchSource rows, @Nullable ChunkTable olderFiles) {
         TableSchema schema = getSchema(table);
         ParentRows parentRows = getParents(schema.parent());
         checkArgument(
-                offsets.length == parentRows.getRowCount() + 1 && offsets[0] == 0,
+                offsets.size() == parentRows.getRowCount() + 1 && offsets.getValue(0) == 0,
                 "table %s has %s child offsets for %s parent rows",
                 table,
-                offsets.length,
+                offsets.size(),
                 parentRows.getRowCount());
         ChildChecker checker = new ChildChecker(schema, parentRows, offsets);
         ChildOrderChecker orderChecker = new ChildOrderChecker(schema);
@@ -117,7 +126,7 @@ public final class ChunkWriter {
                 interleaver.addRows(batch);
             }
         });
-        int orphanCount = checker.rowCount - offsets[offsets.length - 1];
+        int orphanCount = checker.rowCount - offsets.getValue(offsets.size() - 1);
         checkArgument(orphanCount >= 0, "table %s has %s rows, fewer than its offsets", table, checker.rowCount);
         if (file != null) {
             getPart(table)
@@ -140,7 +149,7 @@ public final class ChunkWriter {
             String kind,
             Layout layout,
             BatchSource rows,
-            int[] offsets,
+            IntSequence offsets,
             @Nullable ChildInterleaver interleaver,
             Consumer<Batch> observer) {
         Batch first = rows.readBatch();
@@ -175,7 +184,7 @@ public final class ChunkWriter {
                         getSchema(table).selectKeyColumns(),
                         chunk.getOrder(),
                         chunk.getCell(),
-                        tables.stream().anyMatch(child -> child.parent().equals(table))));
+                        tables.stream().anyMatch(child -> child.parent().equals(table)), allocator));
     }
 
     private ChunkTableEntry.Builder getPart(String table) {
@@ -188,13 +197,13 @@ public final class ChunkWriter {
     private static final class ChildChecker {
         private final TableSchema table;
         private final ParentRows parents;
-        private final int[] offsets;
+        private final IntSequence offsets;
         private int parent;
         private int rowCount;
         private double displacement;
         private double orphanRadius = -1;
 
-        ChildChecker(TableSchema table, ParentRows parents, int[] offsets) {
+        ChildChecker(TableSchema table, ParentRows parents, IntSequence offsets) {
             this.table = table;
             this.parents = parents;
             this.offsets = offsets;
@@ -205,7 +214,7 @@ public final class ChunkWriter {
             double[] ra = Coordinates.readCoordinate(batch, table.raColumn());
             double[] dec = Coordinates.readCoordinate(batch, table.decColumn());
             for (int row = 0; row < batch.rowCount(); row++, rowCount++) {
-                while (parent < parents.getRowCount() && rowCount >= offsets[parent + 1]) {
+                while (parent < parents.getRowCount() && rowCount >= offsets.getValue(parent + 1)) {
                     parent++;
                 }
                 if (parent == parents.getRowCount()) {

@@ -1,5 +1,7 @@
 package org.skyshard.storage.release;
 
+import org.skyshard.common.io.SpillableArray;
+import org.skyshard.common.io.SpillAllocator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.Arrays;
@@ -11,18 +13,22 @@ import org.skyshard.common.vector.Batch;
 
 /** The ID keys and positions of a chunk's parent rows, against which its child rows are checked and measured. */
 final class ParentRows {
+    private static final int KEY = 0;
+    private static final int RA = 1;
+    private static final int DEC = 2;
+    private static final int DEC_COSINE = 3;
+    private static final long FIELD_COUNT = 4;
+
     private final TableSchema table;
     private final SkyPosition center;
     private final double cellRadius;
     private final boolean hasChildren;
-    private long[] keys = new long[0];
-    private double[] ras = new double[0];
-    private double[] decs = new double[0];
-    private double[] decCosines = new double[0];
+    private final SpillableArray fields;
     private int rowCount;
 
     /** Without {@code hasChildren}, the rows are only checked and counted. */
-    ParentRows(TableSchema table, int order, long cell, boolean hasChildren) {
+    ParentRows(TableSchema table, int order, long cell, boolean hasChildren, SpillAllocator allocator) {
+fields = new SpillableArray(allocator);
         this.hasChildren = hasChildren;
         this.table = table;
         center = Healpix.getCenter(order, cell);
@@ -30,13 +36,7 @@ final class ParentRows {
     }
 
     void addRows(Batch batch) {
-        if (hasChildren && rowCount + batch.rowCount() > keys.length) {
-            int capacity = Math.max(rowCount + batch.rowCount(), 2 * rowCount);
-            keys = Arrays.copyOf(keys, capacity);
-            ras = Arrays.copyOf(ras, capacity);
-            decs = Arrays.copyOf(decs, capacity);
-            decCosines = Arrays.copyOf(decCosines, capacity);
-        }
+        
         double[] ra = Coordinates.readCoordinate(batch, table.raColumn());
         double[] dec = Coordinates.readCoordinate(batch, table.decColumn());
         for (int row = 0; row < batch.rowCount(); row++, rowCount++) {
@@ -48,10 +48,10 @@ final class ParentRows {
             if (!hasChildren) {
                 continue;
             }
-            keys[rowCount] = IdKeys.getKey(batch.getColumn(table.idColumn()), row);
-            ras[rowCount] = ra[row];
-            decs[rowCount] = dec[row];
-            decCosines[rowCount] = DegreeMath.cos(dec[row]);
+            fields.appendLong(IdKeys.getKey(batch.getColumn(table.idColumn()), row));
+            fields.appendLong(Double.doubleToRawLongBits(ra[row]));
+            fields.appendLong(Double.doubleToRawLongBits(dec[row]));
+            fields.appendLong(Double.doubleToRawLongBits(DegreeMath.cos(dec[row])));
         }
     }
 
@@ -60,7 +60,11 @@ final class ParentRows {
     }
 
     long getKey(int row) {
-        return keys[row];
+        return fields.getLong(row * FIELD_COUNT + KEY);
+    }
+
+    private double getDouble(int row, int field) {
+        return Double.longBitsToDouble(fields.getLong(row * FIELD_COUNT + field));
     }
 
     /**
@@ -69,11 +73,11 @@ final class ParentRows {
      * The bound is 180 if the table has no position.
      */
     double boundDistance(int row, double ra, double dec) {
-        double raDifference = Double.isNaN(ra) ? 0 : Math.abs(ra - ras[row]);
+        double raDifference = Double.isNaN(ra) ? 0 : Math.abs(ra - getDouble(row, RA));
         if (raDifference > 180) {
             raDifference = Math.abs(Math.IEEEremainder(raDifference, 360));
         }
-        double bound = raDifference * decCosines[row] + (Double.isNaN(dec) ? 0 : Math.abs(dec - decs[row]));
+        double bound = raDifference * getDouble(row, DEC_COSINE) + (Double.isNaN(dec) ? 0 : Math.abs(dec - getDouble(row, DEC)));
         return bound < 180 ? bound : 180;
     }
 

@@ -1,5 +1,7 @@
 package org.skyshard.storage.release;
 
+import org.skyshard.common.io.SpillAllocator;
+import org.skyshard.storage.parquet.IntSequence;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.Closer;
@@ -51,7 +53,10 @@ public final class ReleaseFiles {
     /** One column of such a row group is about one request, whose transfer takes longer than a hard disk's seek. */
     private static final int WIDE_ROW_GROUP_ROW_COUNT = 262_144;
 
-    static final int[] NO_OFFSETS = new int[0];
+    /** The page metadata of about three million rows of 50 columns. More is kept in temporary files. */
+    private static final int METADATA_HEAP_BYTES = 16 << 20;
+
+    static final IntSequence NO_OFFSETS = IntSequence.EMPTY;
 
     private ReleaseFiles() {}
 
@@ -110,7 +115,7 @@ public final class ReleaseFiles {
             List<ColumnSchema> columns,
             Layout layout,
             BatchSource rows,
-            int[] offsets) {
+            IntSequence offsets) {
         return writeFile(root, directory, name, columns, layout, rows, offsets, null);
     }
 
@@ -122,7 +127,7 @@ public final class ReleaseFiles {
             List<ColumnSchema> columns,
             Layout layout,
             BatchSource rows,
-            int[] offsets,
+            IntSequence offsets,
             @Nullable ChildInterleaver interleaver) {
         Path path = root.resolve(directory).resolve(name);
         CRC32C checksum = new CRC32C();
@@ -130,13 +135,15 @@ public final class ReleaseFiles {
             Files.createDirectories(path.getParent());
             try (OutputStream output =
                             new CheckedOutputStream(DiskFiles.newOutputStream(path, IoClass.LOAD), checksum);
-                    Closer closer = Closer.create()) {
+                    SpillAllocator allocator = new SpillAllocator(METADATA_HEAP_BYTES, () -> Path.of(path + ".metadata.tmp"));
+Closer closer = Closer.create()) {
                 ParquetWriter writer = new ParquetWriter(
                         output,
                         columns,
                         Map.of(),
                         layout.withCompression(layout.compressed() || columns.size() > MAXIMUM_NARROW_COLUMN_COUNT));
-                if (offsets.length > 0) {
+                writer.setMetadataAllocator(allocator);
+if (offsets.size() > 0) {
                     writer.setChildOffsets(offsets);
                 }
                 if (layout.bufferBytes() > 0 && writer.getBufferRowCount() < WIDE_ROW_GROUP_ROW_COUNT / 2) {

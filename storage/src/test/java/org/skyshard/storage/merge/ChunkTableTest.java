@@ -1,5 +1,6 @@
 package org.skyshard.storage.merge;
 
+import org.skyshard.storage.parquet.IntSequence;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -142,7 +143,7 @@ class ChunkTableTest {
                         List.of(new LongColumn(LongStream.range(0, parentCount).toArray(), null))));
         writer.writeChildren(
                 "child",
-                computeOffsets(rows),
+                IntSequence.wrapArray(computeOffsets(rows)),
                 BatchSource.of(List.of(
                         Batches.fromRows(TYPES, rows.stream().map(Row::toValues).toList()))),
                 files.isEmpty() ? null : reader.openFiles(FileParts.combineFiles(files)));

@@ -1,5 +1,6 @@
 package org.skyshard.storage.parquet.encoding;
 
+import org.skyshard.storage.parquet.IntSequence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -68,7 +69,7 @@ class ChildEncodingTest {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         ParquetWriter writer =
                 new ParquetWriter(output, COLUMNS, Map.of(), new ParquetWriter.Layout(4096, 800_000, true));
-        writer.setChildOffsets(offsets);
+        writer.setChildOffsets(IntSequence.wrapArray(offsets));
         writer.write(rows);
         FileEntry.Builder entry = writer.finishIndexed();
         ParquetTable table = ParquetRoundTripTest.openTable(output.toByteArray(), entry);

@@ -1,5 +1,6 @@
 package org.skyshard.storage.parquet.encoding;
 
+import org.skyshard.storage.parquet.IntSequence;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -354,7 +355,7 @@ class ParquetRoundTripTest {
         ParquetWriter writer = new ParquetWriter(
                 output, List.of(new ColumnSchema("id", DataType.BIGINT)), Map.of(), new Layout(64, 0, true));
         ColumnVector ids = new LongColumn(random.longs(60_000).toArray(), null);
-        writer.setChildOffsets(offsets);
+        writer.setChildOffsets(IntSequence.wrapArray(offsets));
         writer.write(new Batch(60_000, List.of(ids)));
         FileEntry.Builder entry = writer.finishIndexed();
         byte[] file = output.toByteArray();
@@ -460,9 +461,9 @@ class ParquetRoundTripTest {
         try (FileChannel spill = FileChannel.open(
                 Files.createTempFile(directory, "spill", ""), StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             if (table.rows.rowCount() % 2 == 1) {
-                writer.setChildOffsets(
+                writer.setChildOffsets(IntSequence.wrapArray(
                         IntStream.iterate(0, row -> row <= table.rows.rowCount(), row -> row + 1 + row % 211)
-                                .toArray());
+                                .toArray()));
             }
             writer.setTemporaryFile(spill, 2500);
             for (int row = 0; row < table.rows.rowCount(); ) {
