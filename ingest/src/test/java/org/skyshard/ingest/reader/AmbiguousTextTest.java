@@ -16,6 +16,8 @@ class AmbiguousTextTest {
     @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
             t.txt => `# name Vega~# mjd flux~1.5 2.5` => is ambiguous
             t.txt => `# mjd flux~# name Vega~1.5 2.5` => is ambiguous
+            t.txt => `# 0 good~# 1 saturated~  survey~0      r~1      g~2    A0V` => is ambiguous
+            t.txt => `# Filter V~"star" "survey"~"M31" "A0V"` => is ambiguous
             t.txt => `   id      y  g mag~0   8  160.1  194.2~      id        y      g mag~0  33256  347.485 -62.573833` => second table starts at line 3
             t.txt => `sp type  star            Object   type~qso      Alpha Cen       η Car    g   ~qso      Barnard's star  NGC 224  star~g        M 33            NGC 224  A0V ` => is ambiguous
             t.txt => `# Object "SN 2011fe"~# mjd flux~1.5 2.5` => is ambiguous
@@ -36,6 +38,7 @@ class AmbiguousTextTest {
             t.txt => `# x y~1 2~# ra dec~3 4` => second table starts at line 3
             t.txt => `# ra dec~# deg deg~1.5 2.5~# ra dec~# rad rad~0.5 0.25` => second table starts at line 5
             t.cat => `# 1 X~# 2 Y~1.5 2.5~# 1 Y~# 2 X~3.5 4.5` => second table starts at line 5
+            t.tsv => g mag~1\t98.3~2\t-35~3\t12.5 => header=
             t.csv => id,n~1,2~n,id~3,4 => second table starts at line 3
             t.csv => `# id count~1,5~2,17~3,250` => is ambiguous
             t.csv => id count~1,5~2,17~3,250 => is ambiguous

@@ -83,7 +83,16 @@ class ConcatenatedTextTest {
                 "|   type |~| galaxy |~|    A0V |~|       err |~| -18.62126 |~|   319.366 |~",
                 "  Vmag  parallax     ra~ 53.10   235.163 101.64~212.19   -12.667 257.00~filter~     r~  star~",
                 "   host~NGC 224~    M31~         y~218.285000~ 63.869000~186.831458~",
-                "# host~NGC 224~# flux~-61.940117~216.890187~",
+                "id,2019,2020~1,2.5,3.5~id,2020,2019~4,5.5,6.5~",
+"name,2019,2020~a,2.5,3.5~name,2020,2019~b,5.5,6.5~",
+"id,x,y~1,2.5,3.5~id,2020,2019~4,5.5,6.5~",
+"id,name~name,id~Vega,1~Mira,2~",
+"id,ra,dec~id,ra,dec~id,dec,ra~2,3.5,4.5~",
+"id ra dec~# id dec ra~1 2.5 3.5~2 3.5 4.5~",
+"# survey~qso~A0V~# nobs~86048~5~",
+"# star~3C_273~NGC_224~# teff mjd~146.507232 125.582512~",
+"band x~galaxy 174.3~g 187.5~star~\"Alpha Cen\"~Mira~Mira~Vega~\"NGC 224\"~",
+"# host~NGC 224~# flux~-61.940117~216.890187~",
                 "# survey,otype~galaxy,qso~# nobs,mjd~48701,-64.486599~",
                 "# source_id ccd mjd type~26623 82753 -40.42068 A0V~# teff~348.6~352.738332~-65.946~",
                 "# Object count mjd otype~\"Alpha Cen\" 43111 32.7 galaxy~# survey name~qso \"3C 273\"~qso Mira~r Mira~",
@@ -103,6 +112,8 @@ class ConcatenatedTextTest {
             `id ra dec~# first observing run~1 10.5 -2.5~id ra dec~# second observing run~2 20.5 -3.5~` => 2
             `"z"~2.5~"z"~-6.5~3.5~` => 3
             `mjd,mag~1.5,2.5~# bad mag~3.5,4.5~` => 2
+            `id ra dec mag~# id ra dec magnitude~1 1.5 2.5 3.5~` => 1
+            `star,mag~galaxy,1.5~star,2.5~` => 2
             `mjd mag~1.5 2.5~# cloudy sky~3.5 4.5~` => 2
             `A B C~x y z~# bad B value~u v w~` => 2
             `id ra dec mag~1 1.5 2.5 3.5~# high dec targets below~2 4.5 85.5 6.5~` => 2

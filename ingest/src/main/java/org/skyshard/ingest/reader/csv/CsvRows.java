@@ -146,8 +146,12 @@ public final class CsvRows implements AutoCloseable {
     private boolean isSkipped(CsvRow row) {
         List<String> fields = row.fields();
         boolean isComplete = fields.size() == header.names().fields().size();
-        if (previousRow != null && nextTableLineNumber == 0 && header.skippedRows() != SkippedRows.NONE) {
-            findOtherHeader(previousRow, row);
+        if (nextTableLineNumber == 0 && header.skippedRows() != SkippedRows.NONE) {
+            if (previousRow != null) {
+                findOtherHeader(previousRow, row);
+            } else if (OtherTables.reordersNames(header, row)) {
+                nextTableLineNumber = getLineNumber(row);
+            }
         }
         if (row.startsWithHash()) {
             if (nextTableLineNumber == 0

@@ -160,9 +160,12 @@ final class Dialects {
                             && row.hasUnquotedField(".*\\d[,;]"))) {
                 return false;
             }
-            // A space inside one of the names that tabs separate is part of that name.
+            // A space inside one of the names that tabs separate, or above R's row names, is part of that name.
+            boolean mayHaveRowNames = file.hasExtension("tsv")
+                    && HeaderRows.mayBeOneName(names.fields())
+                    && text.getLine(names.lineNumber() + 1).matches("1\t[^\t]*");
             return delimiter.columns() != null
-                    || !(reading.form() == Form.ROW && line.matches("(?=.*\t).*\\p{L} \\p{L}.*"))
+                    || !(reading.form() == Form.ROW && (line.contains("\t") || mayHaveRowNames) && line.matches(".*\\p{L} \\p{L}.*"))
                             && !names.hasUnquotedField(
                                     reading.form() == Form.NONE
                                             ? ".*[;|].*|.*,(?!\\d).*|.*\\D,.*"
@@ -196,7 +199,10 @@ final class Dialects {
                 || names.hasUnquotedField(".* .*")
                         && reading.getRows().stream().anyMatch(row -> row.hasUnquotedField(".*  .*"))
                 || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField("[-\\d.]+  .*"))
-                // In pandas' aligned text, a minus sign takes the second space.
+                // A writer that quotes a value for its space separates the unquoted words of other lines.
+|| text.lines().stream().anyMatch(line -> line.text().matches("\"\\w+ \\w+\""))
+ && text.lines().stream().anyMatch(line -> line.number() >= names.lineNumber() && line.text().matches("(?=[^\"].* ).*(\"|\\d\\.\\d).*"))
+// In pandas' aligned text, a minus sign takes the second space.
                 || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField("\\S+ -\\d+\\.\\d+"))
                         && text.lines().getFirst().text().startsWith("  ");
         return reading.getDelimiter().character() == expected.character()

@@ -123,12 +123,12 @@ public final class OtherTables {
                                 comment.number() + 1 == names.lineNumber() && mayBeNames(splitWords(comment.text())))
                         .anyMatch(comment ->
                                 splitWords(text.getLine(names.lineNumber())).hasNumber()
-                                        || comment.text().matches("\\S+,\\S+"));
+                                        || comment.text().matches(reading.isSingleColumn() ? "\\p{Ll}\\S*" : "\\S+,\\S+"));
         return text.comments().stream()
                 .filter(comment -> mayBeData && comment.number() > names.lineNumber() && !REMARK.test(comment.text()))
                 .filter(comment -> {
                     CsvRow words = splitWords(comment.text());
-                    return words.getWidth() == names.getWidth() && mayBeNames(words) && !HeaderRows.hasOnlyUnits(words);
+                    return (words.getWidth() == names.getWidth() || reading.isSingleColumn()) && mayBeNames(words) && !HeaderRows.hasOnlyUnits(words);
                 })
                 .mapToLong(Line::number)
                 .findFirst()
@@ -162,6 +162,10 @@ public final class OtherTables {
     static boolean isHeaderRow(CsvHeader header, CsvRow previousRow, CsvRow row) {
         List<String> names = header.names().fields();
         BitSet typedColumns = header.typedColumns();
+        if (row.getField(0).equals(names.getFirst()) && isWord(names.getFirst()) && row.hasNumber()) {
+            // Names may be numbers, such as years.
+            return !row.fields().equals(names) && (typedColumns.get(0) || header.names().hasNumber());
+        }
         boolean isIndexName = row.getField(0).isEmpty() && names.getFirst().isEmpty() && row.getWidth() > 1;
         if (header.form() == Reading.Form.NONE
                 || typedColumns.isEmpty() && !names.contains(row.getField(0))
@@ -188,6 +192,17 @@ public final class OtherTables {
                                 || hasHeaderSyntax
                                 || countSharedNames(names, row) > 0
                                 || HeaderRows.hasKnownName(row));
+    }
+
+    /** Before the first row, legends are usual. So only the header's names in another order show that its table was empty. */
+    static boolean reordersNames(CsvHeader header, CsvRow row) {
+        List<String> names = header.columnNames();
+        CsvRow other = row.startsWithHash() ? parseComment(header, row) : row;
+        return header.form() == Reading.Form.ROW
+                && other.fields().size() == names.size()
+                && mayBeNames(other)
+                && IntStream.range(0, names.size()).filter(column -> isWord(other.getField(column))
+                        && names.contains(other.getField(column)) && !names.get(column).equals(other.getField(column))).count() > 1;
     }
 
     /** Returns whether a comment may hold other names or units than {@code header}. With {@code followsHeader}, it is directly under a repeated header. */

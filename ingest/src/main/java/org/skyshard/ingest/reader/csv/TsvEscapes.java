@@ -1,5 +1,8 @@
 package org.skyshard.ingest.reader.csv;
 
+import org.skyshard.common.vector.ArrayText;
+import org.skyshard.common.DataType;
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +27,8 @@ final class TsvEscapes {
     private static final Pattern TEX_COMMAND = Pattern.compile(
             "(?<![^ $^_{(])\\\\(tau|theta|times|tilde|text[a-z]*|nu|nabla|neq|rho|rm|rightarrow)(?![A-Za-z])");
 
+    private static final Pattern JSON_LIST = Pattern.compile("\\[(?:(?:\"(?:[^\"\\\\]++|\\\\.)*+\"|null)(?:, )?)++]");
+
     private static final Pattern WINDOWS_PATH = Pattern.compile("[A-Z]:\\\\[tnr]");
 
     private TsvEscapes() {}
@@ -38,14 +43,20 @@ final class TsvEscapes {
                         : PLAIN_VALUE.matcher(value).matches() && !TextValues.isNullText(value));
     }
 
+    /** Returns whether {@code value} is exactly what Skyshard writes for an array of strings, and is no list in JSON. */
+    private static boolean isEscapedArray(String value) {
+        String text = value.translateEscapes();
+        List<@Nullable String> elements = ArrayText.parseElements(text, DataType.VARCHAR);
+        return elements != null && ArrayText.formatElements(elements).equals(text) && !JSON_LIST.matcher(value).matches();
+    }
+
     static CsvRow decodeRow(TableFile file, long lineNumber, CsvRow row) {
         List<String> fields = new ArrayList<>(row.fields());
         row.quoted().stream()
                 .filter(column -> ESCAPED_VALUE.matcher(fields.get(column)).matches())
                 .forEach(column -> {
                     String value = fields.get(column);
-                    if (QUOTED_CHARACTER.matchesAnyOf(value)
-                            || WINDOWS_PATH.matcher(value).lookingAt()) {
+                    if (QUOTED_CHARACTER.matchesAnyOf(value) && !isEscapedArray(value) || WINDOWS_PATH.matcher(value).lookingAt()) {
                         throw file.createError("the backslashes in field " + (column + 1) + " of line " + lineNumber
                                 + " may be text, or TSV escapes such as \\t and \\\\; save the table as CSV");
                     }
