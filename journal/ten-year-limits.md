@@ -6,8 +6,8 @@ The figures are in [docs/metadata-scale.md](../docs/metadata-scale.md#a-ten-year
 ## Found
 - **Merging position samples was quadratic.** Protobuf's `addAll` copies the whole list, and a load merges 28,800 results. The simulation was still in CHECK_IDS after 175 s.
   With one `add` for each sample, it was in WRITE_CHUNKS after 61 s.
-- **A writer's page metadata is outside the memory budgets.** Writing 50 integer columns to a null stream, the live heap was 160, 185 and 218 MB after 20, 41 and 61 million rows.
-  Spilling the page entries would bound it. Not done.
+- **A writer's page metadata was outside the memory budgets.** Writing 50 integer columns to a null stream, the live heap was 160, 185 and 218 MB after 20, 41 and 61 million rows.
+  It [now spills](bugs/n13-n14-large-chunks-exhaust-heap.md).
 - **Index shards do not depend on the cluster's size.** 40 billion indexed detections on 6 workers give each 48,000 files, three times what stays open. Fewer shards
   would each need more writer heap, so this is unchanged.
 

@@ -10,5 +10,4 @@
 
 **Cost.** Narrow parent tables get smaller chunks on small workers: with 192 MB for each load thread, 9 MB for rows of 24 bytes. Two new message fields; a load that an earlier version started keeps its chunks.
 
-**Not covered.** A chunk still needs that memory for a table with children if `--chunk-size` or `--grid-order` makes it large, if the overlap margin keeps it from being split, or if a value-added catalog joins a release
-that larger workers loaded. Children of unknown parents take about 48 bytes for each such parent.
+Larger chunks [spill their parent rows](n13-n14-large-chunks-exhaust-heap.md).

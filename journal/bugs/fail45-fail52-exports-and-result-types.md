@@ -14,4 +14,5 @@ Independent model-run tests of the clients and the operator's tools found these.
 
 **FAIL46 stays open, because it is astropy's.** `Table.read` of astropy 8.0.1 compares a whole column of variable-length arrays with `TNULL`, and raises the same `ValueError` for a file that astropy wrote.
 `fits.getdata` and STILTS read the result. Without `TNULL`, a NULL would become a number. Floating point would change the type for every other client and round BIGINT, and a fixed width would change the arrays' lengths.
+Of five encodings with `TNULL`, `PJ`, `QJ`, `QK` and `PJ` with `TDIM` raised that error. Only the fixed width `3J` opened, and it turned `[4]` into `[4, NULL, NULL]`.
 `test_arrays.py` has the expected failure.

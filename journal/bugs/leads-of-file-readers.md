@@ -9,7 +9,10 @@
 | Parquet's `total_byte_size` is the compressed size. | Fixed | Results and new chunk files have the sum of the uncompressed sizes. `test_arrays.py` checks it; the checksums in `ResultDownloadTest` changed within the unreleased encoding version 8. |
 | `F6.2` implies a decimal point. | Not changed | Skyshard and astropy both read `1250` as 1250, and Fortran as 12.5. The bytes do not show which the author meant, and a refusal would reject every `0` or `99` in such a field. |
 | astropy cannot read NULL strings of a Parquet result. | astropy's bug | It raised the same `TypeError` for a file that pyarrow wrote. pyarrow reads both. |
-| An own TSV result with backslashes in an array is refused. | No fix | Of four arrays, the two without quotes or commas came back exactly, and the others got the error for ambiguous escapes. pandas writes those bytes for other values. CSV returned all four. |
+| An own TSV result with quotes in an array of strings is refused. | Fixed | A value is decoded if that gives exactly Skyshard's text of an array, and it is no list in JSON. `ResultRoundTripTest` has 100 random results for each format. |
+| An own TSV result with a backslash or tab, and a quote, in one string is refused. | No fix | pandas writes those bytes for another value. So it does for an array such as `["a,\\b"]`, which is JSON. |
+| A Parquet result loses the unit and frame of a column named `" x "`. | Fixed | The VOTable reader strips names, so the FIELD matched no column. Beside `x`, the duplicate name discarded the metadata of every column. Names are now matched without their spaces, in order (`ResultRoundTripTest`). |
+| Other results do not upload again. | Limits | An Arrow stream is no input format. Columns `x` and `" x "` in one result are refused as duplicates, except in Parquet. |
 
 No reader can decide the following, because a correct file has the same bytes or rows. These verdicts are arguments, not new runs.
 

@@ -14,8 +14,7 @@ Models found them by reading, or in single runs.
 | `UsageLedger` rereads its backlog for each 500 changes. | Fixed: it reads it once. | `UsageLedgerTest.readsEachChangeOfABacklogOnceWhileItMerges` |
 | Outcome records fill a user's share of the metadata. | No crash or hang, by reading; not run. The quota refuses only that user's new jobs, until the records expire an hour later. `HeapQuota` gives a user up to 43 MB of a member's 128 MiB, or an estimated 50,000 records. | [The design](../idempotency-keys.md) |
 | N12 | No fix. Nothing is lost, but a hole in the log cannot be told from damage to acknowledged writes. | [Entry](metadata-log-written-out-of-order.md) |
-| N13 | Open, without a test: page metadata takes 1.4 MB for each million rows of 50 columns, so a test would write hundreds of millions of rows. The writer would have to spill its page entries. | [Measurement](../ten-year-limits.md) |
-| N14 | Open. With `--grid-order 0`, 6 million parents in one chunk ended a worker of 256 MB. The parents' IDs and positions would have to spill. | `LargePageLoadTest.loadsAChunkOfARequestedSizeOnASmallWorker` |
+| N13, N14 | Fixed: page metadata and parent rows spill. | [Entry](n13-n14-large-chunks-exhaust-heap.md) |
 | N15 | Not reproduced: an append succeeded while each of three workers lacked another table's files. | `DerivedReleaseTest.appendsWhileEachReplicaOfAUnitLacksAnotherFile` |
 
 ## Soak tests

@@ -54,8 +54,6 @@ public final class SpillableArray implements AutoCloseable {
         return segment.getAtIndex(JAVA_LONG_UNALIGNED, index);
     }
 
-    
-
     public int getInt(long index) {
         return segment.getAtIndex(JAVA_INT_UNALIGNED, index);
     }

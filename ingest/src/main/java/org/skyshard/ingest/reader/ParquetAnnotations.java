@@ -1,6 +1,10 @@
 package org.skyshard.ingest.reader;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,10 +34,7 @@ final class ParquetAnnotations {
                 metadata.get(ASTROPY_METADATA_KEY),
                 yaml -> KeywordFrames.annotateColumns(
                         EcsvHeader.parseKeywords(file, yaml), EcsvHeader.parseColumns(file, yaml)));
-        addAnnotations(annotations, metadata.get(VOTABLE_METADATA_KEY), xml -> {
-            TableFile document = TableFile.wrapBytes(xml.getBytes(StandardCharsets.UTF_8), file.name());
-            return TableFiles.inspect(document).columns();
-        });
+        addAnnotations(annotations, metadata.get(VOTABLE_METADATA_KEY), xml -> parseFields(file, xml, columns));
         return columns.stream()
                 .map(column -> {
                     ColumnSchema source = annotations.getOrDefault(column.name(), column);
@@ -42,6 +43,29 @@ final class ParquetAnnotations {
                             : source.withGeometryType(null).withType(column.type());
                 })
                 .toList();
+    }
+
+    /** Returns the FIELDs under the names of their columns. XML changes some names, and those that become equal match in order. */
+    private static List<ColumnSchema> parseFields(TableFile file, String xml, List<ColumnSchema> columns) {
+        TableFile document = TableFile.wrapBytes(xml.getBytes(StandardCharsets.UTF_8), file.name());
+        List<ColumnSchema> fields;
+        try {
+            fields = FormatDetector.detectFormat(document).inspect(document).columns();
+        } catch (IOException | RuntimeException e) {
+            throw TableFiles.describeFailure(document, e);
+        }
+        ListMultimap<String, String> names = ArrayListMultimap.create();
+        columns.forEach(column -> names.put(normalizeName(column.name()), column.name()));
+        List<ColumnSchema> result = new ArrayList<>();
+        for (ColumnSchema field : fields) {
+            List<String> matches = names.get(normalizeName(field.name()));
+            result.add(matches.isEmpty() ? field : field.withName(matches.removeFirst()));
+        }
+        return result;
+    }
+
+    private static String normalizeName(String name) {
+        return name.replaceAll("[\\p{Cntrl}\\uFFFD]", " ").strip();
     }
 
     /** Invalid metadata is ignored, as by every reader of plain Parquet. */

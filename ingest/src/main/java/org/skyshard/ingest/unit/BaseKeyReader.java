@@ -1,14 +1,12 @@
 package org.skyshard.ingest.unit;
 
-import java.util.stream.LongStream;
-import org.skyshard.storage.parquet.IntSequence;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.Batches;
@@ -21,6 +19,7 @@ import org.skyshard.ingest.proto.UnitRequest;
 import org.skyshard.ingest.proto.UnitResult;
 import org.skyshard.ingest.shuffle.RowPartitioner;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
+import org.skyshard.storage.parquet.IntSequence;
 
 /**
  * READ_KEYS for the base's rows of an extended partitioned table. Its output is that of {@link KeyReader}, for each parent and each
@@ -99,10 +98,12 @@ final class BaseKeyReader {
         IntToLongFunction getBytes = _ -> 0;
         for (int child : phase.findChildren(unit.getTable())) {
             if (chunk.getPart(child).hasRows()) {
-                IntSequence offsets = files.openTable(chunk.getPart(child).getRows()).viewChildOffsets(parentCount);
+                IntSequence offsets =
+                        files.openTable(chunk.getPart(child).getRows()).viewChildOffsets(parentCount);
                 long rowBytes = phase.getContext().getTables(child).getRowBytes();
                 IntToLongFunction getOtherBytes = getBytes;
-                getBytes = row -> getOtherBytes.applyAsLong(row) + rowBytes * (offsets.getValue(row + 1) - offsets.getValue(row));
+                getBytes = row ->
+                        getOtherBytes.applyAsLong(row) + rowBytes * (offsets.getValue(row + 1) - offsets.getValue(row));
             }
         }
         return IntStream.range(0, parentCount).mapToLong(getBytes);

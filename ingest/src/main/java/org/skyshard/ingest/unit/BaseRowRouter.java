@@ -1,8 +1,6 @@
 package org.skyshard.ingest.unit;
 
-import org.skyshard.common.io.SpillableArray;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -11,13 +9,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.skyshard.common.io.SpillableArray;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
-import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.ingest.partition.ChunkMap;
 import org.skyshard.ingest.proto.Phase;
 import org.skyshard.ingest.proto.UnitRequest;
@@ -69,7 +67,8 @@ final class BaseRowRouter {
                 }
                 try (IdTable parents = new IdTable(context.getAllocator());
                         SpillableArray indexes = new SpillableArray(context.getAllocator())) {
-                    result.addUnroutedFileCounts(isChild ? routeChildren(baseChunk, chunk, partitioner, parents, indexes) : 0);
+                    result.addUnroutedFileCounts(
+                            isChild ? routeChildren(baseChunk, chunk, partitioner, parents, indexes) : 0);
                 }
                 files.close();
             }
@@ -114,11 +113,12 @@ final class BaseRowRouter {
     }
 
     /** Returns the number of files that stay. {@code parents} and their {@code indexes} are empty at first. */
-    private int routeChildren(int baseChunk, BaseChunk chunk, RowPartitioner partitioner, IdTable parents, SpillableArray indexes) {
+    private int routeChildren(
+            int baseChunk, BaseChunk chunk, RowPartitioner partitioner, IdTable parents, SpillableArray indexes) {
         ChunkTableEntry part = chunk.getPart(unit.getTable());
         int firstChunk = chunks.findChunk(chunk.getStartIndex());
         boolean isSplit = chunk.containsIndex(chunks.getEnd(firstChunk));
-        
+
         if (isSplit) {
             BiConsumer<ColumnVector, long[]> addParents = (ids, parentIndexes) -> {
                 IntStream.range(0, parentIndexes.length).forEach(row -> parents.add(ids, row));

@@ -1,6 +1,5 @@
 package org.skyshard.ingest.unit;
 
-import org.skyshard.storage.parquet.IntSequence;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +23,7 @@ import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.sort.RowSorter;
 import org.skyshard.executor.spill.MemoryReservation;
 import org.skyshard.plan.SortKey;
+import org.skyshard.storage.parquet.IntSequence;
 
 /**
  * Orders the child rows of a range of parents by their parent's row, then by {@code orderColumns}, and then by input order. Rows that fit in

@@ -1,6 +1,5 @@
 package org.skyshard.ingest.unit;
 
-import org.skyshard.storage.parquet.IntSequence;
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +24,7 @@ import org.skyshard.ingest.reader.column.ColumnTypes;
 import org.skyshard.ingest.shuffle.RowPartitioner;
 import org.skyshard.ingest.shuffle.UnitFile;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
+import org.skyshard.storage.parquet.IntSequence;
 
 /**
  * Orders a chunk's child rows by their parent's row, then by {@code orderColumns}, and then by input order. A large chunk is
@@ -87,7 +87,7 @@ final class ChildSorter implements AutoCloseable {
 
     /** {@code offsets} has each parent's first row in the result, and then the row count. */
     BatchSource finish(IntSequence offsets) {
-spillIfFull();
+        spillIfFull();
         if (spill != null) {
             return spill.openSortedRows(offsets);
         }

@@ -1,11 +1,10 @@
 package org.skyshard.ingest.unit;
 
-import org.skyshard.common.io.SpillableArray;
-import org.skyshard.storage.parquet.IntSequence;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.skyshard.common.DataType;
+import org.skyshard.common.io.SpillableArray;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
@@ -13,9 +12,9 @@ import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
-import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.ingest.proto.TableExtension;
 import org.skyshard.ingest.shuffle.UnitFileWriter;
+import org.skyshard.storage.parquet.IntSequence;
 import org.skyshard.storage.release.ChunkWriter;
 import org.skyshard.storage.release.IdKeys;
 import org.skyshard.storage.release.RowLocation;
@@ -45,8 +44,8 @@ final class ChunkAssembler {
         this.table = table;
         this.writer = writer;
         this.context = context;
-parents = new IdTable(context.getAllocator());
-unknownParents = new IdTable(context.getAllocator());
+        parents = new IdTable(context.getAllocator());
+        unknownParents = new IdTable(context.getAllocator());
         childTables = input.selectWrittenTables(phase.findChildren(table));
         parentIndexes = createIndexWriters(table);
     }
@@ -63,8 +62,8 @@ unknownParents = new IdTable(context.getAllocator());
             writeChildren(child);
         }
         parentIndexes.forEach(IndexEntryWriter::flushEntries);
-parents.close();
-unknownParents.close();
+        parents.close();
+        unknownParents.close();
     }
 
     private List<IndexEntryWriter> createIndexWriters(int indexedTable) {
@@ -145,16 +144,16 @@ unknownParents.close();
 
     private void writeChildren(int child) {
         TableSchema schema = phase.getTable(child);
-        
+
         List<IndexEntryWriter> indexes = createIndexWriters(child);
         boolean keepsIndexEntries = input.getExtension(child).getKeepsIndexEntries();
         IdTable sentinelIds = IdTable.collectSentinelIds(schema);
         try (SpillableArray offsets = new SpillableArray(context.getAllocator());
-ChildSorter children = new ChildSorter(schema, parents.getSize(), context);
+                ChildSorter children = new ChildSorter(schema, parents.getSize(), context);
                 StableSorter orphans = new StableSorter(
                         schema, schema.columns().get(schema.idColumn()).type(), context)) {
             offsets.appendZeros(Integer.BYTES * (parents.getSize() + 1L));
-input.readRows(child, (unit, rows) -> {
+            input.readRows(child, (unit, rows) -> {
                 boolean isIndexed = keepsIndexEntries && unit == ChunkInput.MERGED_UNIT;
                 List<IndexEntryWriter> rowIndexes = isIndexed ? List.of() : indexes;
                 ColumnVector ids = rows.getColumn(schema.idColumn());
@@ -206,9 +205,10 @@ input.readRows(child, (unit, rows) -> {
             BatchSource sortedOrphans =
                     orphans.finish(rows -> indexOrphans(keepsIndexEntries ? List.of() : indexes, rows));
             writer.writeChildren(
-                    schema.name(), childOffsets,
-                    BaseFiles.concatenateSources(
-                            List.of(children.finish(childOffsets), sortedOrphans).iterator()),
+                    schema.name(),
+                    childOffsets,
+                    BaseFiles.concatenateSources(List.of(children.finish(childOffsets), sortedOrphans)
+                            .iterator()),
                     input.openKeptFiles(child));
         }
         indexes.forEach(IndexEntryWriter::flushEntries);

@@ -1,20 +1,18 @@
 package org.skyshard.ingest.unit;
 
-import org.skyshard.common.vector.BytesDictionary;
-import org.skyshard.storage.release.IdKeys;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
-import org.skyshard.common.io.SpillableArray;
-import org.skyshard.common.io.SpillAllocator;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import org.skyshard.common.DataType;
+import org.skyshard.common.io.SpillAllocator;
+import org.skyshard.common.io.SpillableArray;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.storage.release.IdKeys;
 
 /** Numbers distinct integer or VARCHAR IDs in the order of their insertion. For one thread. */
 final class IdTable implements AutoCloseable {
@@ -22,7 +20,6 @@ final class IdTable implements AutoCloseable {
 
     private static final int SLOT_BYTES = 3 * Integer.BYTES;
     private static final int MINIMUM_SLOT_COUNT = 16;
-    
 
     private final SpillAllocator allocator;
 
@@ -110,7 +107,8 @@ final class IdTable implements AutoCloseable {
         for (long slot = getFirstSlot(key); ; slot = (slot + 1) & mask) {
             int number = getNumber(slots, slot);
             if (number == ABSENT
-                    || getKey(slots, slot) == key && (!(ids instanceof BytesColumn text) || hasText(number, text, row))) {
+                    || getKey(slots, slot) == key
+                            && (!(ids instanceof BytesColumn text) || hasText(number, text, row))) {
                 return slot;
             }
         }
@@ -125,7 +123,13 @@ final class IdTable implements AutoCloseable {
         byte[] text = texts.copyBytes(textEndOffsets.getLong(number), textEndOffsets.getLong(number + 1L));
         int code = ids.codes()[row];
         int offset = ids.dictionary().offsets()[code];
-        return Arrays.equals(text, 0, text.length, ids.dictionary().data(), offset, offset + ids.dictionary().getLength(code));
+        return Arrays.equals(
+                text,
+                0,
+                text.length,
+                ids.dictionary().data(),
+                offset,
+                offset + ids.dictionary().getLength(code));
     }
 
     private void growSlots() {
@@ -151,16 +155,17 @@ final class IdTable implements AutoCloseable {
     }
 
     private static int getNumber(SpillableArray slots, long slot) {
-        return slots.getInt(3 * slot + 2) - 1; }
+        return slots.getInt(3 * slot + 2) - 1;
+    }
 
-private static long getKey(SpillableArray slots, long slot) {
-return (long) slots.getInt(3 * slot) << Integer.SIZE | Integer.toUnsignedLong(slots.getInt(3 * slot + 1));
-}
+    private static long getKey(SpillableArray slots, long slot) {
+        return (long) slots.getInt(3 * slot) << Integer.SIZE | Integer.toUnsignedLong(slots.getInt(3 * slot + 1));
+    }
 
     private void setSlot(long slot, long key, int number) {
         slots.setInt(3 * slot, (int) (key >>> Integer.SIZE));
-slots.setInt(3 * slot + 1, (int) key);
-slots.setInt(3 * slot + 2, number + 1);
+        slots.setInt(3 * slot + 1, (int) key);
+        slots.setInt(3 * slot + 2, number + 1);
     }
 
     private static ColumnVector createColumn(String id, boolean isVarchar) {
@@ -181,6 +186,4 @@ slots.setInt(3 * slot + 2, number + 1);
     private static long getInteger(ColumnVector ids, int row) {
         return ids instanceof LongColumn longs ? longs.values()[row] : ((IntColumn) ids).values()[row];
     }
-
-    
 }

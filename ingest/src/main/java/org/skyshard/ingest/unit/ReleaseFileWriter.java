@@ -42,7 +42,8 @@ final class ReleaseFileWriter {
                 phase.getTables(),
                 chunk,
                 chunks.getOrder(chunk),
-                chunks.getCell(chunk), resources.getAllocator());
+                chunks.getCell(chunk),
+                resources.getAllocator());
         source.writeChunk(request, chunk, writer, output);
         ChunkEntry.Builder entry = writer.finish().toBuilder();
         // The manifest does not use these summaries, which would double the size of the result.

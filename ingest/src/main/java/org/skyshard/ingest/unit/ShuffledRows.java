@@ -12,7 +12,6 @@ import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.LongColumn;
-import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.sort.ExternalSorter;
 import org.skyshard.executor.spill.SpillFile;

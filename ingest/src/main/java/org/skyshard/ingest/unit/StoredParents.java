@@ -1,18 +1,17 @@
 package org.skyshard.ingest.unit;
 
-import java.util.function.ObjLongConsumer;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.replica.WorkerReleases;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
-import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
@@ -49,7 +48,13 @@ public record StoredParents(WorkerReleases releases, FileStore files) {
                 context.checkCancelled();
                 long cell = KeyReader.getCell(phase.getChunks().getStart(chunk), ChunkPlanner.MAXIMUM_ORDER);
                 try (IdTable orphanIds = new IdTable(context.getAllocator())) {
-                    readIds(manifest, keys.name(), chunk, idType, orphanIds, (ids, source) -> writeKeys(phase, ids, cell, source, partitioner));
+                    readIds(
+                            manifest,
+                            keys.name(),
+                            chunk,
+                            idType,
+                            orphanIds,
+                            (ids, source) -> writeKeys(phase, ids, cell, source, partitioner));
                 }
             }
             partitioner.finish();
@@ -57,7 +62,8 @@ public record StoredParents(WorkerReleases releases, FileStore files) {
         return UnitResult.getDefaultInstance();
     }
 
-    private static void writeKeys(LoadPhase phase, ColumnBuilder ids, long cell, long source, RowPartitioner partitioner) {
+    private static void writeKeys(
+            LoadPhase phase, ColumnBuilder ids, long cell, long source, RowPartitioner partitioner) {
         long[] cells = new long[ids.getRowCount()];
         Arrays.fill(cells, cell);
         long[] sources = new long[cells.length];
@@ -67,7 +73,9 @@ public record StoredParents(WorkerReleases releases, FileStore files) {
         Arrays.setAll(partitions, row -> phase.getIdPartition(values, row));
         if (cells.length > 0) {
             partitioner.addRows(
-                new Batch(cells.length, List.of(values, new LongColumn(cells, null), new LongColumn(sources, null))), partitions);
+                    new Batch(
+                            cells.length, List.of(values, new LongColumn(cells, null), new LongColumn(sources, null))),
+                    partitions);
         }
     }
 
@@ -113,7 +121,13 @@ public record StoredParents(WorkerReleases releases, FileStore files) {
     }
 
     /** Passes batches of the IDs of a chunk's parent rows, and then of the distinct parent IDs of its orphans other than sentinels, with their source. */
-    private void readIds(ReleaseManifest manifest, String tableName, int chunk, DataType idType, IdTable orphanIds, ObjLongConsumer<ColumnBuilder> consumer) {
+    private void readIds(
+            ReleaseManifest manifest,
+            String tableName,
+            int chunk,
+            DataType idType,
+            IdTable orphanIds,
+            ObjLongConsumer<ColumnBuilder> consumer) {
         ChunkEntry entry = manifest.getChunk(chunk);
         readColumns(
                 manifest,

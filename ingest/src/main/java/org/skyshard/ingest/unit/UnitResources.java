@@ -1,7 +1,5 @@
 package org.skyshard.ingest.unit;
 
-import org.skyshard.ingest.partition.UnitMemory;
-import org.skyshard.common.io.SpillAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,9 +10,11 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.common.io.IoClass;
+import org.skyshard.common.io.SpillAllocator;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.executor.api.ExecutionContext;
 import org.skyshard.executor.api.MemoryBudget;
+import org.skyshard.ingest.partition.UnitMemory;
 
 /** The memory and the temporary directory of one running unit. Interrupting its thread cancels it. */
 public final class UnitResources implements ExecutionContext, AutoCloseable {
@@ -22,7 +22,7 @@ public final class UnitResources implements ExecutionContext, AutoCloseable {
     private final FileStore files;
     private final Path directory;
     private final SpillAllocator allocator;
-private final AtomicInteger spillFileCount = new AtomicInteger();
+    private final AtomicInteger spillFileCount = new AtomicInteger();
 
     public UnitResources(MemoryBudget memory, FileStore files) throws IOException {
         this.memory = memory;
@@ -82,6 +82,6 @@ private final AtomicInteger spillFileCount = new AtomicInteger();
     @Override
     public void close() throws IOException {
         allocator.close();
-LocalFileStore.deleteTree(directory);
+        LocalFileStore.deleteTree(directory);
     }
 }

@@ -1,6 +1,5 @@
 package org.skyshard.ingest.unit;
 
-import org.skyshard.storage.parquet.IntSequence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -23,6 +22,7 @@ import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.ingest.reader.column.ColumnTypes;
+import org.skyshard.storage.parquet.IntSequence;
 import org.skyshard.storage.release.TableEntries;
 
 class ChildSorterTest {

@@ -1,13 +1,13 @@
 package org.skyshard.storage.merge;
 
-import java.util.function.IntUnaryOperator;
-import org.skyshard.storage.parquet.IntSequence;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import org.skyshard.common.chunk.TableData;
 import org.skyshard.storage.file.FileSource;
+import org.skyshard.storage.parquet.IntSequence;
 import org.skyshard.storage.parquet.ParquetTable;
 import org.skyshard.storage.parquet.directory.PageDirectory;
 import org.skyshard.storage.proto.FileEntry;
@@ -140,7 +140,8 @@ public final class ChunkTable {
                 if (parent < windowStart || parent - windowStart >= window.length) {
                     // A reader of the offsets of a parent and its successor returns to the former.
                     windowStart = Math.max(0, parent - 1);
-                    window = getChildOffsets(windowStart, windowStart + Math.min(OFFSET_WINDOW_SIZE, parentCount - windowStart));
+                    window = getChildOffsets(
+                            windowStart, windowStart + Math.min(OFFSET_WINDOW_SIZE, parentCount - windowStart));
                 }
                 return window[parent - windowStart];
             }

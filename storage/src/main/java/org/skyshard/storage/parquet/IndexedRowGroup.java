@@ -41,7 +41,8 @@ public record IndexedRowGroup(ByteString bytes, int rowGroupBytes, ByteString me
         ByteString metadata = ParquetAssembler.describeRowGroup(
                 new RowGroupEncoder(columns, ParquetWriter.Layout.RESULT.pageRowCount()), batches, output, chunks);
         int rowGroupBytes = bytes.size();
-        ByteSink root = new PageDirectoryWriter(columns, List.of(chunks)).writeBlocks(output, IntSequence.EMPTY, List.of());
+        ByteSink root =
+                new PageDirectoryWriter(columns, List.of(chunks)).writeBlocks(output, IntSequence.EMPTY, List.of());
         int rootChecksum = Checksums.computeCrc32(root.getArray(), root.size());
         root.writeInt(root.size());
         root.writeInt(rootChecksum);

@@ -2,7 +2,6 @@ package org.skyshard.storage.parquet;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.CountingOutputStream;
-import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +41,9 @@ record PageDirectoryWriter(List<ColumnSchema> columns, List<List<WrittenChunk>> 
         }
         for (int first = 0; first < childOffsets.size(); first += BLOCK_OFFSET_COUNT) {
             ByteSink offsets = new ByteSink();
-            IntStream.range(first, Math.min(childOffsets.size(), first + BLOCK_OFFSET_COUNT)).map(childOffsets::getValue).forEach(offsets::writeInt);
+            IntStream.range(first, Math.min(childOffsets.size(), first + BLOCK_OFFSET_COUNT))
+                    .map(childOffsets::getValue)
+                    .forEach(offsets::writeInt);
             blocks.add(DirectoryBlock.writeBlock(offsets, output));
         }
         blocks.addAll(rowIndexBlocks);

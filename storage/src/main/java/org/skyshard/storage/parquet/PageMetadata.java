@@ -1,8 +1,5 @@
 package org.skyshard.storage.parquet;
 
-import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
-import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
-import shaded.parquet.org.apache.thrift.TException;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
 import java.io.ByteArrayInputStream;
@@ -21,6 +18,9 @@ import org.skyshard.storage.parquet.ColumnChunkWriter.WrittenChunk;
 import org.skyshard.storage.parquet.encoding.ByteSink;
 import org.skyshard.storage.parquet.encoding.LittleEndian;
 import org.skyshard.storage.parquet.encoding.PageEntry;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
+import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /** Keeps the metadata of a file's column chunks and pages in serialized form until the file ends. For one thread. */
 final class PageMetadata {
@@ -67,7 +67,11 @@ final class PageMetadata {
         buffer.writeInt(pages.size());
         chunk.dictionary().writeTo(buffer);
         pages.forEach(page -> page.writeTo(buffer));
-        try { metadata.write(new TCompactProtocol(new TIOStreamTransport(buffer))); } catch (TException e) { throw new IOException(e); }
+        try {
+            metadata.write(new TCompactProtocol(new TIOStreamTransport(buffer)));
+        } catch (TException e) {
+            throw new IOException(e);
+        }
         moveBuffer(records);
         recordOffsets.appendLong(records.getByteCount());
     }
@@ -103,9 +107,10 @@ final class PageMetadata {
                 createView(entryCount, entry -> PageEntry.parse(bytes, HEADER_BYTES + entry * PageEntry.STORED_BYTES));
         int offset = HEADER_BYTES + entryCount * PageEntry.STORED_BYTES;
         try {
-ColumnChunk metadata = new ColumnChunk();
-metadata.read(new TCompactProtocol(new TIOStreamTransport(new ByteArrayInputStream(bytes, offset, bytes.length - offset))));
-return new WrittenChunk(
+            ColumnChunk metadata = new ColumnChunk();
+            metadata.read(new TCompactProtocol(
+                    new TIOStreamTransport(new ByteArrayInputStream(bytes, offset, bytes.length - offset))));
+            return new WrittenChunk(
                     LittleEndian.getInt(bytes, 0),
                     LittleEndian.getInt(bytes, Integer.BYTES),
                     metadata,
@@ -113,7 +118,8 @@ return new WrittenChunk(
                     new OffsetIndex(),
                     entries.getFirst(),
                     entries.subList(1, entryCount));
-        } catch (TException e) { throw new UncheckedIOException(new IOException(e));
+        } catch (TException e) {
+            throw new UncheckedIOException(new IOException(e));
         }
     }
 

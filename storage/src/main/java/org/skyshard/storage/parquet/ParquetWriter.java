@@ -1,8 +1,6 @@
 package org.skyshard.storage.parquet;
 
 import com.google.common.collect.Lists;
-import org.skyshard.common.io.SpillAllocator;
-import com.google.common.collect.Iterables;
 import com.google.common.io.CountingOutputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -16,7 +14,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
-import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
@@ -26,6 +23,7 @@ import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.io.SpillAllocator;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
@@ -248,17 +246,21 @@ public final class ParquetWriter {
                     .toArray());
         }
         long offset = output.getCount();
-        List<ColumnChunk> chunks = new ArrayList<>(); if (spill != null && spill.getRowCount() > 0) {
+        List<ColumnChunk> chunks = new ArrayList<>();
+        if (spill != null && spill.getRowCount() > 0) {
             spill.drainColumns(lastRows, (column, values) -> chunks.add(writeChunk(column, values, groupRowCount)));
         } else {
             for (int column = 0; column < columns.size(); column++) {
                 chunks.add(writeChunk(column, lastRows.getColumn(column), groupRowCount));
             }
         }
-        List<WrittenChunk> storedChunks = pageMetadata.listChunks((long) rowGroups.size() * columns.size(), columns.size());
+        List<WrittenChunk> storedChunks =
+                pageMetadata.listChunks((long) rowGroups.size() * columns.size(), columns.size());
         writtenChunks.add(storedChunks);
         rowGroups.add(new RowGroup(
-                        Lists.transform(storedChunks, chunk -> pageMetadata.locatePageIndexes(chunk.metadata(), pageIndexOffset)),
+                        Lists.transform(
+                                storedChunks,
+                                chunk -> pageMetadata.locatePageIndexes(chunk.metadata(), pageIndexOffset)),
                         sumUncompressedBytes(chunks),
                         groupRowCount)
                 .setFile_offset(offset)
@@ -277,8 +279,6 @@ public final class ParquetWriter {
                 .mapToLong(chunk -> chunk.getMeta_data().getTotal_uncompressed_size())
                 .sum();
     }
-
-    
 
     static FileMetaData createFooter(
             List<ColumnSchema> columns, Map<String, String> metadata, long rowCount, List<RowGroup> rowGroups) {

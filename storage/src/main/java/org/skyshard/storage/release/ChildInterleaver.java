@@ -1,8 +1,5 @@
 package org.skyshard.storage.release;
 
-import org.skyshard.storage.parquet.IntSequence;
-import com.google.common.primitives.Ints;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.skyshard.common.chunk.ColumnReader;
@@ -12,6 +9,7 @@ import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.ValueOrder;
 import org.skyshard.storage.merge.ChunkTable;
 import org.skyshard.storage.merge.FileRuns;
+import org.skyshard.storage.parquet.IntSequence;
 
 /**
  * Finds where the rows of a new child file lie among those of the older files, so that readers merge the files without comparing

@@ -1,7 +1,5 @@
 package org.skyshard.storage.release;
 
-import org.skyshard.common.io.SpillAllocator;
-import org.skyshard.storage.parquet.IntSequence;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
@@ -13,12 +11,14 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.io.SpillAllocator;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.merge.ChunkTable;
 import org.skyshard.storage.merge.FileParts;
+import org.skyshard.storage.parquet.IntSequence;
 import org.skyshard.storage.parquet.ParquetWriter.Layout;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.proto.ChunkTableEntry;
@@ -35,7 +35,7 @@ public final class ChunkWriter {
     private final ChunkEntry chunk;
     private final Map<Integer, ChunkTableEntry.Builder> parts = new TreeMap<>();
     private final Map<String, ParentRows> parents = new HashMap<>();
-private final SpillAllocator allocator;
+    private final SpillAllocator allocator;
 
     /** Keeps the IDs and positions of parent rows in the heap. */
     public ChunkWriter(Path root, String directory, List<TableSchema> tables, int chunkId, int order, long cell) {
@@ -43,7 +43,14 @@ private final SpillAllocator allocator;
     }
 
     /** {@code tables} are all tables of the release, in the manifest's order. {@code allocator} holds the IDs and positions of parent rows. */
-    public ChunkWriter(Path root, String directory, List<TableSchema> tables, int chunkId, int order, long cell, SpillAllocator allocator) {
+    public ChunkWriter(
+            Path root,
+            String directory,
+            List<TableSchema> tables,
+            int chunkId,
+            int order,
+            long cell,
+            SpillAllocator allocator) {
         this.allocator = allocator;
         this.root = root;
         this.directory = directory;
@@ -184,7 +191,8 @@ private final SpillAllocator allocator;
                         getSchema(table).selectKeyColumns(),
                         chunk.getOrder(),
                         chunk.getCell(),
-                        tables.stream().anyMatch(child -> child.parent().equals(table)), allocator));
+                        tables.stream().anyMatch(child -> child.parent().equals(table)),
+                        allocator));
     }
 
     private ChunkTableEntry.Builder getPart(String table) {

@@ -1,10 +1,9 @@
 package org.skyshard.storage.release;
 
-import org.skyshard.common.io.SpillableArray;
-import org.skyshard.common.io.SpillAllocator;
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.util.Arrays;
+import org.skyshard.common.io.SpillAllocator;
+import org.skyshard.common.io.SpillableArray;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.sky.DegreeMath;
 import org.skyshard.common.sky.Healpix;
@@ -28,7 +27,7 @@ final class ParentRows {
 
     /** Without {@code hasChildren}, the rows are only checked and counted. */
     ParentRows(TableSchema table, int order, long cell, boolean hasChildren, SpillAllocator allocator) {
-fields = new SpillableArray(allocator);
+        fields = new SpillableArray(allocator);
         this.hasChildren = hasChildren;
         this.table = table;
         center = Healpix.getCenter(order, cell);
@@ -36,7 +35,7 @@ fields = new SpillableArray(allocator);
     }
 
     void addRows(Batch batch) {
-        
+
         double[] ra = Coordinates.readCoordinate(batch, table.raColumn());
         double[] dec = Coordinates.readCoordinate(batch, table.decColumn());
         for (int row = 0; row < batch.rowCount(); row++, rowCount++) {
@@ -77,7 +76,8 @@ fields = new SpillableArray(allocator);
         if (raDifference > 180) {
             raDifference = Math.abs(Math.IEEEremainder(raDifference, 360));
         }
-        double bound = raDifference * getDouble(row, DEC_COSINE) + (Double.isNaN(dec) ? 0 : Math.abs(dec - getDouble(row, DEC)));
+        double bound = raDifference * getDouble(row, DEC_COSINE)
+                + (Double.isNaN(dec) ? 0 : Math.abs(dec - getDouble(row, DEC)));
         return bound < 180 ? bound : 180;
     }
 

@@ -1,7 +1,5 @@
 package org.skyshard.storage.release;
 
-import org.skyshard.common.io.SpillAllocator;
-import org.skyshard.storage.parquet.IntSequence;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.Closer;
@@ -18,12 +16,14 @@ import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
+import org.skyshard.common.io.SpillAllocator;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.storage.parquet.IntSequence;
 import org.skyshard.storage.parquet.ParquetWriter;
 import org.skyshard.storage.parquet.ParquetWriter.Layout;
 import org.skyshard.storage.proto.FileEntry;
@@ -135,15 +135,16 @@ public final class ReleaseFiles {
             Files.createDirectories(path.getParent());
             try (OutputStream output =
                             new CheckedOutputStream(DiskFiles.newOutputStream(path, IoClass.LOAD), checksum);
-                    SpillAllocator allocator = new SpillAllocator(METADATA_HEAP_BYTES, () -> Path.of(path + ".metadata.tmp"));
-Closer closer = Closer.create()) {
+                    SpillAllocator allocator =
+                            new SpillAllocator(METADATA_HEAP_BYTES, () -> Path.of(path + ".metadata.tmp"));
+                    Closer closer = Closer.create()) {
                 ParquetWriter writer = new ParquetWriter(
                         output,
                         columns,
                         Map.of(),
                         layout.withCompression(layout.compressed() || columns.size() > MAXIMUM_NARROW_COLUMN_COUNT));
                 writer.setMetadataAllocator(allocator);
-if (offsets.size() > 0) {
+                if (offsets.size() > 0) {
                     writer.setChildOffsets(offsets);
                 }
                 if (layout.bufferBytes() > 0 && writer.getBufferRowCount() < WIDE_ROW_GROUP_ROW_COUNT / 2) {

@@ -1,6 +1,5 @@
 package org.skyshard.storage.merge;
 
-import org.skyshard.storage.parquet.IntSequence;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +29,7 @@ import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.storage.parquet.IntSequence;
 import org.skyshard.storage.proto.FileEntry;
 import org.skyshard.storage.release.ChunkColumnReader;
 import org.skyshard.storage.release.ChunkWriter;

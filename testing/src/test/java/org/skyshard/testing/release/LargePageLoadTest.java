@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.coordinator.release.GenerateRequest;
@@ -43,7 +42,6 @@ class LargePageLoadTest {
 
     /** The IDs and positions of one chunk's parents exceed the heap. */
     @Test
-    
     void loadsAChunkOfARequestedSizeOnASmallWorker(@TempDir Path directory) throws Exception {
         executeInDuckDb("""
                 COPY (SELECT i AS id, (40 + i %% 1009 / 100)::FLOAT AS ra, (40 + i %% 1013 / 100)::FLOAT AS dec FROM range(6000000) AS t(i))
@@ -53,9 +51,10 @@ class LargePageLoadTest {
                 directory,
                 PARENT_TABLE + ", {name: c, kind: child, parent: t, files: [c.csv], parent_id_column: id}",
                 (load, client) -> {
-assertThat(load.exitStatus()).as(load.errorOutput()).isZero();
-assertThat(client.fetchRows("SELECT COUNT(*), SUM(flux) FROM dr1.t LEFT JOIN dr1.c USING (id)")).containsExactly(List.of("6000000", "1.5"));
-},
+                    assertThat(load.exitStatus()).as(load.errorOutput()).isZero();
+                    assertThat(client.fetchRows("SELECT COUNT(*), SUM(flux) FROM dr1.t LEFT JOIN dr1.c USING (id)"))
+                            .containsExactly(List.of("6000000", "1.5"));
+                },
                 "--grid-order=0");
     }
 

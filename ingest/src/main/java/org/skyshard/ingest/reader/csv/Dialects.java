@@ -165,7 +165,9 @@ final class Dialects {
                     && HeaderRows.mayBeOneName(names.fields())
                     && text.getLine(names.lineNumber() + 1).matches("1\t[^\t]*");
             return delimiter.columns() != null
-                    || !(reading.form() == Form.ROW && (line.contains("\t") || mayHaveRowNames) && line.matches(".*\\p{L} \\p{L}.*"))
+                    || !(reading.form() == Form.ROW
+                                    && (line.contains("\t") || mayHaveRowNames)
+                                    && line.matches(".*\\p{L} \\p{L}.*"))
                             && !names.hasUnquotedField(
                                     reading.form() == Form.NONE
                                             ? ".*[;|].*|.*,(?!\\d).*|.*\\D,.*"
@@ -200,9 +202,11 @@ final class Dialects {
                         && reading.getRows().stream().anyMatch(row -> row.hasUnquotedField(".*  .*"))
                 || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField("[-\\d.]+  .*"))
                 // A writer that quotes a value for its space separates the unquoted words of other lines.
-|| text.lines().stream().anyMatch(line -> line.text().matches("\"\\w+ \\w+\""))
- && text.lines().stream().anyMatch(line -> line.number() >= names.lineNumber() && line.text().matches("(?=[^\"].* ).*(\"|\\d\\.\\d).*"))
-// In pandas' aligned text, a minus sign takes the second space.
+                || text.lines().stream().anyMatch(line -> line.text().matches("\"\\w+ \\w+\""))
+                        && text.lines().stream()
+                                .anyMatch(line -> line.number() >= names.lineNumber()
+                                        && line.text().matches("(?=[^\"].* ).*(\"|\\d\\.\\d).*"))
+                // In pandas' aligned text, a minus sign takes the second space.
                 || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField("\\S+ -\\d+\\.\\d+"))
                         && text.lines().getFirst().text().startsWith("  ");
         return reading.getDelimiter().character() == expected.character()

@@ -89,13 +89,20 @@ final class HeaderFinder {
         boolean isIndented = comment.names().lineNumber() + 1 == row.lineNumber()
                 && text.lines().stream().allMatch(line -> line.text().matches("  \\S.*"));
         // R quotes plain words, and does not comment its header.
-boolean isQuoted = row.quoted().get(0) && row.getField(0).matches("\\w+") && comment.names().quoted().isEmpty();
-return !isHeaderDeclared && !isQuoted && !HeaderRows.hasKnownName(row) && (comment.names().getField(0).matches(HeaderRows.FIRST_NAME)
+        boolean isQuoted = row.quoted().get(0)
+                && row.getField(0).matches("\\w+")
+                && comment.names().quoted().isEmpty();
+        return !isHeaderDeclared
+                && !isQuoted
+                && !HeaderRows.hasKnownName(row)
+                && (comment.names().getField(0).matches(HeaderRows.FIRST_NAME)
                         || HeaderRows.hasKnownName(comment.names())
                         || isIndented
                         || !comment.names().quoted().isEmpty()
                         || sample.hasRecurringField(row)
-                        || (sample.delimiter.isSpace() && sample.delimiter.columns() == null ? row.getPopulatedCount() : row.getWidth())
+                        || (sample.delimiter.isSpace() && sample.delimiter.columns() == null
+                                        ? row.getPopulatedCount()
+                                        : row.getWidth())
                                 < comment.names().getWidth()
                         || HeaderRows.hasCatalogNumber(row));
     }

@@ -121,14 +121,16 @@ public final class OtherTables {
                 && text.comments().stream()
                         .filter(comment ->
                                 comment.number() + 1 == names.lineNumber() && mayBeNames(splitWords(comment.text())))
-                        .anyMatch(comment ->
-                                splitWords(text.getLine(names.lineNumber())).hasNumber()
-                                        || comment.text().matches(reading.isSingleColumn() ? "\\p{Ll}\\S*" : "\\S+,\\S+"));
+                        .anyMatch(comment -> splitWords(text.getLine(names.lineNumber()))
+                                        .hasNumber()
+                                || comment.text().matches(reading.isSingleColumn() ? "\\p{Ll}\\S*" : "\\S+,\\S+"));
         return text.comments().stream()
                 .filter(comment -> mayBeData && comment.number() > names.lineNumber() && !REMARK.test(comment.text()))
                 .filter(comment -> {
                     CsvRow words = splitWords(comment.text());
-                    return (words.getWidth() == names.getWidth() || reading.isSingleColumn()) && mayBeNames(words) && !HeaderRows.hasOnlyUnits(words);
+                    return (words.getWidth() == names.getWidth() || reading.isSingleColumn())
+                            && mayBeNames(words)
+                            && !HeaderRows.hasOnlyUnits(words);
                 })
                 .mapToLong(Line::number)
                 .findFirst()
@@ -164,7 +166,8 @@ public final class OtherTables {
         BitSet typedColumns = header.typedColumns();
         if (row.getField(0).equals(names.getFirst()) && isWord(names.getFirst()) && row.hasNumber()) {
             // Names may be numbers, such as years.
-            return !row.fields().equals(names) && (typedColumns.get(0) || header.names().hasNumber());
+            return !row.fields().equals(names)
+                    && (typedColumns.get(0) || header.names().hasNumber());
         }
         boolean isIndexName = row.getField(0).isEmpty() && names.getFirst().isEmpty() && row.getWidth() > 1;
         if (header.form() == Reading.Form.NONE
@@ -201,8 +204,12 @@ public final class OtherTables {
         return header.form() == Reading.Form.ROW
                 && other.fields().size() == names.size()
                 && mayBeNames(other)
-                && IntStream.range(0, names.size()).filter(column -> isWord(other.getField(column))
-                        && names.contains(other.getField(column)) && !names.get(column).equals(other.getField(column))).count() > 1;
+                && IntStream.range(0, names.size())
+                                .filter(column -> isWord(other.getField(column))
+                                        && names.contains(other.getField(column))
+                                        && !names.get(column).equals(other.getField(column)))
+                                .count()
+                        > 1;
     }
 
     /** Returns whether a comment may hold other names or units than {@code header}. With {@code followsHeader}, it is directly under a repeated header. */

@@ -1,12 +1,12 @@
 package org.skyshard.ingest.reader.csv;
 
-import org.skyshard.common.vector.ArrayText;
-import org.skyshard.common.DataType;
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.common.DataType;
+import org.skyshard.common.vector.ArrayText;
 import org.skyshard.ingest.reader.column.TextValues;
 import org.skyshard.ingest.reader.input.TableFile;
 
@@ -47,7 +47,9 @@ final class TsvEscapes {
     private static boolean isEscapedArray(String value) {
         String text = value.translateEscapes();
         List<@Nullable String> elements = ArrayText.parseElements(text, DataType.VARCHAR);
-        return elements != null && ArrayText.formatElements(elements).equals(text) && !JSON_LIST.matcher(value).matches();
+        return elements != null
+                && ArrayText.formatElements(elements).equals(text)
+                && !JSON_LIST.matcher(value).matches();
     }
 
     static CsvRow decodeRow(TableFile file, long lineNumber, CsvRow row) {
@@ -56,7 +58,8 @@ final class TsvEscapes {
                 .filter(column -> ESCAPED_VALUE.matcher(fields.get(column)).matches())
                 .forEach(column -> {
                     String value = fields.get(column);
-                    if (QUOTED_CHARACTER.matchesAnyOf(value) && !isEscapedArray(value) || WINDOWS_PATH.matcher(value).lookingAt()) {
+                    if (QUOTED_CHARACTER.matchesAnyOf(value) && !isEscapedArray(value)
+                            || WINDOWS_PATH.matcher(value).lookingAt()) {
                         throw file.createError("the backslashes in field " + (column + 1) + " of line " + lineNumber
                                 + " may be text, or TSV escapes such as \\t and \\\\; save the table as CSV");
                     }

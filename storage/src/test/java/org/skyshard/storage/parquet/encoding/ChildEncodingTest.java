@@ -1,6 +1,5 @@
 package org.skyshard.storage.parquet.encoding;
 
-import org.skyshard.storage.parquet.IntSequence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -29,6 +28,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.storage.parquet.IntSequence;
 import org.skyshard.storage.parquet.ParquetTable;
 import org.skyshard.storage.parquet.ParquetWriter;
 import org.skyshard.storage.parquet.directory.PageDirectory;

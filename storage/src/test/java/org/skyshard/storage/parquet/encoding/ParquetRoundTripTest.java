@@ -1,6 +1,5 @@
 package org.skyshard.storage.parquet.encoding;
 
-import org.skyshard.storage.parquet.IntSequence;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -44,6 +43,7 @@ import org.skyshard.common.vector.Batches;
 import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
+import org.skyshard.storage.parquet.IntSequence;
 import org.skyshard.storage.parquet.PageSource;
 import org.skyshard.storage.parquet.ParquetTable;
 import org.skyshard.storage.parquet.ParquetWriter;

@@ -1,0 +1,12 @@
+# N13, N14: a large chunk exhausted a small worker's heap
+
+- **Found by:** reading the loader, and a measurement of [the writer's heap](../ten-year-limits.md).
+- **Symptom:** With `--grid-order 0`, 6 million parents in one chunk ended a worker of 256 MB (N14). A file's page metadata took 1.4 MB for each million rows of 50 columns (N13).
+- **Cause:** The parents' IDs, positions and child offsets, and the entries and indexes of all pages, were Java collections outside every budget.
+- **Options:** Splitting such a chunk would override the option, and is impossible where the overlap margin or a stored parent table fixes the chunks. A merge join by ID would sort the parents and the children once more in every load.
+- **Fix:** They are in `SpillableArray`s. A `SpillAllocator` counts each allocation against a limit before it is made, and beyond that maps a temporary file. It fills the file first, so that a full disk is an ordinary error.
+  The limit is three quarters of a unit's sort memory for parents, and 16 MB for the metadata of a file. Appends and value-added catalogs read a stored chunk's IDs and offsets in batches. The bytes of files are unchanged.
+- **Cost:** Temporary disk of up to about 130 bytes for each parent. Lookups in a spilled ID table are random accesses to the page cache, and are slow if that is too small. Unlike other temporary files, the mapped ones have no checksums.
+  A column chunk's Thrift metadata is serialized once and parsed up to four times.
+- **Still in the heap:** about 150 bytes for each row group, and 4 for each page of one column. During an append, a stored chunk's unknown parent IDs, and 8 bytes for each run of new child rows.
+- **Tests:** `LargePageLoadTest.loadsAChunkOfARequestedSizeOnASmallWorker`, `PageMetadataMemoryTest`, `IdTableTest`.
