@@ -13,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.Supplier;
 
 /** Allocates zeroed memory in the heap up to a limit, and beyond it in mapped temporary files. For one thread. */
@@ -22,7 +21,7 @@ public final class SpillAllocator implements AutoCloseable {
     private static final int WRITE_BYTES = 1 << 18;
 
     private final Supplier<Path> createPath;
-    private final Map<MemorySegment, Arena> mappings = new IdentityHashMap<>();
+    private final IdentityHashMap<MemorySegment, Arena> mappings = new IdentityHashMap<>();
     private long availableHeapBytes;
 
     /** {@code createPath} returns the path of a file that does not exist. */
@@ -38,6 +37,7 @@ public final class SpillAllocator implements AutoCloseable {
         });
     }
 
+    @SuppressWarnings("MustBeClosedChecker") // freeSegment or close closes the arena.
     MemorySegment allocateSegment(long byteCount) {
         if (byteCount <= Math.min(availableHeapBytes, MAXIMUM_HEAP_SEGMENT_BYTES)) {
             availableHeapBytes -= byteCount;
