@@ -123,7 +123,8 @@ public class ClusterRuntime implements AutoCloseable {
                     files,
                     services.fetcher(),
                     settings.getValue(NodeSettings.REPAIR_DELETION_DELAY),
-                    this::hasFailedDisk);
+                    this::hasFailedDisk,
+                    this::recordReadFailure);
             server.addDiskBoundService(fileService);
             server.addService(new CounterService(counters, getLocalNode().incarnation()));
             registerGauges(files);
@@ -138,6 +139,8 @@ public class ClusterRuntime implements AutoCloseable {
                     renames.recordStart(configuration.id(), disks.findFormerWorkerId());
                     return renames;
                 });
+                var _ = retryUntilAvailable(() -> files.getUnmarkedDamage()
+                        .loadNames(metadata, configuration.id(), name -> hasFailedDisk() || files.containsFile(name)));
                 BackgroundTask deletions =
                         new BackgroundTask("pending-deletions", DELETION_INTERVAL, fileService::repeatDeletions);
                 resources.push(deletions);
@@ -365,6 +368,13 @@ public class ClusterRuntime implements AutoCloseable {
     }
 
     /** A disk that is absent or returns I/O errors counts before its next probe. */
+    private void recordReadFailure(String fileName) {
+        ReconcilerSupervisor current = reconciler;
+        if (current != null) {
+            current.recordDamage(fileName);
+        }
+    }
+
     private boolean hasFailedDisk() {
         return disks.countFailedDirectories() > 0
                 || !disks.getDirectories().stream().allMatch(DataDirectory::isPresent);

@@ -71,6 +71,8 @@ public final class LocalFileStore implements FileStore {
     /** Linux reports a failed write-back once, and then serves the lost pages from its cache, so a second sync proves nothing. */
     private final Set<String> failedSyncNames = ConcurrentHashMap.newKeySet();
 
+    private final UnmarkedDamage unmarkedDamage = new UnmarkedDamage();
+
     private volatile Consumer<String> writeListener = _ -> {};
     private volatile Consumer<String> moveListener = _ -> {};
 
@@ -93,6 +95,10 @@ public final class LocalFileStore implements FileStore {
     /** {@code listener} receives the name of each file that was moved into the store, where it may have replaced another. */
     public void setMoveListener(Consumer<String> listener) {
         moveListener = listener;
+    }
+
+    public UnmarkedDamage getUnmarkedDamage() {
+        return unmarkedDamage;
     }
 
     /** Forces a file's contents or a directory's entries to the disk. */

@@ -280,7 +280,7 @@ public final class CatalogFiles {
     }
 
     /** A node whose disk is full or has failed works without a local copy. */
-    private byte[] readFile(FileReferenceMessage reference) {
+    byte[] readFile(FileReferenceMessage reference) {
         FileInfo file = FileInfo.fromMessage(reference);
         try {
             byte[] data = Files.readAllBytes(services.files().resolvePath(file.name()));

@@ -1,5 +1,6 @@
 package org.skyshard.cluster.release;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * Deletes a node's files of deleted releases. A file is deleted only if its directory has a tombstone, and no manifest of its lineage lists it in a
  * catalog that was read after that tombstone. No later release can list it then: a derived release inherits files only from its base, which stays in the catalog
  * until the load has ended. Newer metadata, which a recovery has replaced, may have further releases, so the local manifests
- * in directories that have neither a record nor a tombstone count too. While one manifest of a lineage is unreadable, all its files stay. For one thread at a time.
+ * in directories that have neither a record nor a tombstone count too, as do the {@link UnknownManifests} of other workers. While one manifest of a lineage is unreadable, all its files stay. For one thread at a time.
  */
 public final class DroppedFileCollector {
     private static final Logger LOG = LoggerFactory.getLogger(DroppedFileCollector.class);
@@ -34,6 +35,7 @@ public final class DroppedFileCollector {
     private final CatalogStore store;
     private final LocalFileStore files;
     private final Function<ReleaseRecord, ReleaseManifest> manifestLoader;
+    private final Function<String, List<ReleaseManifest>> unknownManifestLoader;
     private final Predicate<String> isInUse;
     private final Consumer<String> deletionListener;
     /** The local directories that have a tombstone. */
@@ -46,6 +48,7 @@ public final class DroppedFileCollector {
     private final Map<String, Set<String>> retainedNamesByLineage = new HashMap<>();
 
     /**
+     * @param unknownManifestLoader see {@link UnknownManifests#fetchManifests}
      * @param isInUse accepts names of files that are known to be needed, which saves the search of the manifests
      * @param deletionListener receives the name of each deleted file or directory
      */
@@ -53,11 +56,13 @@ public final class DroppedFileCollector {
             MetadataStore metadata,
             LocalFileStore files,
             Function<ReleaseRecord, ReleaseManifest> manifestLoader,
+            Function<String, List<ReleaseManifest>> unknownManifestLoader,
             Predicate<String> isInUse,
             Consumer<String> deletionListener) {
         store = new CatalogStore(metadata);
         this.files = files;
         this.manifestLoader = manifestLoader;
+        this.unknownManifestLoader = unknownManifestLoader;
         this.isInUse = isInUse;
         this.deletionListener = deletionListener;
     }
@@ -110,8 +115,8 @@ public final class DroppedFileCollector {
         for (ReleaseRecord version : versions) {
             manifestLoader.apply(version).streamFiles().forEach(file -> names.remove(file.name()));
         }
-        for (String manifestName : unknownManifestNames) {
-            ReleaseManifest manifest = readManifest(manifestName);
+        for (ReleaseManifest manifest : Iterables.concat(
+                Iterables.transform(unknownManifestNames, this::readManifest), unknownManifestLoader.apply(lineage))) {
             if (manifest.getLineage().equals(lineage)) {
                 Set<String> retainedNames = retainedNamesByLineage.computeIfAbsent(lineage, _ -> new HashSet<>());
                 manifest.streamFiles()

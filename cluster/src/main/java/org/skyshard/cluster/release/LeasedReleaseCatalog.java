@@ -61,9 +61,10 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         this.services = services;
         catalogFiles = new CatalogFiles(services);
         stager = new ReleaseStager(services, catalogFiles);
+        UnknownManifests unknownManifests = new UnknownManifests(services, catalogFiles);
         collector = new DroppedFileCollector(
-                services.metadata(), services.files(), catalogFiles::loadManifest, _ -> false, _ -> {});
-        transitions = new ReleaseTransitions(services.metadata(), flags);
+                services.metadata(), services.files(), catalogFiles::loadManifest, unknownManifests::fetchManifests, _ -> false, _ -> {});
+        transitions = new ReleaseTransitions(services.metadata(), flags, unknownManifests);
         lease = new CatalogLease(
                 services.metadata(),
                 services.localNode().id(),

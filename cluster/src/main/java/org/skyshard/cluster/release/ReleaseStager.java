@@ -190,6 +190,12 @@ final class ReleaseStager {
                     .flatMap(response -> response.getUnrepairedList().stream())
                     .toList();
             if (problems.isEmpty()) {
+                if (!release.getBaseHash().isEmpty()) {
+                    new InheritedReplicas(services, manifest)
+                            .verifyReplicas(
+                                    catalogFiles,
+                                    getBase(store.readLatestCatalog(), release.getName(), release.getBaseHash()));
+                }
                 commitRelease(
                         release,
                         manifest,

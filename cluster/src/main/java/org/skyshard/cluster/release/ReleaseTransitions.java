@@ -40,8 +40,12 @@ final class ReleaseTransitions {
     private final CatalogStore store;
     private final LeaseTable leases;
     private final QuorumFlags flags;
+    private final MetadataStore metadata;
+    private final UnknownManifests unknownManifests;
 
-    ReleaseTransitions(MetadataStore metadata, QuorumFlags flags) {
+    ReleaseTransitions(MetadataStore metadata, QuorumFlags flags, UnknownManifests unknownManifests) {
+        this.metadata = metadata;
+        this.unknownManifests = unknownManifests;
         this.flags = flags;
         store = new CatalogStore(metadata);
         leases = new LeaseTable(metadata);
@@ -262,6 +266,11 @@ final class ReleaseTransitions {
                                 || lease.getPinnedHashesList().contains(hash))) {
             return false;
         }
+        if (release.hasManifest()
+                && !metadata.listChildren(CatalogStore.getPinsPath(hash)).isEmpty()) {
+            return false;
+        }
+        unknownManifests.recordManifests(CatalogSnapshot.getLineage(release));
         try {
             CatalogSnapshot updated = store.updateCatalog(latest -> latest.findByName(release.getName())
                             .filter(found ->

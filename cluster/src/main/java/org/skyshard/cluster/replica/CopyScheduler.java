@@ -103,7 +103,7 @@ final class CopyScheduler implements AutoCloseable {
                             || services.files().hasReadOnlyDisk();
                     if (replica.hasFile(ReplicaFile.State.SUSPECT)
                             || (replica.isAssigned() && hasSource)
-                            || inventory.needsSurplusRepair(replica)) {
+                            || inventory.hasLostSurplusFile(replica)) {
                         copies.put(replica, copy);
                     }
                 }

@@ -81,6 +81,11 @@ public final class ReconcilerSupervisor implements WorkerReleases, AutoCloseable
         reconciler.awaitFirstPass(timeout);
     }
 
+    /** See {@link #reportDamagedFile}. */
+    public void recordDamage(String fileName) {
+        reconciler.recordDamage(fileName);
+    }
+
     public boolean isDraining(String workerId) {
         return reconciler.isDraining(workerId);
     }

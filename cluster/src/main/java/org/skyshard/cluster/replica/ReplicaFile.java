@@ -48,6 +48,9 @@ final class ReplicaFile {
         this.info = info;
         state = store.hasExpectedSize(info) ? State.VERIFIED : State.MISSING;
         wasStored = isVerified();
+        if (wasStored && store.getUnmarkedDamage().containsFile(info.name())) {
+            state = State.SUSPECT;
+        }
     }
 
     /** Returns the name of the file that a marker belongs to, and any other name unchanged. */
@@ -179,6 +182,11 @@ final class ReplicaFile {
             hasMarker = needsMarker;
         } catch (SkyshardException failure) {
             LOG.warn("cannot update the damage marker of {}: {}", info.name(), failure.getMessage());
+        }
+        if (needsMarker && !hasMarker) {
+            store.getUnmarkedDamage().addFile(info.name());
+        } else {
+            store.getUnmarkedDamage().removeFile(info.name());
         }
     }
 }

@@ -1,5 +1,10 @@
 package org.skyshard.cluster.replica;
 
+import org.skyshard.common.ErrorCode;
+import org.skyshard.cluster.proto.VerifyUnitRequest;
+import org.skyshard.cluster.proto.VerifyFileResponse;
+import org.skyshard.cluster.rpc.NodeCalls;
+import org.skyshard.cluster.concurrent.Concurrency;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
@@ -133,14 +138,43 @@ final class ReplicaInventory {
                 .toList();
     }
 
-    /** Returns whether a surplus replica has lost a file that it may keep in place of a worker that is down. */
-    boolean needsSurplusRepair(LocalReplica replica) {
+    /** Returns whether a surplus replica has lost a file that it may keep in place of a worker that lacks it. */
+    boolean hasLostSurplusFile(LocalReplica replica) {
         return mayHaveUnlistedSources()
                 && !replica.isAssigned()
                 && replica.getUnit() != LocalReplica.REPLICATED_TABLES
-                && replica.hasLostFile()
-                && moves.current().getReplicas(replica.getUnit()).stream()
-                        .anyMatch(id -> services.membership().findNode(id).isEmpty());
+                && replica.hasLostFile();
+    }
+
+    /** As {@link #hasLostSurplusFile}, unless every assigned worker has the unit. One may be down, read-only or full. Blocks. */
+    boolean needsSurplusRepair(LocalReplica replica) {
+        return hasLostSurplusFile(replica)
+                && !isVerifiedOnAssignedWorkers(VerifyUnitRequest.newBuilder().setUnit(replica.getUnit()));
+    }
+
+    /** Returns whether every worker of the current placement confirms its replica of the unit in {@code builder}. */
+    boolean isVerifiedOnAssignedWorkers(VerifyUnitRequest.Builder builder) {
+        VerifyUnitRequest request = builder.setManifestHash(getManifestHash()).build();
+        List<String> workerIds = moves.current().getReplicas(request.getUnit());
+        List<NodeInfo> workers = services.membership().getWorkers().stream()
+                .filter(worker -> workerIds.contains(worker.id()))
+                .toList();
+        try {
+            return workers.size() == workerIds.size()
+                    && Concurrency.mapInParallel(
+                                    workers,
+                                    worker -> NodeCalls.callWhileRegistered(
+                                            services.membership(),
+                                            worker,
+                                            () -> services.createReplicaStub(worker).verifyUnit(request)))
+                            .stream()
+                            .allMatch(VerifyFileResponse::getIntact);
+        } catch (SkyshardException failure) {
+            if (failure.getCode() == ErrorCode.CANCELLED) {
+                throw failure;
+            }
+            return false;
+        }
     }
 
     /** Returns the registered nodes that should hold the unit. */

@@ -1,5 +1,6 @@
 package org.skyshard.cluster.replica;
 
+import org.skyshard.cluster.release.UnknownManifests;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
@@ -95,6 +96,7 @@ final class ReplicaReconciler implements AutoCloseable {
                 services.metadata(),
                 services.files(),
                 catalogFiles::loadManifest,
+                new UnknownManifests(services, catalogFiles)::fetchManifests,
                 name -> findFile(ReplicaFile.removeMarkerSuffix(name)).isPresent(),
                 this::invalidateFile);
         copies = new CopyScheduler(services, new ReplicaFetcher(services, this::invalidateFile));

@@ -7,22 +7,15 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.skyshard.cluster.concurrent.BackgroundTask;
-import org.skyshard.cluster.concurrent.Concurrency;
-import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.proto.VerifyFileResponse;
 import org.skyshard.cluster.proto.VerifyUnitRequest;
 import org.skyshard.cluster.release.ReleaseServices;
-import org.skyshard.cluster.rpc.NodeCalls;
 import org.skyshard.cluster.setting.NodeSettings;
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
 
 /**
  * Deletes the replicas that have moved to other workers, after a delay for running queries, and only when every worker
  * of the current placement has just compared its replica with the checksums. A file of several releases is deleted with the last of their replicas.
  */
 final class SurplusReplicaDeleter implements AutoCloseable {
-    private final ReleaseServices services;
     private final Duration deletionDelay;
     private final BackgroundTask task;
 
@@ -33,7 +26,6 @@ final class SurplusReplicaDeleter implements AutoCloseable {
             CopyScheduler copies,
             BooleanSupplier hasFailedDisk,
             Consumer<String> deletionListener) {
-        this.services = services;
         deletionDelay = services.settings().getValue(NodeSettings.REPAIR_DELETION_DELAY);
         Duration interval = Duration.ofSeconds(Math.clamp(deletionDelay.toSeconds() / 10, 1, 60));
         task = new BackgroundTask("replica-deleter", interval, () -> {
@@ -76,35 +68,10 @@ final class SurplusReplicaDeleter implements AutoCloseable {
     }
 
     /** Asks without checksums first, so that one missing replica does not make the others read theirs on every attempt. */
-    private boolean isVerifiedElsewhere(ReplicaInventory inventory, int unit, List<String> retainedNames) {
-        List<String> workerIds = inventory.getMoves().current().getReplicas(unit);
-        List<NodeInfo> workers = services.membership().getWorkers().stream()
-                .filter(worker -> workerIds.contains(worker.id()))
-                .toList();
-        VerifyUnitRequest.Builder request = VerifyUnitRequest.newBuilder()
-                .setManifestHash(inventory.getManifestHash())
-                .setUnit(unit)
-                .addAllRetainedNames(retainedNames);
-        return workers.size() == workerIds.size()
-                && verifyOnWorkers(workers, request.build())
-                && verifyOnWorkers(workers, request.setVerifyChecksums(true).build());
-    }
-
-    private boolean verifyOnWorkers(List<NodeInfo> workers, VerifyUnitRequest request) {
-        try {
-            return Concurrency.mapInParallel(
-                            workers,
-                            worker -> NodeCalls.callWhileRegistered(
-                                    services.membership(),
-                                    worker,
-                                    () -> services.createReplicaStub(worker).verifyUnit(request)))
-                    .stream()
-                    .allMatch(VerifyFileResponse::getIntact);
-        } catch (SkyshardException failure) {
-            if (failure.getCode() == ErrorCode.CANCELLED) {
-                throw failure;
-            }
-            return false;
-        }
+    private static boolean isVerifiedElsewhere(ReplicaInventory inventory, int unit, List<String> retainedNames) {
+        VerifyUnitRequest.Builder request =
+                VerifyUnitRequest.newBuilder().setUnit(unit).addAllRetainedNames(retainedNames);
+        return inventory.isVerifiedOnAssignedWorkers(request)
+                && inventory.isVerifiedOnAssignedWorkers(request.setVerifyChecksums(true));
     }
 }

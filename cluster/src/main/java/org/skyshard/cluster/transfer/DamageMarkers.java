@@ -17,11 +17,16 @@ record DamageMarkers(LocalFileStore store) {
     private static final Pattern JOB_FILE = Pattern.compile("(jobs/[^/]+)/[^/]+/([^/]+)");
 
     boolean isMarked(String fileName) {
-        return findMarkerName(fileName).filter(store::containsFile).isPresent();
+        return findMarkerName(fileName)
+                .filter(marker -> store.getUnmarkedDamage().containsFile(fileName) || store.containsFile(marker))
+                .isPresent();
     }
 
     /** Records the outcome of a checksum. A missing file gets no marker, since its job may have been deleted. */
     void recordCheck(String fileName, boolean isIntact) {
+        if (isIntact) {
+            store.getUnmarkedDamage().removeFile(fileName);
+        }
         try {
             findMarkerName(fileName)
                     .filter(marker -> store.containsFile(marker) == isIntact)
@@ -34,6 +39,9 @@ record DamageMarkers(LocalFileStore store) {
                     });
         } catch (SkyshardException failure) {
             LOG.warn("cannot update the damage marker of {}: {}", fileName, failure.getMessage());
+            if (!isIntact) {
+                store.getUnmarkedDamage().addFile(fileName);
+            }
         }
     }
 

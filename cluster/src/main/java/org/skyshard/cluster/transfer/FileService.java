@@ -2,6 +2,9 @@ package org.skyshard.cluster.transfer;
 
 import static java.util.Objects.requireNonNull;
 
+import java.nio.channels.ClosedChannelException;
+import java.io.InterruptedIOException;
+import java.util.function.Consumer;
 import com.google.common.base.Enums;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
@@ -49,9 +52,12 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
     private final PendingDeletions deletions;
     private final Duration deletionDelay;
     private final BooleanSupplier hasFailedDisk;
+    private final Consumer<String> readFailureListener;
 
+    /** {@code readFailureListener} receives the name of each file that the disk fails to read for a peer. It must not block. */
     public FileService(
-            LocalFileStore store, FileFetcher fetcher, Duration deletionDelay, BooleanSupplier hasFailedDisk) {
+            LocalFileStore store, FileFetcher fetcher, Duration deletionDelay, BooleanSupplier hasFailedDisk, Consumer<String> readFailureListener) {
+        this.readFailureListener = readFailureListener;
         this.hasFailedDisk = hasFailedDisk;
         this.deletionDelay = deletionDelay;
         this.store = store;
@@ -103,17 +109,34 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
     }
 
     private FileChannel openChannel(ReadFileRequest request) throws IOException {
-        return DiskFiles.openChannel(
-                store.resolvePath(request.getName()), parseIoClass(request.getIoClass()), StandardOpenOption.READ);
+        try {
+            return DiskFiles.openChannel(
+                    store.resolvePath(request.getName()), parseIoClass(request.getIoClass()), StandardOpenOption.READ);
+        } catch (IOException failure) {
+            throw reportReadFailure(request, failure);
+        }
+    }
+
+    /** A cancelled request interrupts its read, which is no failure of the disk. */
+    private IOException reportReadFailure(ReadFileRequest request, IOException failure) {
+        if (!(failure instanceof ClosedChannelException) && !(failure instanceof InterruptedIOException)) {
+            readFailureListener.accept(request.getName());
+        }
+        return failure;
     }
 
     private static long getEndOffset(ReadFileRequest request, FileChannel channel) throws IOException {
         return request.getLength() < 0 ? channel.size() : request.getOffset() + request.getLength();
     }
 
-    private static int readBlock(ReadFileRequest request, FileChannel channel, ByteBuffer block, long offset)
+    private int readBlock(ReadFileRequest request, FileChannel channel, ByteBuffer block, long offset)
             throws IOException {
-        int count = channel.read(block, offset);
+        int count;
+        try {
+            count = channel.read(block, offset);
+        } catch (IOException failure) {
+            throw reportReadFailure(request, failure);
+        }
         if (count < 0) {
             throw new SkyshardException(
                     ErrorCode.CORRUPT_DATA,
@@ -258,9 +281,18 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
                 observer,
                 () -> FileListing.newBuilder()
                         .setHasFailedDisk(hasFailedDisk.getAsBoolean())
-                        .addAllNames(store.listFiles(request.getDirectory()))
+                        .addAllNames(listNames(request))
                         .setDeletionDelayMillis(deletionDelay.toMillis())
                         .build());
+    }
+
+    private List<String> listNames(ListFilesRequest request) {
+        String directory = request.getDirectory();
+        return request.getChildSubdirectory().isEmpty()
+                ? store.listFiles(directory)
+                : store.listDirectory(directory).stream()
+                        .flatMap(child -> store.listFiles(directory + "/" + child + "/" + request.getChildSubdirectory()).stream())
+                        .toList();
     }
 
     /** Sends blocks only while the transport is ready, so a slow reader occupies no thread and little memory. */

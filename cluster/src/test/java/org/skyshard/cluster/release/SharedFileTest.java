@@ -174,6 +174,7 @@ class SharedFileTest {
                         worker.getMetadataStore(),
                         (LocalFileStore) worker.getFileStore(),
                         loader,
+                        _ -> List.of(),
                         _ -> false,
                         deletedNames::add)
                 .deleteDroppedFiles(emptySnapshot);
@@ -205,6 +206,72 @@ class SharedFileTest {
                 .streamFiles()
                 .forEach(file -> assertThat(directory.resolve("worker-0/files").resolve(file.name()))
                         .exists());
+    }
+
+    @Test
+    void keepsSharedFilesOnAWorkerThatMissedTheReleaseOfNewerMetadata() throws IOException {
+        startCluster(3, 2, Map.of());
+        MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
+        byte[] olderCatalog =
+                metadata.getValue(CatalogStore.CATALOG_PATH).orElseThrow().data();
+        ReleaseManifest base = versions.getFirst();
+        int[] units = getPlacement(base).findUnits("worker-0");
+        stopWorker("worker-0");
+        deriveVersion("v1", base, unit -> unit == units[0]);
+        metadata.commit(
+                new MetadataOperation.Update(CatalogStore.CATALOG_PATH, olderCatalog, MetadataOperation.ANY_VERSION));
+
+        dropVersion(0);
+        cluster.startNode("worker-0");
+
+        await().atMost(TIMEOUT)
+                .until(() -> Files.notExists(getFirstFilePath("worker-0", base, units[0])));
+        cluster.stopNode("worker-0");
+        Arrays.stream(units)
+                .skip(1)
+                .forEach(unit ->
+                        assertThat(getFirstFilePath("worker-0", base, unit)).exists());
+    }
+
+    @Test
+    void stagesADerivedReleaseOnlyWithVerifiedReplicasOfItsInheritedFiles() throws IOException {
+        // The limit keeps the background repair from restoring a file.
+        startCluster(2, 2, Map.of("repair.bytes_per_second", "1"));
+        ReleaseManifest base = versions.getFirst();
+        Files.delete(getFirstFilePath("worker-0", base, 1));
+        deriveVersion("v1", base, unit -> unit == 0);
+        assertThat(getFirstFilePath("worker-0", base, 1)).hasSameBinaryContentAs(getFirstFilePath("worker-1", base, 1));
+
+        Files.delete(getFirstFilePath("worker-0", base, 2));
+        Files.delete(getFirstFilePath("worker-1", base, 2));
+        assertThatThrownBy(() -> deriveVersion("v2", base, unit -> unit == 0))
+                .hasMessageContainingAll(
+                        "no verified replica", base.getUnitFiles(2).getFirst().name());
+        deriveVersion("v3", base, unit -> unit == 2);
+    }
+
+    @Test
+    void repairsTheCopyOfAnAppendedFileForAWorkerThatCannotStoreIt() throws IOException {
+        startCluster(3, 2, Map.of("scrub.interval", "100ms"));
+        int unit = findSharedUnit("worker-0", "worker-1");
+        stopWorker("worker-0");
+        appendVersion("v1");
+        String name = versions.getLast().getUnitFiles(unit).getLast().name();
+        Path copy = directory.resolve("worker-2/files").resolve(name);
+        byte[] expectedBytes = Files.readAllBytes(copy);
+        // Without a coordinator, no move assigns the unit to worker-2.
+        cluster.stopNode("coordinator-0");
+        cluster.startNode("worker-0", Map.of("disk.reserved_bytes", Long.toString(Long.MAX_VALUE / 2)));
+
+        cluster.corruptFile("worker-2", name);
+
+        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(copy).hasBinaryContent(expectedBytes));
+    }
+
+    private Path getFirstFilePath(String workerId, ReleaseManifest manifest, int unit) {
+        return directory
+                .resolve(workerId + "/files")
+                .resolve(manifest.getUnitFiles(unit).getFirst().name());
     }
 
     @Test

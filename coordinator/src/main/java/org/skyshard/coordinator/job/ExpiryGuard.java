@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job;
 
+import com.google.common.hash.Hashing;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,9 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps older metadata from expiring a job that newer metadata retains. The workers' files do not return to an older state with the
- * metadata, so an extension first stores a marker on them, and a job of an earlier {@link StoreGeneration} expires only after a search
- * for markers that its record does not know. Thread-safe.
+ * Keeps older metadata from deleting a job that newer metadata retains. The files of an expired job of an earlier {@link StoreGeneration}
+ * stay for as long as any extension can last. An extension also stores a marker on the workers, which do not return to an older state with
+ * the metadata, and a marker that the record does not know postpones the expiry itself. Thread-safe.
  */
 record ExpiryGuard(JobStorage storage) {
     private static final Logger LOG = LoggerFactory.getLogger(ExpiryGuard.class);
@@ -43,7 +44,31 @@ record ExpiryGuard(JobStorage storage) {
                 record.setRetentionMarkerTime(markerMillis);
             }
         }
-        record.setDestructionTime(destructionMillis);
+        record.setDestructionTime(destructionMillis).setDestructionGenerationHash(getGenerationHash());
+    }
+
+    /**
+     * Returns the time until which newer metadata may retain the expired job of {@code record}, or 0. Its last write preceded the last
+     * recovery, and extended the job by at most {@code retentionPeriod}. A time that a client has set since that recovery is final.
+     */
+    long fetchFileRetentionEndTime(JobRecord record, Duration retentionPeriod) {
+        if (!mayBeOutdated(record) || record.getDestructionGenerationHash() == getGenerationHash()) {
+            return 0;
+        }
+        return storage.store().getGeneration().fetchStartTime(storage.clock().getMillis()) + retentionPeriod.toMillis();
+    }
+
+    private boolean mayBeOutdated(JobRecord record) {
+        return !TableDirectory.holdsTable(record)
+                && record.getOriginalJobId().isEmpty()
+                && !JobIds.hasGeneration(
+                        record.getId(), storage.store().getGeneration().getRecentToken());
+    }
+
+    private long getGenerationHash() {
+        return Hashing.farmHashFingerprint64()
+                .hashUnencodedChars(storage.store().getGeneration().getRecentToken())
+                .asLong();
     }
 
     /** Returns no holder IDs if the write fails or exceeds {@link #MARKER_TIMEOUT}. It then continues, and its replicas stay valid. */
@@ -68,10 +93,7 @@ record ExpiryGuard(JobStorage storage) {
 
     /** Returns the time before which the job of {@code record} must not expire, or 0. */
     long fetchEarliestExpiryTime(JobRecord record) {
-        if (TableDirectory.holdsTable(record)
-                || !record.getOriginalJobId().isEmpty()
-                || JobIds.hasGeneration(
-                        record.getId(), storage.store().getGeneration().getRecentToken())) {
+        if (!mayBeOutdated(record)) {
             return 0;
         }
         DirectorySearch.Result result = new DirectorySearch(
@@ -92,7 +114,10 @@ record ExpiryGuard(JobStorage storage) {
                 .mapToLong(JobFiles::parseSequence)
                 .filter(millis -> millis > record.getRetentionMarkerTime())
                 .reduce(
-                        result.isComplete() ? 0 : storage.clock().getMillis() + SEARCH_RETRY_DELAY.toMillis(),
+                        // A table never expires, so no retention period replaces the search for its parts.
+                        result.isComplete() || !createsTable(record)
+                                ? 0
+                                : storage.clock().getMillis() + SEARCH_RETRY_DELAY.toMillis(),
                         Math::max);
     }
 

@@ -133,7 +133,11 @@ final class JobFileClassifier extends JobFileServiceGrpc.JobFileServiceImplBase 
 
         private void classifyJob(JobRecord record, List<String> names) {
             if (!new ResultPins(storage.metadataStore()).needsFiles(record)) {
-                verdict.addAllObsoleteNames(names);
+                if (!new JobRemover(storage).retainsFiles(record)) {
+                    verdict.addAllObsoleteNames(names);
+                } else if (!retainUntilDeletion(record.getId())) {
+                    verdict.addAllPendingNames(names);
+                }
                 return;
             }
             FileRetention retention = new FileRetention(record, storage.files().listFiles(record));

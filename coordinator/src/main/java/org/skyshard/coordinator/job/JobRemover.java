@@ -47,7 +47,13 @@ final class JobRemover {
         return !new ResultPins(storage.metadataStore()).deleteDirectory(tombstone.getId());
     }
 
-    /** Deletes the files of a job whose tombstone is committed, and then the tombstone. Returns false if the job is pinned. */
+    /** Returns whether the files stay for newer metadata; see {@link ExpiryGuard#fetchFileRetentionEndTime}. */
+    boolean retainsFiles(JobRecord tombstone) {
+        return tombstone.getFileRetentionEndTime() != 0
+                && !storage.clock().hasPassed(tombstone.getFileRetentionEndTime());
+    }
+
+    /** Deletes the files of a job whose tombstone is committed, and then the tombstone, unless it retains them. Returns false if the job is pinned. */
     boolean removeJob(JobRecord tombstone) {
         if (isPinned(tombstone)) {
             return false;
@@ -63,6 +69,12 @@ final class JobRemover {
             holdersKnown = false;
             hasListedFiles = false;
         }
+        if (retainsFiles(tombstone)) {
+            if (holdersKnown && !tombstone.getAwaitsOnlyHolders()) {
+                shrinkTombstone(tombstone.getId(), holderIds);
+            }
+            return true;
+        }
         // A drained worker that is down may be gone for good.
         Set<String> drainedIds = storage.catalog().getDrainingWorkerIds();
         holderIds.removeIf(id ->
@@ -72,7 +84,8 @@ final class JobRemover {
                 : storage.files().getReplicatedFiles().deleteByPrefix(directory);
         deleted &= holderIds.stream()
                 .allMatch(id -> storage.membership().findNode(id).isPresent());
-        if (deleted || storage.clock().hasPassed(tombstone.getDestructionTime() + TOMBSTONE_RETENTION.toMillis())) {
+        long firstAttemptMillis = Math.max(tombstone.getDestructionTime(), tombstone.getFileRetentionEndTime());
+        if (deleted || storage.clock().hasPassed(firstAttemptMillis + TOMBSTONE_RETENTION.toMillis())) {
             storage.store().deletePath(JobIds.getRecordPath(tombstone.getId()));
         } else if (hasListedFiles && !tombstone.getAwaitsOnlyHolders()) {
             shrinkTombstone(tombstone.getId(), holderIds);

@@ -65,6 +65,7 @@ final class JobSweeper {
     record SweepSummary(int coordinatorCount, int coordinatorIndex, Set<String> drainingIds) {}
 
     private final JobStorage storage;
+    private final JobRetention retention;
     private final NodeInfo localNode;
     private final JobRemover remover;
     private final JobRepairer repairer;
@@ -80,7 +81,8 @@ final class JobSweeper {
             new AtomicReference<>(new CompletableFuture<>());
     private Set<NodeInfo> liveDrainingWorkers = Set.of();
 
-    JobSweeper(JobStorage storage, NodeInfo localNode, RpcServer server, QueryRunner runner) {
+    JobSweeper(JobStorage storage, JobRetention retention, NodeInfo localNode, RpcServer server, QueryRunner runner) {
+        this.retention = retention;
         this.storage = storage;
         this.localNode = localNode;
         this.markers = new WatchMarkers(storage.metadataStore());
@@ -285,7 +287,7 @@ final class JobSweeper {
 
     private void indexJob(JobRecord record) {
         if (record.getDeleted() && !remover.isPinned(record)) {
-            index.putJob(record.getId(), 0, List.of());
+            index.putJob(record.getId(), record.getFileRetentionEndTime(), List.of());
             return;
         }
         long destructionMillis = record.getDeleted() ? 0 : record.getDestructionTime();
@@ -317,7 +319,7 @@ final class JobSweeper {
                 return;
             }
             if (record.getDeleted() && remover.removeJob(record)) {
-                index.putJob(id, 0, List.of());
+                index.putJob(id, record.getFileRetentionEndTime(), List.of());
                 return;
             }
             RecordRepair repair = repairer.repairJob(record);
@@ -349,7 +351,7 @@ final class JobSweeper {
                 return;
             }
             if (storage.clock().hasPassed(earliestMillis)) {
-                markDeleted(current);
+                markExpired(current);
             } else {
                 current.setDestructionTime(earliestMillis);
             }
@@ -378,7 +380,7 @@ final class JobSweeper {
                 && !TableDirectory.holdsTable(repair.getRecord())
                 && storage.clock().hasPassed(new ExpiryGuard(storage).fetchEarliestExpiryTime(repair.getRecord()))) {
             // It had expired before the recovery too.
-            indexJob(storage.store().updateRecord(id, this::markDeleted));
+            indexJob(storage.store().updateRecord(id, this::markExpired));
         } else if (repair.hasLostFiles()) {
             LOG.warn(
                     "job {} of user {} has files of which no replica is left",
@@ -387,6 +389,13 @@ final class JobSweeper {
             index.recordLoss(id, repair.listRetainedHolders());
         } else {
             index.recordVerification(id);
+        }
+    }
+
+    private void markExpired(JobRecord.Builder record) {
+        if (!record.getDeleted()) {
+            long endMillis = new ExpiryGuard(storage).fetchFileRetentionEndTime(record.build(), retention.period());
+            markDeleted(record.setFileRetentionEndTime(storage.clock().hasPassed(endMillis) ? 0 : endMillis));
         }
     }
 

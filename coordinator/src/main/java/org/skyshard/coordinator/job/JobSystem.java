@@ -122,7 +122,7 @@ public final class JobSystem implements AutoCloseable {
         ProgressReader progressReader = new ProgressReader(membership, channels, clock, supervisor);
         Duration sweepInterval = settings.getValue(NodeSettings.JOB_SWEEP_INTERVAL);
         Duration verificationInterval = settings.getValue(NodeSettings.JOB_VERIFICATION_INTERVAL);
-        this.sweeper = new JobSweeper(storage, localNode, server, runner);
+        this.sweeper = new JobSweeper(storage, retention, localNode, server, runner);
         this.scrubber = new ResultScrubber(
                 storage,
                 counters,

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import java.nio.charset.StandardCharsets;
+import org.skyshard.cluster.registry.KnownWorkers;
+import org.skyshard.cluster.metadata.MetadataOperation;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -239,9 +242,49 @@ class JobFileCollectionTest {
                         .hasValueSatisfying(record -> assertThat(record.getDestructionTime())
                                 .isGreaterThanOrEqualTo(extendedTime.toEpochMilli()));
             }
+            assertThat(store.findRecord(shortenedId).orElseThrow().getDeleted()).isTrue();
+            endFileRetention(store, shortenedId);
         }
         await().atMost(TIMEOUT).until(() -> Files.notExists(getJobDirectory(shortenedId)));
         assertThat(NodeDisks.listFiles(getJobDirectory(extendedId))).isNotEmpty();
+    }
+
+    /** Newer metadata may have extended the job without a marker, as version 0.4.0 does. An absent worker of the only domain delays no expiry. */
+    @Test
+    void keepsTheFilesOfAnExpiredEarlierJobForTheRetentionPeriod() throws Exception {
+        cluster = ProcessCluster.startCluster(
+                directory, 1, 1, 1, Map.of("repair.deletion_delay", "0s", "job.sweep_interval", "200ms"));
+        String jobId = completeJob();
+        String shortenedId = completeJob();
+        List<Path> files = NodeDisks.listFiles(getJobDirectory(jobId));
+        cluster.killAllNodes();
+        long stopMillis = System.currentTimeMillis();
+        runCommand("cluster", "start");
+
+        try (ZooKeeperStore metadata =
+                        new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null);
+                TapClient client = new TapClient(cluster.getUrl(0))) {
+            JobStore store = new JobStore(metadata, null, null);
+            var _ = store.getGeneration().fetchCurrentToken();
+            long restartMillis = store.getGeneration().fetchExpiryEndTime(System.currentTimeMillis(), 0)
+                    - Duration.ofDays(1).toMillis();
+            var _ = store.updateRecord(jobId, record -> record.setDestructionTime(restartMillis + 1));
+            await().atMost(TIMEOUT).until(() -> client.listJobs(10).size() == 1);
+            awaitCollectionOfDeletedJob();
+            assertThat(NodeDisks.listFiles(getJobDirectory(jobId))).isNotEmpty().isEqualTo(files);
+            assertThat(store.findRecord(jobId).orElseThrow().getFileRetentionEndTime())
+                    .isGreaterThanOrEqualTo(stopMillis + Duration.ofDays(7).toMillis());
+            endFileRetention(store, jobId);
+            await().atMost(TIMEOUT)
+                    .until(() -> Files.notExists(getJobDirectory(jobId))
+                            && store.findRecord(jobId).isEmpty());
+
+            metadata.commit(new MetadataOperation.Create(
+                    "/cluster/workers/absent",
+                    KnownWorkers.findDomain(metadata, "worker-0").orElseThrow().getBytes(StandardCharsets.UTF_8)));
+            postForm("/" + shortenedId + "/destruction", "DESTRUCTION=" + Instant.now().plusSeconds(2));
+            await().atMost(TIMEOUT).until(() -> Files.notExists(getJobDirectory(shortenedId)));
+        }
     }
 
     @Test
@@ -257,6 +300,10 @@ class JobFileCollectionTest {
                         && !NodeDisks.listFiles(markerDirectory).isEmpty());
         cluster.killNodes("worker-0");
         checkExtension(jobId, Duration.ofDays(2));
+    }
+
+    private static void endFileRetention(JobStore store, String jobId) {
+        var _ = store.updateRecord(jobId, record -> record.setFileRetentionEndTime(1));
     }
 
     private void checkExtension(String jobId, Duration lifetime) throws Exception {

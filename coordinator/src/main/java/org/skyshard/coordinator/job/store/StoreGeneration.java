@@ -141,6 +141,13 @@ public final class StoreGeneration {
                 destructionMillis <= restartEndMillis - UNDO_PERIOD.toMillis() ? restartEndMillis : 0);
     }
 
+    /** Returns a time that is not before the last recovery or restart of all members. */
+    public long fetchStartTime(long nowMillis) {
+        GenerationState state = startPeriods(nowMillis);
+        long endMillis = Math.max(findLatest(state.getUndoEndTimesList()), findLatest(state.getRestartEndTimesList()));
+        return endMillis == 0 ? nowMillis : endMillis - UNDO_PERIOD.toMillis();
+    }
+
     private GenerationState startPeriods(long nowMillis) {
         for (int attempt = 0; attempt < MAXIMUM_ATTEMPT_COUNT; attempt++) {
             VersionedState stored = readState();
