@@ -6,11 +6,11 @@ An independent model-run review of 0.4.0's documents listed 19 contradictions (C
 | --- | --- |
 | CT1, CT8 | A bug: [FAIL57](fail57-overload-refuses-synchronous-scans.md). The table of statuses now names the 503 of an overload. |
 | CT2 | The guarantee keeps its two exceptions. K8 and K18 are bugs, not exceptions. |
-| CT3, WK6 | Bugs: WRONG39 and FAIL39. |
+| CT3, WK6 | Bugs: WRONG39, which is fixed, and FAIL39. |
 | CT4 | The manual no longer has the operator delete such a directory (LOSS39). |
 | CT5, WK3 | A bug: K8. |
-| CT6, WK13 | A derived release verifies the files that it adds, in as many failure domains as any load. Reading its base again would make each nightly append cost a full pass. |
-| CT7, WK12 | Both rules hold: listed files need the tombstone, and others the proof that no commit can list them. |
+| CT6, WK13 | A bug, fixed: a derived release could be staged although an inherited file had no replica. `InheritedReplicas` now uses the definition of a health check, has the workers checksum or fetch each replica that fails it, and refuses a file without any. That costs one size check of all files, and the load waits for the repair of a live worker. A worker that is down cannot verify anything, and 0.4.0 promises that the load succeeds then. The test is in `SharedFileTest`. |
+| CT7, WK12 | The sentence is restored. It holds for every file that a job's record lists, and for a job without a record, which only a tombstone's removal leaves within one generation. It cannot extend to failed and replaced writes: a personal table never gets a tombstone, so its replaced replicas would stay for ever, and failed uploads, which no quota counts, could fill the disks. |
 | CT9, CT10, CT12 to CT19 | One of the two statements omitted a case, and now names it. The product is unchanged. |
 | CT11, WK5 | The changelog omitted the new default. It stays, because at the peak the alternative refused 1,465 lookups ([peak-day-tail.md](../peak-day-tail.md)). It does not apply to workers that other machines can reach. |
 | WK1 | Stored data of every version opens. A rolling upgrade across several versions would need code only for old programs. |

@@ -40,7 +40,23 @@ The marker now goes to the live domains, and the extension is committed even wit
 - Repair markers like results. A lost marker would make `cluster health` report an intact job as lost.
 - Always keep a member's log at a restart. The copies would fill its disk, and a rotation could delete the one that matters.
 
-**Limits.** The witness must exist. An extension by 0.4.0 has no marker, and neither has one whose marker's holders have all been emptied since; both have only the day.
-So has an extension during which no worker could store the marker, or whose only marker is on a worker that is down at the search.
-A worker that was down from before a derived release's staging until the recovery lacks its manifest, and deletes its own replicas of the base.
-Members of 0.4.0 store no compared processes.
+## Without a witness
+
+A witness need not exist: 0.4.0 wrote no markers, an extension succeeds while all workers are down, and a worker can miss a staging. These cases were found by reading.
+
+**Jobs.** A bound replaces the witness. The last write of any replaced metadata preceded the recovery, and an extension reaches at most `job.retention` beyond its commit.
+So an earlier job expires on time, but its tombstone keeps the files until that period after the recovery. An incomplete search for markers no longer postpones an expiry, except that of a `CREATE TABLE`.
+With one failure domain and an absent worker, it had postponed every earlier job for ever.
+
+- **Cost:** A restart of all members cannot be told from a start from old directories. After it, and after the upgrade from 0.4.0, the files and tombstones of earlier jobs stay up to `job.retention` longer. Those files are not repaired.
+- **Rejected:** Postponing the expiry itself, which would break the announced destruction time after each restart. Refusing an extension without a marker, which lets the result expire.
+- **Test:** `JobFileCollectionTest.keepsTheFilesOfAnExpiredEarlierJobForTheRetentionPeriod`.
+
+**Releases.** A newer release inherits only files of a release that the older catalog still has, so they can be deleted only after a later tombstone.
+Before each tombstone, `UnknownManifests` searches the live workers and records the lineage's unknown manifests in the metadata. Every collector reads those after the tombstone.
+A worker that the search misses keeps its own replicas if it took part in the staging, and [staging requires](contradictions-of-the-manual.md) a verified replica of each inherited file.
+
+- **Cost:** One request to each worker for each drop, which waits up to 5 s for a paused one.
+- **Test:** `SharedFileTest.keepsSharedFilesOnAWorkerThatMissedTheReleaseOfNewerMetadata`.
+
+**Limits.** An extension without a marker is protected for the present `job.retention`, even if that was longer at its commit. Members of 0.4.0 store no compared processes.

@@ -64,6 +64,7 @@ final class FakeJobService implements JobService {
     private volatile JobPolicy policy = JobPolicy.UNRESTRICTED;
     volatile boolean spansRecovery;
     volatile boolean spansUpgrade;
+    volatile boolean excludesOutdatedCoordinators;
     private int createdCount;
 
     private String remotelyDeletedId;
@@ -302,5 +303,15 @@ final class FakeJobService implements JobService {
     @Override
     public boolean mayHaveEarlierEncoding(String id) {
         return spansUpgrade;
+    }
+
+    @Override
+    public void excludeOutdatedCoordinators(String id) {
+        excludesOutdatedCoordinators = true;
+    }
+
+    @Override
+    public boolean excludesOutdatedCoordinators(String id) {
+        return excludesOutdatedCoordinators;
     }
 }

@@ -70,6 +70,7 @@ class RelayCertificateTest extends ServerFixture {
         String url = "https://127.0.0.1:" + peer.getAddress().getPort();
         backend.nodes = List.of(new NodeInfo("old", NodeRole.COORDINATOR, 1, "127.0.0.1", 1, "rack", 1, 1, url, 1, ""));
         backend.outdatedCoordinators = backend.nodes;
+        ((FakeJobService) backend.getJobService()).excludesOutdatedCoordinators = false;
         ((FakeJobService) backend.getJobService()).spansUpgrade = true;
 
         try (HttpClient tlsClient = HttpClient.newBuilder()
@@ -94,6 +95,15 @@ class RelayCertificateTest extends ServerFixture {
                 assertThat(response.headers().firstValue("Location").orElseThrow())
                         .startsWith(url + PATH + "?")
                         .contains("fits");
+                // FAIL54: a client drops its credentials at a redirect.
+                response = tlsClient.send(
+                        HttpRequest.newBuilder(response.uri())
+                                .header("Authorization", "Bearer token")
+                                .build(),
+                        HttpResponse.BodyHandlers.ofString());
+                assertThat(response.body()).startsWith("SIMPLE");
+                assertThat(requestCount).hasValue(0);
+                assertThat(backend.getJobService().excludesOutdatedCoordinators("job1")).isTrue();
             }
         } finally {
             peer.stop(0);

@@ -260,7 +260,7 @@ class ResultDownloadTest extends ServerFixture {
                 .containsExactly(409, 409, 409, 206, 409, 206, 409, 200);
     }
 
-    /** A coordinator of 0.4.0 continues a download with its own bytes. While one may run, a file must have those or be refused. */
+    /** A coordinator of 0.4.0 continues a download with its own bytes. A file must have those, unless it can no longer read the result. */
     @Test
     void sendsOnlyFilesThatAnOutdatedCoordinatorCanResume() throws Exception {
         HttpServer peer = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -271,7 +271,10 @@ class ResultDownloadTest extends ServerFixture {
             exchange.getResponseHeaders().set("ETag", "\"old\"");
             exchange.getResponseHeaders()
                     .set("Skyshard-Release", "" + exchange.getRequestHeaders().get("Authorization"));
-            exchange.sendResponseHeaders(range == null ? 200 : 206, body.length + (isTruncated ? 1 : 0));
+            exchange.getResponseHeaders().set("Retry-After", "7");
+            exchange.getResponseHeaders().set("Location", "http://peer.invalid/file");
+            int status = "bytes=3-".equals(range) ? 503 : 206;
+            exchange.sendResponseHeaders(range == null ? 200 : status, body.length + (isTruncated ? 1 : 0));
             exchange.getResponseBody().write(body);
             exchange.getResponseBody().flush();
             exchange.close();
@@ -280,7 +283,8 @@ class ResultDownloadTest extends ServerFixture {
         String url = "http://127.0.0.1:" + peer.getAddress().getPort();
         backend.nodes = List.of(new NodeInfo("old", NodeRole.COORDINATOR, 1, "127.0.0.1", 1, "rack", 1, 1, url, 1, ""));
         backend.outdatedCoordinators = backend.nodes;
-        ((FakeJobService) backend.getJobService()).spansUpgrade = true;
+        FakeJobService jobs = (FakeJobService) backend.getJobService();
+        jobs.spansUpgrade = true;
         String path = RESULTS + "/parts/part-00002-of-00004.fits";
         try {
             for (String format : List.of("votable", "votable/td", "fits", "parquet", "arrow")) {
@@ -298,16 +302,34 @@ class ResultDownloadTest extends ServerFixture {
             assertThat(sendGet(path, "Authorization", "Bearer token").headers().firstValue("Skyshard-Release"))
                     .hasValue("[Bearer token]");
             assertThat(client.getPartListJson("job1", "fits")).doesNotContain("ENCODING");
+            HttpResponse<String> refusal = sendGet(path, "Range", "bytes=3-");
+            assertThat(refusal.statusCode()).isEqualTo(503);
+            assertThat(refusal.headers().firstValue("Retry-After")).hasValue("7");
+            assertThat(refusal.headers().firstValue("Location")).hasValue("http://peer.invalid/file");
+            // These two are not relayed, so they must be the bytes of 0.4.0, whose checksum this is.
+            CRC32C checksum = new CRC32C();
+            checksum.update(fetchBytes(path + "?FORMAT=csv").body());
+            checksum.update(fetchBytes(path + "?FORMAT=tsv").body());
+            assertThat(checksum.getValue()).isEqualTo(0L);
+            assertThat(jobs.excludesOutdatedCoordinators).isFalse();
+            checkOwnFileExcludesPeer(path + "?ENCODING=8");
         } finally {
             peer.stop(0);
         }
-        assertThat(sendGet(path).statusCode()).isEqualTo(503);
+        assertThat(sendGet(path, "Range", "bytes=1-").statusCode()).isEqualTo(409);
+        checkOwnFileExcludesPeer(path);
         backend.nodes = List.of();
-        assertThat(List.of(sendGet(path), sendGet(path + "?FORMAT=csv"), sendGet(path + "?ENCODING=8")))
-                .extracting(HttpResponse::statusCode)
-                .containsExactly(503, 200, 200);
+        checkOwnFileExcludesPeer(path);
         backend.outdatedCoordinators = List.of();
+        checkOwnFileExcludesPeer(path);
+    }
+
+    private void checkOwnFileExcludesPeer(String path) throws Exception {
+        FakeJobService jobs = (FakeJobService) backend.getJobService();
+        jobs.excludesOutdatedCoordinators = false;
         assertThat(sendGet(path).body()).startsWith("SIMPLE");
+        assertThat(jobs.excludesOutdatedCoordinators).isTrue();
+        jobs.excludesOutdatedCoordinators = false;
     }
 
     @Test

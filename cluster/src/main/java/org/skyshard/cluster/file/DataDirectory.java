@@ -1,5 +1,6 @@
 package org.skyshard.cluster.file;
 
+import org.skyshard.common.io.SystemError;
 import com.google.common.io.MoreFiles;
 import java.io.File;
 import java.io.IOException;
@@ -153,7 +154,7 @@ public final class DataDirectory {
             readUncached(file);
             readable = true;
         } catch (IOException failure) {
-            readable = !isDeviceError(failure);
+            readable = !SystemError.EIO.matchesFailure(failure);
             if (wasReadable && !readable) {
                 LOG.warn("data directory {} is not readable: {}", path, failure.toString());
             }
@@ -166,16 +167,11 @@ public final class DataDirectory {
                 FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, DiskFiles.DIRECT)) {
             channel.read(arena.allocate(DIRECT_READ_BYTES, DIRECT_READ_BYTES).asByteBuffer(), 0);
         } catch (IOException | UnsupportedOperationException failure) {
-            if (isDeviceError(failure)) {
+            if (SystemError.EIO.matchesFailure(failure)) {
                 throw failure;
             }
             var _ = Files.readAllBytes(file);
         }
-    }
-
-    /** Java has no exception type for EIO. */
-    private static boolean isDeviceError(Exception failure) {
-        return String.valueOf(failure.getMessage()).contains("Input/output error");
     }
 
     /** Accesses the disk. */

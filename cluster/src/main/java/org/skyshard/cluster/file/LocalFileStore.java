@@ -1,5 +1,6 @@
 package org.skyshard.cluster.file;
 
+import org.skyshard.common.io.SystemError;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -118,11 +119,9 @@ public final class LocalFileStore implements FileStore {
         Files.deleteIfExists(path);
     }
 
-    /** Java has no exception type for ENOSPC and EDQUOT. */
     public static boolean isDiskFull(Throwable failure) {
-        String message = String.valueOf(failure.getMessage());
         return failure instanceof IOException
-                && (message.contains("No space left") || message.contains("quota exceeded"));
+                && (SystemError.ENOSPC.matchesFailure(failure) || SystemError.EDQUOT.matchesFailure(failure));
     }
 
     /** Classifies an I/O error on the file {@code name}. */

@@ -206,6 +206,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
                 .anyMatch(node -> node.role() == NodeRole.COORDINATOR);
         Consumer<JobRecord.Builder> completion = record -> record.setPhase(JobRecord.Phase.COMPLETED)
                 .setResultEncodingVersion(hasOutdatedCoordinator ? 0 : RowGroupMeasurer.ENCODING_VERSION)
+                .setExcludesOutdatedCoordinators(!hasOutdatedCoordinator && tableChange == null)
                 .setEndTime(storage.clock().getMillis())
                 .setResult(result)
                 .clearOpenWriteSequences()

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
+import org.skyshard.cluster.registry.WatchedMembership;
+import org.skyshard.cluster.membership.FormatLevel;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.metadata.ZooKeeperStore;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import com.google.common.collect.HashMultiset;
 import io.grpc.Context;
 import java.io.IOException;
@@ -135,6 +140,35 @@ class ReleaseLoadTest {
 
         releases.startLoad(request);
         assertEqualsReference("mixed");
+    }
+
+    /** The node may return, and fails each query on a format that was stored in its absence. */
+    @Test
+    @ExpectedToFail(value = "FAIL39", withExceptions = AssertionError.class)
+    void countsAnOutdatedCoordinatorThatWasPausedBeforeThisOneStarted() {
+        ClusterRuntime coordinator = cluster.getCoordinator();
+        ZooKeeperStore store = (ZooKeeperStore) coordinator.getMetadataStore();
+        NodeInfo outdated = NodeInfo.fromMessage(coordinator.getLocalNode().toMessage().toBuilder()
+                .setId("paused-node")
+                .clearFormatLevel()
+                .build());
+        try (Subscription _ = store.createEphemeral("/nodes/paused-node", outdated.toMessage().toByteArray())) {
+            cluster.awaitOutdatedNodeCount(1);
+        }
+        cluster.awaitOutdatedNodeCount(0);
+        List<NodeInfo> countedNodes;
+        try (WatchedMembership laterMembership = new WatchedMembership(store)) {
+            countedNodes = laterMembership.listUnstoppedNodesBelow(FormatLevel.CURRENT);
+        }
+        // Otherwise the other tests' loads would be refused.
+        byte[] upgradedRegistration = coordinator.getLocalNode().toMessage().toBuilder().setId("paused-node").build().toByteArray();
+        try (Subscription _ = store.createEphemeral("/nodes/paused-node", upgradedRegistration)) {
+            await().until(() -> coordinator.getMembership().listRecentOutdatedNodes().isEmpty());
+        }
+        new PlannedShutdowns(store).recordShutdown(outdated);
+        await().until(() -> coordinator.getMembership().findNode("paused-node").isEmpty());
+
+        assertThat(countedNodes).containsExactly(outdated);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.skyshard.tap.protocol;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -17,8 +19,6 @@ import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import org.eclipse.jetty.http.HttpStatus;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.common.ErrorCode;
-import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapHeaders;
 import org.skyshard.tap.backend.TapBackend;
 import org.skyshard.tap.format.ResultFormat;
@@ -27,9 +27,11 @@ import org.skyshard.tap.security.PeerVerifier;
 
 /**
  * Sends a result file with the bytes of a coordinator of an earlier version. Such a coordinator continues any partial download
- * with its own encoding, so while one may be running, no client may get the start of another. Thread-safe.
+ * with its own encoding, so no client may get the start of another while it can read the result. Thread-safe.
  */
 public record DownloadRelay(TapBackend backend, PeerVerifier verifier) {
+    private static final Logger LOG = LoggerFactory.getLogger(DownloadRelay.class);
+
     /** Stops a loop if the peer's URL leads to an upgraded coordinator. */
     private static final String RELAYED_HEADER = "Skyshard-Relayed";
 
@@ -41,6 +43,9 @@ public record DownloadRelay(TapBackend backend, PeerVerifier verifier) {
             "Content-Disposition",
             "Accept-Ranges",
             "ETag",
+            "Location",
+            "Retry-After",
+            "WWW-Authenticate",
             TapHeaders.RELEASE,
             TapHeaders.ROW_COUNT,
             TapHeaders.OVERFLOW,
@@ -53,29 +58,26 @@ public record DownloadRelay(TapBackend backend, PeerVerifier verifier) {
     boolean isRequired(String jobId, ResultFormat format) {
         return !ResultIdentity.isStable(format)
                 && !backend.listOutdatedCoordinators().isEmpty()
-                && backend.getJobService().mayHaveEarlierEncoding(jobId);
+                && backend.getJobService().mayHaveEarlierEncoding(jobId)
+                && !backend.getJobService().excludesOutdatedCoordinators(jobId);
     }
 
-    /** Returns false if no outdated coordinator remains. Throws UNAVAILABLE if none answers, since it may only be paused.
-     * If only its certificate prevents the relay, redirects a client that can follow. */
+    /** Returns false if no outdated coordinator answers. If only its certificate prevents the relay, redirects a client that can follow. */
     boolean tryRelay(HttpCall call, ResultFile file) throws IOException {
-        String cause = "it is not registered, and left without a planned shutdown";
+        if (call.getHeader(RELAYED_HEADER) != null) {
+            return false;
+        }
         String unverifiedUrl = null;
         for (NodeInfo peer : backend.listOutdatedCoordinators()) {
-            if (call.getHeader(RELAYED_HEADER) != null) {
-                cause = "its URL leads to an upgraded coordinator";
-            } else if (backend.listNodes().contains(peer)) {
+            if (backend.listNodes().contains(peer)) {
                 HttpURLConnection connection;
                 try {
                     connection = sendRequest(call, file, peer);
-                } catch (CertificateException e) {
-                    unverifiedUrl = peer.url().replaceFirst("/+$", "");
-                    cause = "the certificate of " + peer.url() + " is not verified (" + e.getMessage()
-                            + "); it must name that host, and the operator must append its authority's certificate to"
-                            + " this coordinator's certificate_file";
-                    continue;
                 } catch (IOException | GeneralSecurityException e) {
-                    cause = "the request to " + peer.url() + " failed: " + e.getMessage();
+                    LOG.info("cannot relay the result of job {} from {}: {}", file.jobId(), peer.url(), e.getMessage());
+                    if (e instanceof CertificateException) {
+                        unverifiedUrl = peer.url().replaceFirst("/+$", "");
+                    }
                     continue;
                 }
                 try {
@@ -86,21 +88,11 @@ public record DownloadRelay(TapBackend backend, PeerVerifier verifier) {
                 }
             }
         }
-        List<NodeInfo> peers = backend.listOutdatedCoordinators();
-        if (peers.isEmpty()) {
-            return false;
-        }
         if (unverifiedUrl != null && call.canRedirectToServer()) {
             call.redirectToServer(unverifiedUrl, null);
             return true;
         }
-        throw new SkyshardException(
-                ErrorCode.UNAVAILABLE,
-                "during a rolling upgrade this file comes from "
-                        + peers.getFirst().id() + ", but " + cause
-                        + "; repeat the request once it is upgraded, use FORMAT=csv, or add "
-                        + ResultIdentity.formatParameters(file.endMillis(), false)
-                        + " to the URL and do not resume that download during the upgrade");
+        return false;
     }
 
     private HttpURLConnection sendRequest(HttpCall call, ResultFile file, NodeInfo peer)

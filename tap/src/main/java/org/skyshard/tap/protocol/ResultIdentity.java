@@ -35,8 +35,13 @@ final class ResultIdentity {
     /** Returns true if the request names this version's bytes, or is from a client that compares the tags of its segments. */
     static boolean selectsOwnEncoding(HttpCall call, ResultFile file) {
         return ENCODING.equals(call.getParameters().getValue("ENCODING"))
-                || call.getParameters().getValue("LINKS") != null
+                || comparesEntityTags(call)
                 || listsEntityTag(call, file.formatEntityTag());
+    }
+
+    /** Returns true if the request is from the {@code skyshard} command. */
+    static boolean comparesEntityTags(HttpCall call) {
+        return call.getParameters().getValue("LINKS") != null;
     }
 
     /** Evaluates the header as RFC 9110, section 13.1.1 does. If its condition is false, sends 412 and returns false. */

@@ -96,6 +96,9 @@ public final class ResultRoutes implements Routes {
             return;
         }
         ResultIdentity.checkRequest(call, file, backend.getJobService(), false);
+        if (!ResultIdentity.isStable(file.format()) && !ResultIdentity.comparesEntityTags(call)) {
+            backend.getJobService().excludeOutdatedCoordinators(file.jobId());
+        }
         call.setHeader(
                 "Content-Disposition",
                 "attachment; filename=\"" + baseName + "." + file.format().getFileExtension() + "\"");
@@ -155,7 +158,7 @@ public final class ResultRoutes implements Routes {
                 + (ResultFormat.findByExtension(format.getFileExtension()).orElseThrow() == format
                         ? ""
                         : "&RESPONSEFORMAT=" + URLEncoder.encode(format.getMediaType(), StandardCharsets.UTF_8));
-        List<String> baseUrls = listBaseUrls(call);
+        List<String> baseUrls = listBaseUrls(call, job);
         int partCount = format == ResultFormat.PARQUET
                         && Boolean.parseBoolean(call.getParameters().getValue("LINKS"))
                         && backend.findLinkIssuer().isPresent()
@@ -182,8 +185,12 @@ public final class ResultRoutes implements Routes {
     }
 
     /** A client that did not use a coordinator's own URL is behind a proxy or a tunnel, and may reach no other. */
-    private List<String> listBaseUrls(HttpCall call) {
+    private List<String> listBaseUrls(HttpCall call, JobStatus job) {
+        List<NodeInfo> excludedNodes = backend.getJobService().excludesOutdatedCoordinators(job.id())
+                ? backend.listOutdatedCoordinators()
+                : List.of();
         List<String> urls = new ArrayList<>(backend.listNodes().stream()
+                .filter(node -> !excludedNodes.contains(node))
                 .map(NodeInfo::url)
                 .filter(url -> !url.isEmpty())
                 .toList());

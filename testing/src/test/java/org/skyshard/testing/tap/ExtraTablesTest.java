@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import org.skyshard.coordinator.job.store.JobStore;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -214,7 +215,7 @@ class ExtraTablesTest {
         for (Path file : listDataFiles(workerId)) {
             if (file.getParent().endsWith("payload")) {
                 String jobId = JobFiles.findJobId(file.toString()).orElseThrow();
-                JobRecord record = JobRecord.parseFrom(metadata.getValue(JobIds.getRecordPath(jobId))
+                JobRecord record = JobStore.parseRecord(jobId, metadata.getValue(JobIds.getRecordPath(jobId))
                         .map(VersionedValue::data)
                         .orElse(new byte[0]));
                 JobFiles.listPayloadFiles(record).forEach(payload -> files.add(Path.of(payload.getName())));

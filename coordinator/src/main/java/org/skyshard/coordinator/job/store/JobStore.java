@@ -1,5 +1,7 @@
 package org.skyshard.coordinator.job.store;
 
+import org.skyshard.coordinator.protocol.Payload;
+import com.google.protobuf.ByteString;
 import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -38,6 +40,13 @@ public final class JobStore {
     static final String OWNERS_ROOT = "/job-owners";
     private static final int MAXIMUM_ATTEMPT_COUNT = 30;
     private static final String FORMER_UNIT_COUNTER = "units";
+
+    /**
+     * An invalid JobResult. An earlier version fails each read of the result, and neither repairs nor collects the job's files. Unlike
+     * with a higher format version, it can still report, list and delete the job.
+     */
+    private static final Payload UNREADABLE_RESULT =
+            Payload.newBuilder().setInline(ByteString.copyFrom(new byte[1])).build();
 
     record VersionedRecord(JobRecord record, int version) {}
 
@@ -118,7 +127,7 @@ public final class JobStore {
         for (int attempt = 1; ; attempt++) {
             List<MetadataOperation> operations =
                     getDerivedOperations(JobRecord.getDefaultInstance(), record, 0, attempt > 1);
-            operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), record.toByteArray()));
+            operations.add(new MetadataOperation.Create(JobIds.getRecordPath(record.getId()), serializeRecord(record)));
             try {
                 commitRecord(new VersionedRecord(record, 0), operations);
                 return;
@@ -277,7 +286,7 @@ public final class JobStore {
         List<MetadataOperation> operations =
                 getDerivedOperations(current.record(), tombstone, current.version() + 1, false);
         operations.add(
-                new MetadataOperation.Update(JobIds.getRecordPath(id), tombstone.toByteArray(), current.version()));
+                new MetadataOperation.Update(JobIds.getRecordPath(id), serializeRecord(tombstone), current.version()));
         return operations;
     }
 
@@ -305,7 +314,7 @@ public final class JobStore {
                     getDerivedOperations(current.record(), updated, current.version() + 1, attempt > 0);
             operations.addAll(otherOperations.get());
             operations.add(
-                    new MetadataOperation.Update(JobIds.getRecordPath(id), updated.toByteArray(), current.version()));
+                    new MetadataOperation.Update(JobIds.getRecordPath(id), serializeRecord(updated), current.version()));
             try {
                 commitRecord(new VersionedRecord(updated, current.version() + 1), operations);
                 quotas.recordGrowth(
@@ -432,7 +441,26 @@ public final class JobStore {
         return found;
     }
 
-    static JobRecord parseRecord(String id, byte[] data) {
+    private static byte[] serializeRecord(JobRecord record) {
+        return record.getExcludesOutdatedCoordinators() && record.hasResult()
+                ? record.toBuilder()
+                        .setRestrictedResult(record.getResult())
+                        .setResult(UNREADABLE_RESULT)
+                        .build()
+                        .toByteArray()
+                : record.toByteArray();
+    }
+
+    private static JobRecord restoreResult(JobRecord stored) {
+        return stored.hasRestrictedResult()
+                ? stored.toBuilder()
+                        .setResult(stored.getRestrictedResult())
+                        .clearRestrictedResult()
+                        .build()
+                : stored;
+    }
+
+    public static JobRecord parseRecord(String id, byte[] data) {
         try {
             JobRecord record = JobRecord.parseFrom(data);
             if (record.getFormatVersion() != FORMAT_VERSION
@@ -443,7 +471,7 @@ public final class JobStore {
                         "job " + id + " has format version " + record.getFormatVersion() + ", expected "
                                 + FORMAT_VERSION);
             }
-            return upgradeRecord(record);
+            return upgradeRecord(restoreResult(record));
         } catch (InvalidProtocolBufferException e) {
             throw new SkyshardException(ErrorCode.CORRUPT_DATA, "the record of job " + id + " is malformed", e);
         }
