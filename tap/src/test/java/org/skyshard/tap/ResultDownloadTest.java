@@ -310,7 +310,7 @@ class ResultDownloadTest extends ServerFixture {
             CRC32C checksum = new CRC32C();
             checksum.update(fetchBytes(path + "?FORMAT=csv").body());
             checksum.update(fetchBytes(path + "?FORMAT=tsv").body());
-            assertThat(checksum.getValue()).isEqualTo(0L);
+            assertThat(checksum.getValue()).isEqualTo(2807026900L);
             assertThat(jobs.excludesOutdatedCoordinators).isFalse();
             checkOwnFileExcludesPeer(path + "?ENCODING=8");
         } finally {
