@@ -9,7 +9,7 @@ An independent model-run review of 0.4.0's documents listed 19 contradictions (C
 | CT3, WK6 | Bugs: WRONG39, which is fixed, and FAIL39. |
 | CT4 | The manual no longer has the operator delete such a directory (LOSS39). |
 | CT5, WK3 | A bug: K8. |
-| CT6, WK13 | A bug, fixed: a derived release could be staged although an inherited file had no replica. `InheritedReplicas` now uses the definition of a health check, has the workers checksum or fetch each replica that fails it, and refuses a file without any. That costs one size check of all files, and the load waits for the repair of a live worker. A worker that is down cannot verify anything, and 0.4.0 promises that the load succeeds then. The test is in `SharedFileTest`. |
+| CT6, WK13 | A bug, fixed: a derived release could be staged although an inherited file had no replica. `InheritedReplicas` now uses the definition of a health check, has the workers checksum or fetch each replica that fails it, and refuses a file that none of its workers has. That costs one size check of all files, and the load waits for the repair of a live worker. A worker that is down cannot verify anything, and 0.4.0 promises that the load succeeds then, even if it has a chunk's only replica. The test is in `SharedFileTest`. |
 | CT7, WK12 | The sentence is restored. It holds for every file that a job's record lists, and for a job without a record, which only a tombstone's removal leaves within one generation. It cannot extend to failed and replaced writes: a personal table never gets a tombstone, so its replaced replicas would stay for ever, and failed uploads, which no quota counts, could fill the disks. |
 | CT9, CT10, CT12 to CT19 | One of the two statements omitted a case, and now names it. The product is unchanged. |
 | CT11, WK5 | The changelog omitted the new default. It stays, because at the peak the alternative refused 1,465 lookups ([peak-day-tail.md](../peak-day-tail.md)). It does not apply to workers that other machines can reach. |

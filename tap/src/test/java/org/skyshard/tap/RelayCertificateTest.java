@@ -103,7 +103,8 @@ class RelayCertificateTest extends ServerFixture {
                         HttpResponse.BodyHandlers.ofString());
                 assertThat(response.body()).startsWith("SIMPLE");
                 assertThat(requestCount).hasValue(0);
-                assertThat(backend.getJobService().excludesOutdatedCoordinators("job1")).isTrue();
+                assertThat(backend.getJobService().excludesOutdatedCoordinators("job1"))
+                        .isTrue();
             }
         } finally {
             peer.stop(0);

@@ -1,6 +1,5 @@
 package org.skyshard.cluster.file;
 
-import org.skyshard.common.io.SystemError;
 import com.google.common.io.MoreFiles;
 import java.io.File;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Objects;
 import org.skyshard.common.io.DiskFiles;
+import org.skyshard.common.io.SystemError;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package org.skyshard.cluster.file;
 
-import org.skyshard.common.io.SystemError;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -46,6 +45,7 @@ import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.HungDisks;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.common.io.LoadCalls;
+import org.skyshard.common.io.SystemError;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

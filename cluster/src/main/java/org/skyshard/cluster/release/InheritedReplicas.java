@@ -35,7 +35,7 @@ final class InheritedReplicas {
 
     /**
      * Asks the workers which replicas of {@code base} are verified, as a health check does, and has them checksum or fetch the others.
-     * Fails with UNAVAILABLE if an inherited file has no verified replica afterwards.
+     * Fails with UNAVAILABLE if an inherited file has no verified replica afterwards, unless one of its workers is down.
      */
     void verifyReplicas(CatalogFiles catalogFiles, ReleaseRecord base) {
         ReplicaMonitor.PollResult poll = new ReplicaMonitor(services).refreshWorkers();
@@ -77,7 +77,8 @@ final class InheritedReplicas {
         }
     }
 
-    private void restoreFile(StoredFile file, List<NodeInfo> targets, List<String> assignedIds, List<String> holderIds) {
+    private void restoreFile(
+            StoredFile file, List<NodeInfo> targets, List<String> assignedIds, List<String> holderIds) {
         boolean hasReplica = !holderIds.isEmpty();
         String lastFailure = "";
         for (NodeInfo target : targets) {
@@ -94,11 +95,12 @@ final class InheritedReplicas {
                 lastFailure = "; " + target.id() + ": " + failure.getMessage();
             }
         }
-        if (!hasReplica) {
+        if (!hasReplica && targets.size() == assignedIds.size()) {
             throw new SkyshardException(
                     ErrorCode.UNAVAILABLE,
                     "the workers " + assignedIds + " have no verified replica of " + file.name() + ", which release "
-                            + manifest.getName() + " shares with its base; see 'skyshard cluster health'" + lastFailure);
+                            + manifest.getName() + " shares with its base; see 'skyshard cluster health'"
+                            + lastFailure);
         }
     }
 

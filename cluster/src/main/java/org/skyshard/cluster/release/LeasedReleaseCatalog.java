@@ -63,7 +63,12 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         stager = new ReleaseStager(services, catalogFiles);
         UnknownManifests unknownManifests = new UnknownManifests(services, catalogFiles);
         collector = new DroppedFileCollector(
-                services.metadata(), services.files(), catalogFiles::loadManifest, unknownManifests::fetchManifests, _ -> false, _ -> {});
+                services.metadata(),
+                services.files(),
+                catalogFiles::loadManifest,
+                unknownManifests::fetchManifests,
+                _ -> false,
+                _ -> {});
         transitions = new ReleaseTransitions(services.metadata(), flags, unknownManifests);
         lease = new CatalogLease(
                 services.metadata(),

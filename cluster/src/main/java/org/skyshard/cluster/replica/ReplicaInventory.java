@@ -1,10 +1,5 @@
 package org.skyshard.cluster.replica;
 
-import org.skyshard.common.ErrorCode;
-import org.skyshard.cluster.proto.VerifyUnitRequest;
-import org.skyshard.cluster.proto.VerifyFileResponse;
-import org.skyshard.cluster.rpc.NodeCalls;
-import org.skyshard.cluster.concurrent.Concurrency;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
@@ -22,13 +17,18 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.placement.ReplicaMoves;
 import org.skyshard.cluster.proto.ReleaseRecord;
 import org.skyshard.cluster.proto.VerifiedReplicas;
+import org.skyshard.cluster.proto.VerifyFileResponse;
+import org.skyshard.cluster.proto.VerifyUnitRequest;
 import org.skyshard.cluster.release.CatalogFiles;
 import org.skyshard.cluster.release.CatalogSnapshot;
 import org.skyshard.cluster.release.ReleaseServices;
+import org.skyshard.cluster.rpc.NodeCalls;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.storage.release.StoredFile;
@@ -166,7 +166,8 @@ final class ReplicaInventory {
                                     worker -> NodeCalls.callWhileRegistered(
                                             services.membership(),
                                             worker,
-                                            () -> services.createReplicaStub(worker).verifyUnit(request)))
+                                            () -> services.createReplicaStub(worker)
+                                                    .verifyUnit(request)))
                             .stream()
                             .allMatch(VerifyFileResponse::getIntact);
         } catch (SkyshardException failure) {

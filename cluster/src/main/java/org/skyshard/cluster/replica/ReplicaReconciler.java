@@ -1,6 +1,5 @@
 package org.skyshard.cluster.replica;
 
-import org.skyshard.cluster.release.UnknownManifests;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
@@ -30,6 +29,7 @@ import org.skyshard.cluster.release.CatalogSnapshot;
 import org.skyshard.cluster.release.CatalogStore;
 import org.skyshard.cluster.release.DroppedFileCollector;
 import org.skyshard.cluster.release.ReleaseServices;
+import org.skyshard.cluster.release.UnknownManifests;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.storage.release.ReleaseManifest;

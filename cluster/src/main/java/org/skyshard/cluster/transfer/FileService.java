@@ -2,22 +2,22 @@ package org.skyshard.cluster.transfer;
 
 import static java.util.Objects.requireNonNull;
 
-import java.nio.channels.ClosedChannelException;
-import java.io.InterruptedIOException;
-import java.util.function.Consumer;
 import com.google.common.base.Enums;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.file.FileBlocks;
@@ -56,7 +56,11 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
 
     /** {@code readFailureListener} receives the name of each file that the disk fails to read for a peer. It must not block. */
     public FileService(
-            LocalFileStore store, FileFetcher fetcher, Duration deletionDelay, BooleanSupplier hasFailedDisk, Consumer<String> readFailureListener) {
+            LocalFileStore store,
+            FileFetcher fetcher,
+            Duration deletionDelay,
+            BooleanSupplier hasFailedDisk,
+            Consumer<String> readFailureListener) {
         this.readFailureListener = readFailureListener;
         this.hasFailedDisk = hasFailedDisk;
         this.deletionDelay = deletionDelay;
@@ -291,7 +295,10 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
         return request.getChildSubdirectory().isEmpty()
                 ? store.listFiles(directory)
                 : store.listDirectory(directory).stream()
-                        .flatMap(child -> store.listFiles(directory + "/" + child + "/" + request.getChildSubdirectory()).stream())
+                        .flatMap(child ->
+                                store
+                                        .listFiles(directory + "/" + child + "/" + request.getChildSubdirectory())
+                                        .stream())
                         .toList();
     }
 

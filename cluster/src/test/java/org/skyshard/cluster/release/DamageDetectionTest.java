@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import org.skyshard.storage.release.ReleaseManifest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -22,6 +21,7 @@ import org.skyshard.cluster.InProcessCluster;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.common.io.IoClass;
+import org.skyshard.storage.release.ReleaseManifest;
 
 /** Damage that keeps a file's size, on a worker that has the only replica. */
 @Tag("process")
@@ -83,7 +83,11 @@ class DamageDetectionTest {
         assertThat(verifyFile(jobFile, true)).isFalse();
         assertThat(coordinator.getReleaseCatalog().verifyRelease("v0")).isNotEmpty();
         await().atMost(TIMEOUT)
-                .until(() -> coordinator.getMetadataStore().listChildren("/cluster/damaged-files/worker-0").size() == 2);
+                .until(() -> coordinator
+                                .getMetadataStore()
+                                .listChildren("/cluster/damaged-files/worker-0")
+                                .size()
+                        == 2);
 
         cluster.stopNode("worker-0");
         Files.delete(temporaryDirectory);
@@ -94,14 +98,18 @@ class DamageDetectionTest {
     }
 
     private boolean verifyFile(FileInfo file, boolean verifyChecksum) {
-        return coordinator.getRemoteFiles().verifyFile(cluster.getNode("worker-0").getLocalNode(), file, verifyChecksum);
+        return coordinator
+                .getRemoteFiles()
+                .verifyFile(cluster.getNode("worker-0").getLocalNode(), file, verifyChecksum);
     }
 
     /** Returns the name of a unit's file on worker-0 in a new release. */
     private String loadFile(int fileBytes) throws IOException {
         ReleaseManifest manifest = TestReleases.loadRelease(cluster, "v0", 12, 1, fileBytes);
         try (PinnedRelease pin = coordinator.getReleaseCatalog().pinReleaseByHash(manifest.getHash())) {
-            return manifest.getUnitFiles(pin.getPlacement().findUnits("worker-0")[0]).getFirst().name();
+            return manifest.getUnitFiles(pin.getPlacement().findUnits("worker-0")[0])
+                    .getFirst()
+                    .name();
         }
     }
 

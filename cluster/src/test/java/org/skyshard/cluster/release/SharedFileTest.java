@@ -224,8 +224,7 @@ class SharedFileTest {
         dropVersion(0);
         cluster.startNode("worker-0");
 
-        await().atMost(TIMEOUT)
-                .until(() -> Files.notExists(getFirstFilePath("worker-0", base, units[0])));
+        await().atMost(TIMEOUT).until(() -> Files.notExists(getFirstFilePath("worker-0", base, units[0])));
         cluster.stopNode("worker-0");
         Arrays.stream(units)
                 .skip(1)

@@ -5,11 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
-import org.skyshard.cluster.registry.WatchedMembership;
-import org.skyshard.cluster.membership.FormatLevel;
-import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.metadata.ZooKeeperStore;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import com.google.common.collect.HashMultiset;
 import io.grpc.Context;
 import java.io.IOException;
@@ -45,9 +40,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.concurrent.Subscription;
+import org.skyshard.cluster.membership.FormatLevel;
+import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.registry.PlannedShutdowns;
+import org.skyshard.cluster.registry.WatchedMembership;
 import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -152,7 +152,8 @@ class ReleaseLoadTest {
                 .setId("paused-node")
                 .clearFormatLevel()
                 .build());
-        try (Subscription _ = store.createEphemeral("/nodes/paused-node", outdated.toMessage().toByteArray())) {
+        try (Subscription _ =
+                store.createEphemeral("/nodes/paused-node", outdated.toMessage().toByteArray())) {
             cluster.awaitOutdatedNodeCount(1);
         }
         cluster.awaitOutdatedNodeCount(0);
@@ -161,9 +162,13 @@ class ReleaseLoadTest {
             countedNodes = laterMembership.listUnstoppedNodesBelow(FormatLevel.CURRENT);
         }
         // Otherwise the other tests' loads would be refused.
-        byte[] upgradedRegistration = coordinator.getLocalNode().toMessage().toBuilder().setId("paused-node").build().toByteArray();
+        byte[] upgradedRegistration = coordinator.getLocalNode().toMessage().toBuilder()
+                .setId("paused-node")
+                .build()
+                .toByteArray();
         try (Subscription _ = store.createEphemeral("/nodes/paused-node", upgradedRegistration)) {
-            await().until(() -> coordinator.getMembership().listRecentOutdatedNodes().isEmpty());
+            await().until(() ->
+                    coordinator.getMembership().listRecentOutdatedNodes().isEmpty());
         }
         new PlannedShutdowns(store).recordShutdown(outdated);
         await().until(() -> coordinator.getMembership().findNode("paused-node").isEmpty());

@@ -1,7 +1,5 @@
 package org.skyshard.tap.protocol;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -24,6 +22,8 @@ import org.skyshard.tap.backend.TapBackend;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.http.HttpCall;
 import org.skyshard.tap.security.PeerVerifier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends a result file with the bytes of a coordinator of an earlier version. Such a coordinator continues any partial download

@@ -4,18 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
-import org.skyshard.coordinator.protocol.JobResult;
-import org.skyshard.coordinator.protocol.JobRecord;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.nio.charset.StandardCharsets;
-import org.skyshard.cluster.registry.KnownWorkers;
-import org.skyshard.cluster.metadata.MetadataOperation;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,17 +20,22 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.cluster.registry.KnownWorkers;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.coordinator.job.store.JobIds;
 import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.job.store.StoreGeneration;
+import org.skyshard.coordinator.protocol.JobRecord;
+import org.skyshard.coordinator.protocol.JobResult;
 import org.skyshard.testing.ProcessCluster;
 
 /** Places files on a worker that no coordinator knows of, as a hedged write does whose coordinator stops. */
@@ -286,7 +286,9 @@ class JobFileCollectionTest {
             metadata.commit(new MetadataOperation.Create(
                     "/cluster/workers/absent",
                     KnownWorkers.findDomain(metadata, "worker-0").orElseThrow().getBytes(StandardCharsets.UTF_8)));
-            postForm("/" + shortenedId + "/destruction", "DESTRUCTION=" + Instant.now().plusSeconds(2));
+            postForm(
+                    "/" + shortenedId + "/destruction",
+                    "DESTRUCTION=" + Instant.now().plusSeconds(2));
             await().atMost(TIMEOUT).until(() -> Files.notExists(getJobDirectory(shortenedId)));
         }
     }
@@ -314,20 +316,25 @@ class JobFileCollectionTest {
         try (ZooKeeperStore metadata =
                         new ZooKeeperStore(cluster.getMetadataAddresses(), Duration.ofSeconds(30), null);
                 HttpClient client = HttpClient.newHttpClient()) {
-            ThrowingCallable outdatedRead = () -> JobResult.parseFrom(JobRecord.parseFrom(
-                            metadata.getValue(JobIds.getRecordPath(jobId)).orElseThrow().data())
-                    .getResult()
-                    .getInline());
+            ThrowingCallable outdatedRead =
+                    () -> JobResult.parseFrom(JobRecord.parseFrom(metadata.getValue(JobIds.getRecordPath(jobId))
+                                    .orElseThrow()
+                                    .data())
+                            .getResult()
+                            .getInline());
             assertThat(catchThrowable(outdatedRead)).isInstanceOf(InvalidProtocolBufferException.class);
 
             var _ = new JobStore(metadata, null, null)
-                    .updateRecord(jobId, record -> record.clearExcludesOutdatedCoordinators().clearResultEncodingVersion());
+                    .updateRecord(
+                            jobId,
+                            record -> record.clearExcludesOutdatedCoordinators().clearResultEncodingVersion());
             cluster.stopNodes("coordinator-0");
             runCommand("cluster", "start");
             for (String format : List.of("csv", "fits")) {
                 assertThat(catchThrowable(outdatedRead)).isNull();
                 URI uri = URI.create(cluster.getUrl(0) + "/tap/async/" + jobId + "/results/result?FORMAT=" + format);
-                assertThat(client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.discarding()).statusCode())
+                assertThat(client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.discarding())
+                                .statusCode())
                         .isEqualTo(200);
             }
             assertThat(catchThrowable(outdatedRead)).isInstanceOf(InvalidProtocolBufferException.class);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import org.skyshard.coordinator.job.store.JobStore;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,6 +30,7 @@ import org.skyshard.common.client.TapClient;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.coordinator.job.store.JobFiles;
 import org.skyshard.coordinator.job.store.JobIds;
+import org.skyshard.coordinator.job.store.JobStore;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.release.LoadOptions;
 import org.skyshard.coordinator.release.LoadRequest;
@@ -215,9 +215,11 @@ class ExtraTablesTest {
         for (Path file : listDataFiles(workerId)) {
             if (file.getParent().endsWith("payload")) {
                 String jobId = JobFiles.findJobId(file.toString()).orElseThrow();
-                JobRecord record = JobStore.parseRecord(jobId, metadata.getValue(JobIds.getRecordPath(jobId))
-                        .map(VersionedValue::data)
-                        .orElse(new byte[0]));
+                JobRecord record = JobStore.parseRecord(
+                        jobId,
+                        metadata.getValue(JobIds.getRecordPath(jobId))
+                                .map(VersionedValue::data)
+                                .orElse(new byte[0]));
                 JobFiles.listPayloadFiles(record).forEach(payload -> files.add(Path.of(payload.getName())));
             } else {
                 files.add(file);

@@ -1,8 +1,7 @@
 package org.skyshard.coordinator.job.store;
 
-import org.skyshard.coordinator.protocol.Payload;
-import com.google.protobuf.ByteString;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +24,7 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.coordinator.api.PinnedVersions;
 import org.skyshard.coordinator.protocol.JobRecord;
 import org.skyshard.coordinator.protocol.JobUsageChange;
+import org.skyshard.coordinator.protocol.Payload;
 
 /**
  * Job records in the metadata store. Each change is a compare-and-set that updates, in the same commit, the two things
@@ -313,8 +313,8 @@ public final class JobStore {
             List<MetadataOperation> operations =
                     getDerivedOperations(current.record(), updated, current.version() + 1, attempt > 0);
             operations.addAll(otherOperations.get());
-            operations.add(
-                    new MetadataOperation.Update(JobIds.getRecordPath(id), serializeRecord(updated), current.version()));
+            operations.add(new MetadataOperation.Update(
+                    JobIds.getRecordPath(id), serializeRecord(updated), current.version()));
             try {
                 commitRecord(new VersionedRecord(updated, current.version() + 1), operations);
                 quotas.recordGrowth(
