@@ -22,39 +22,33 @@ import org.skyshard.plan.AggregateCall;
  * The count, exact sums and exact sums of products of one or two numeric arguments, over the rows in which none is
  * NULL. {@link MomentResults} derives SUM, AVG, the variances and the two-argument statistics from them.
  */
-final class MomentAccumulator implements Accumulator {
+final class MomentAccumulator extends ExactSumAccumulator {
     private static final int POSITIVE_INFINITY = 1;
     private static final int NEGATIVE_INFINITY = 2;
     private static final int INFINITY_FLAG_BITS = 2;
 
     private final int argumentCount;
     private final int neededProducts;
-    private final CountAccumulator counts = new CountAccumulator();
-    /** The sums of the arguments, then those of the products (0, 0), (0, 1) and (1, 1), as far as they are needed. */
-    private final ExactSums[] sums;
     /** For each group, two flags for each argument. */
     private byte[] infinities = new byte[0];
 
     private int combinedFlags;
     private ArrayLease resultLease = ArrayLease.UNPOOLED;
 
-    /** Bit i of {@code neededProducts} stands for the i-th product. The others stay zero. */
+    /**
+     * {@link #sums} has those of the arguments, then those of the products (0, 0), (0, 1) and (1, 1), as far as they are needed.
+     * Bit i of {@code neededProducts} stands for the i-th product. The others stay zero.
+     */
     MomentAccumulator(int argumentCount, int neededProducts) {
+        super(argumentCount + (neededProducts != 0 ? 2 * argumentCount - 1 : 0), index -> new ExactSums(index < argumentCount ? 1 : 2));
         this.neededProducts = neededProducts;
         this.argumentCount = argumentCount;
-        sums = new ExactSums[argumentCount + (neededProducts != 0 ? 2 * argumentCount - 1 : 0)];
-        for (int index = 0; index < sums.length; index++) {
-            sums[index] = new ExactSums(index < argumentCount ? 1 : 2);
-        }
     }
 
     @Override
     public void resize(int groupCapacity) {
-        counts.resize(groupCapacity);
+        super.resize(groupCapacity);
         infinities = Arrays.copyOf(infinities, groupCapacity);
-        for (ExactSums sum : sums) {
-            sum.resize(groupCapacity);
-        }
     }
 
     @Override
@@ -136,45 +130,24 @@ final class MomentAccumulator implements Accumulator {
 
     @Override
     public void combineGroups(int[] targets, int[] sources, int count) {
-        counts.combineGroups(targets, sources, count);
+        super.combineGroups(targets, sources, count);
         for (int i = 0; i < count; i++) {
             infinities[targets[i]] |= infinities[sources[i]];
         }
-        for (ExactSums sum : sums) {
-            sum.combineGroups(targets, sources, count);
-        }
     }
 
     @Override
-    public void writeState(int group, StateWriter output) {
-        counts.writeState(group, output);
+    void writeInfinities(int group, StateWriter output) {
         output.writeByte(infinities[group]);
-        for (ExactSums sum : sums) {
-            sum.writeState(group, output);
-        }
     }
 
     @Override
-    public void mergeState(int group, StateReader input) {
-        counts.mergeState(group, input);
+    void mergeInfinities(int group, StateReader input) {
         addFlags(group, input.readByte());
-        for (ExactSums sum : sums) {
-            sum.mergeState(group, input);
-        }
     }
 
     @Override
-    public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
-        return ResultSlices.computeResults(
-                groups, count, getSumBytesPerGroup(), (slice, length) -> computeSlice(call, slice, length));
-    }
-
-    @Override
-    public long getSumBytesPerGroup() {
-        return ExactSums.countBytesPerGroup(sums);
-    }
-
-    private ColumnVector computeSlice(AggregateCall call, int[] groups, int count) {
+    ColumnVector computeSlice(AggregateCall call, int[] groups, int count) {
         try (ArrayLease lease = new ArrayLease()) {
             ColumnVector results = new MomentResults(this, groups, count, lease).computeColumn(call);
             if (!(results instanceof DoubleColumn(double[] values))) {
@@ -188,11 +161,7 @@ final class MomentAccumulator implements Accumulator {
 
     @Override
     public long getRetainedBytes() {
-        long bytes = counts.getRetainedBytes() + infinities.length;
-        for (ExactSums sum : sums) {
-            bytes += sum.getRetainedBytes();
-        }
-        return bytes;
+        return super.getRetainedBytes() + infinities.length;
     }
 
     CountAccumulator getCounts() {

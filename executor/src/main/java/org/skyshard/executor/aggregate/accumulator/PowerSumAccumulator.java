@@ -19,32 +19,21 @@ import org.skyshard.plan.AggregateCall;
  * The exact sums of w x^k. With one argument, x, the weight is 1, for SKEWNESS and KURTOSIS. With the arguments (x, error)
  * it is 1 / error^2, for WEIGHTED_AVG and REDUCED_CHI2. Central moments follow from them without cancellation.
  */
-final class PowerSumAccumulator implements Accumulator {
+final class PowerSumAccumulator extends ExactSumAccumulator {
     private final boolean weighted;
-    private final CountAccumulator counts = new CountAccumulator();
     /** The rows whose weight or square is infinite. */
     private final CountAccumulator infiniteCounts = new CountAccumulator();
-    /** By the exponent k. Without weights, {@link #counts} replaces the first. */
-    private final ExactSums[] sums;
 
+    /** {@link #sums} is indexed by the exponent k. Without weights, {@link #counts} replaces the first. */
     PowerSumAccumulator(List<AggregateCall> calls) {
+        super(1 + calls.stream().mapToInt(PowerSumAccumulator::getDegree).max().orElseThrow(), ExactSums::new);
         weighted = calls.getFirst().getArgumentColumnsCount() == 2;
-        sums = new ExactSums
-                [1
-                        + calls.stream()
-                                .mapToInt(PowerSumAccumulator::getDegree)
-                                .max()
-                                .orElseThrow()];
-        Arrays.setAll(sums, ExactSums::new);
     }
 
     @Override
     public void resize(int groupCapacity) {
-        counts.resize(groupCapacity);
+        super.resize(groupCapacity);
         infiniteCounts.resize(groupCapacity);
-        for (ExactSums sum : sums) {
-            sum.resize(groupCapacity);
-        }
     }
 
     @Override
@@ -78,43 +67,22 @@ final class PowerSumAccumulator implements Accumulator {
 
     @Override
     public void combineGroups(int[] targets, int[] sources, int count) {
-        counts.combineGroups(targets, sources, count);
+        super.combineGroups(targets, sources, count);
         infiniteCounts.combineGroups(targets, sources, count);
-        for (ExactSums sum : sums) {
-            sum.combineGroups(targets, sources, count);
-        }
     }
 
     @Override
-    public void writeState(int group, StateWriter output) {
-        counts.writeState(group, output);
+    void writeInfinities(int group, StateWriter output) {
         infiniteCounts.writeState(group, output);
-        for (ExactSums sum : sums) {
-            sum.writeState(group, output);
-        }
     }
 
     @Override
-    public void mergeState(int group, StateReader input) {
-        counts.mergeState(group, input);
+    void mergeInfinities(int group, StateReader input) {
         infiniteCounts.mergeState(group, input);
-        for (ExactSums sum : sums) {
-            sum.mergeState(group, input);
-        }
     }
 
     @Override
-    public ColumnVector computeResults(AggregateCall call, int[] groups, int count) {
-        return ResultSlices.computeResults(
-                groups, count, getSumBytesPerGroup(), (slice, length) -> computeSlice(call, slice, length));
-    }
-
-    @Override
-    public long getSumBytesPerGroup() {
-        return ExactSums.countBytesPerGroup(sums);
-    }
-
-    private ColumnVector computeSlice(AggregateCall call, int[] groups, int count) {
+    ColumnVector computeSlice(AggregateCall call, int[] groups, int count) {
         try (ArrayLease lease = new ArrayLease()) {
             long[] rowCounts = counts.gatherCounts(groups, count, lease.takeLongs(count));
             WideNumbers[] powerSums = new WideNumbers[getDegree(call) + 1];
@@ -139,9 +107,7 @@ final class PowerSumAccumulator implements Accumulator {
 
     @Override
     public long getRetainedBytes() {
-        return counts.getRetainedBytes()
-                + infiniteCounts.getRetainedBytes()
-                + Arrays.stream(sums).mapToLong(ExactSums::getRetainedBytes).sum();
+        return super.getRetainedBytes() + infiniteCounts.getRetainedBytes();
     }
 
     private static int getDegree(AggregateCall call) {
