@@ -11,3 +11,12 @@
 - **Cost:** A light curve that joins more than that has one more stage. A scan whose columns exceed a fifth of the heap uses the slower hash join.
   On a busy machine with workers of 1 GB, 16 concurrent joins with 240 MB of columns took 34 to 39 s in two runs, against 1.8 s before. 32 did not finish within 85 s.
 - **Tests:** `DimensionCacheTest`, `SharedScanTest.joinsAReplicatedTableWithinTheLimitOfTheDimensionCache`, `PlanShapeTest.readsOnlyTheJoinedRowsOfColumnsThatExceedTheWorkersCache`.
+
+## The repeated work of those hash joins
+
+- **Measured** on one worker of 1 GB and four cores, on a busy machine: 16 joins of a million rows with 240 MB of columns took 17 and 33 s, against 0.3 s on 0.4.0, which had all columns on the heap.
+- **Cause:** Thread dumps showed half of the time in each query's partitioning of the table. In the other half, each thread of each partial result hashed the whole table for a small share of the left rows.
+- **Fix:** `KeyFilter` keeps only the right rows whose keys the left rows of a partition may have. 16 joins then took 15 s, and 32 took 28 s, in one run each.
+- **Remaining cost:** Each query still partitions the table. Shared columns in a mapped file would avoid that, but would have no checksum, and would read the disk for each row once the page cache is too small.
+  Against 0.4.0, a light curve with six columns of 3 million visits takes 14 ms instead of 12, and 200 light curves take 40 ms instead of 18, since they read their rows through the index.
+- **Test:** `JoinBuildTest.hashesOnlyTheSpilledRowsThatMayMatch`.

@@ -1,5 +1,6 @@
 package org.skyshard.executor.join;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +41,8 @@ final class SpilledJoin implements AutoCloseable {
     private final long rightRowCount;
     private long leftRowCount;
     private long nextRowNumber;
+    /** The right rows of the current partition that have not been read. */
+    private long remainingRowCount;
 
     SpilledJoin(JoinDefinition definition, ExecutionContext context, PartitionedSpill rightFiles) {
         this.definition = definition;
@@ -103,11 +106,11 @@ final class SpilledJoin implements AutoCloseable {
 
     private void joinPartition(SpillFile leftFile, SpillFile rightFile, PairEmitter emitter) {
         List<long[]> matchedLeftRows = new ArrayList<>();
-        long remainingRowCount = rightFile.getRowCount();
+        KeyFilter filter = KeyFilter.createFilter(definition, leftFile, rightFile.getRowCount());
         try (BatchSource rightSource = rightFile.openReader()) {
+            remainingRowCount = rightFile.getRowCount();
             do {
-                Batch block = readBlock(rightSource);
-                remainingRowCount -= block.rowCount();
+                Batch block = readBlock(rightSource, filter);
                 JoinTable table = definition.createTable(block);
                 JoinTable.PairFinder finder = table.createFinder();
                 emitter.startTable(block.rowCount());
@@ -130,10 +133,15 @@ final class SpilledJoin implements AutoCloseable {
         }
     }
 
-    private Batch readBlock(BatchSource source) {
+    private Batch readBlock(BatchSource source, @Nullable KeyFilter filter) {
         BatchBuilder block = new BatchBuilder(definition.rightTypes());
         for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-            block.append(batch);
+            remainingRowCount -= batch.rowCount();
+            if (filter == null) {
+                block.append(batch);
+            } else {
+                filter.appendCandidates(batch, block);
+            }
             if (!memory.tryResize(definition.estimateTableBytes(block))) {
                 break;
             }
