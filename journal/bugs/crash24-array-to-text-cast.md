@@ -40,6 +40,28 @@
 - **Causes:** A window bounded its buffer by bytes only for arrays, and fixed the rows of a spilled block before it saw later, longer values.
   Its ranked aggregates gathered a fixed number of values. Each open spill file retained its last frame in the JDK's channel stream, and a join has 64 for each input.
 - **Fix:** A window spills by the buffered bytes of texts and arrays. `LargePartition` rewrites its blocks with fewer rows when one is too large, and `SpilledRanks` follows that size. `SpillFile` writes to the channel.
-- **Cost:** A partition spills once its texts and arrays exceed a quarter of the memory limit, between 8 and 48 MiB. Each rewrite at least halves the rows of a block. Not measured.
-  A moving `MODE` over 2,000 such texts sorts each frame on disk, and did not finish within 100 s.
+- **Cost:** A partition spills once its texts and arrays exceed a quarter of the memory limit, between 8 and 48 MiB. Each rewrite at least halves the rows of a block. Not measured. [FAIL56](fail56-one-block-size-for-a-window.md) replaced the rewrites.
 - **Tests:** `LargeValueTest.staysWithinASmallHeap`; `evaluatesAWindowOverGrowingArrays` checks the answers.
+
+## Several queries with rows near the limit
+
+- **Found by** reading, and then reproduced: three `SELECT DISTINCT` of ten slices of a million numbers ended a worker of 1 GB.
+- **Cause:** One row cannot be split or spilled, exists in about four copies, and was in no budget.
+- **Fix:** `ArrayBatchSplitter` declares a row's bytes before they are computed. From 4 MiB, `WideRows` reserves them in the pool `wide_rows` until the task ends, and a partial passes the size to its readers.
+  Waiting inside the task was rejected: it would hold scan threads and input buffers that the memory's holder needs. The task stops instead, and its successor waits before it starts.
+- **Cost:** Such tasks queue, and a refused one repeats its unsealed work. Twelve of those queries take 6 to 7 s, against 1 s for one.
+- **Tests:** `BlockedTaskTest.stopsATaskWhoseWideRowDoesNotFitAndRepeatsItAfterwards`, `LargeValueTest.declaresTheArraysOfARowBeforeItComputesThem`.
+
+## DISTINCT of short strings in one group
+
+- **Found by** reading. Up to twelve such aggregates at once exhausted no heap of 1 GB, but twelve windows with `COUNT(DISTINCT)` of 400,000 strings of 250 bytes exhausted a coordinator's.
+- **Causes:** Each window buffered up to 48 MiB of texts and cached blocks of a matching size, whatever other queries held. A spill's copies of a group of short strings were not reserved.
+- **Fix:** Above 8 MiB, `SortingWindowOperator` reserves twice its buffered texts, and spills in small blocks if that is refused. `DistinctAccumulator` reserves the copies of its largest group.
+- **Cost:** Both spill earlier. The twelve windows took 57 s on an overloaded machine.
+- **Tests:** `UnevenWindowTest.spillsLongTextsWhileOtherQueriesHoldTheMemory`, `DistinctAccumulatorTest`.
+
+## Open
+
+One query can still exhaust a heap by itself if it sorts several rows near the limit, since a merge holds a frame and a decoded row for each run.
+On nodes of 1 GB, sorts of five rows of 80 MB failed in four of nine attempts, and a CSV download of one such row got 503. No node exited in those runs.
+Frames and result formats would have to divide a row by columns. `LargeValueTest.sortsRowsNearTheLimitWithinASmallHeap` is expected to fail.

@@ -27,3 +27,13 @@
 - **Cost:** One thread hand-off for each wait for the network; not measured.
 - **Not covered:** A coordinator's other disk calls, such as the spills of its own stages, were not audited. With a hung disk it leaves the membership ([HANG10](hang10-hung-disks-of-coordinators.md)).
 - **Test:** `UploadThreadTest`, from the JDK's events of file reads and writes.
+
+## Threads that stay blocked
+
+- **Found by** reading. A blocked lookup kept its slot, so a few dozen stopped all lookups of a worker. Every task that blocked on a replicated table left a thread, without a bound.
+- **Fix:** A task that is still blocked `disk.timeout` after it was stopped gives up its slot. Until its thread returns, `BlockedTasks` refuses the tasks that read the same chunks or replicated tables, and their owners use other replicas.
+  With 128 blocked lookups, or 128 other tasks, it refuses all of that class. A blocked thread keeps its reservations, so the pools bound its memory. The gauge `blocked_tasks` counts them.
+- **Cost:** The refusal covers all chunks of a blocked lookup, since the hung one is unknown.
+- **Test:** `BlockedTaskTest.servesHealthyChunksBesideABoundedNumberOfBlockedLookups`.
+- **Open:** Shared scans have fixed numbers of threads, read slots and buffers, so they are bounded too, and resume when the read returns. But the reads of one hung chunk can take all slots of a disk, and the worker's other scans then move to other replicas.
+  A fix must replace those slots, buffers and threads, and avoid the chunk. `ScanScheduleTest.scansAHealthyChunkWhileTheReadsOfAnotherHang` is expected to fail.

@@ -160,11 +160,10 @@ final class LargeValueQueries {
                 0);
     }
 
-    /** Runs {@link #listMemoryQueries} in a process whose heap is too small for what they would hold without reserving it. */
+    /** Runs the {@code arguments}, or else {@link #listMemoryQueries}, in a process whose heap is too small for what they would hold without reserving it. */
     public static void main(String[] arguments) {
         LargeValueQueries queries = new LargeValueQueries(2);
-        for (String sql : listMemoryQueries()) {
-
+        for (String sql : arguments.length > 0 ? List.of(arguments) : listMemoryQueries()) {
             System.out.println(sql);
             try {
                 var _ = PlanRunner.execute(queries.release, queries.planQuery(sql), 1, MEMORY_BYTES);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.Preemption;
 import org.skyshard.common.SkyshardException;
@@ -64,17 +66,52 @@ class LargeValueTest {
     @Test
     @Tag("process")
     void staysWithinASmallHeap() throws IOException, InterruptedException {
-        Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "--add-modules=jdk.incubator.vector",
-                        "-Xmx160m",
-                        "-XX:+UseSerialGC",
-                        "-XX:+ExitOnOutOfMemoryError",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        LargeValueQueries.class.getName())
-                .redirectErrorStream(true)
-                .start();
+        assertStaysWithinASmallHeap();
+    }
+
+    /** Each of the five rows has 19 arrays of 3.2 MB, which is within the limit of one row. */
+    @Test
+    @Tag("process")
+    @ExpectedToFail(value = "CRASH24", withExceptions = AssertionError.class)
+    void sortsRowsNearTheLimitWithinASmallHeap() throws IOException, InterruptedException {
+        assertStaysWithinASmallHeap(
+                "SELECT %s FROM (SELECT %s FROM (SELECT ARRAY_AGG(a.n * 100 + b.n + 0.5) AS numbers FROM measurement AS a, measurement AS b WHERE b.n < 50) AS t, measurement WHERE n < 5 ORDER BY x LIMIT 4) AS wide"
+                        .formatted(
+                                IntStream.range(1, 20)
+                                        .mapToObj("a%d[1]"::formatted)
+                                        .collect(Collectors.joining(" + ")),
+                                IntStream.range(1, 20)
+                                        .mapToObj("ARRAY_SLICE(numbers, n + %1$d, -1) AS a%1$d"::formatted)
+                                        .collect(Collectors.joining(", "))));
+    }
+
+    @Test
+    void declaresTheArraysOfARowBeforeItComputesThem() {
+        String sql = "SELECT ARRAY_SLICE(numbers, 2, -1), ARRAY_SLICE(numbers, 3, -1) FROM large WHERE id = 0";
+        List<Long> declaredBytes = new ArrayList<>();
+        var _ = new PlanRunner(QUERIES.getRelease(), QUERIES.planQuery(sql), 1, 1L << 30) {
+            @Override
+            public void runWithWideRow(long rowBytes, Runnable work) {
+                declaredBytes.add(rowBytes);
+                work.run();
+            }
+        }.executePlan();
+
+        assertThat(declaredBytes).singleElement().matches(bytes -> bytes / LargeValueQueries.VALUE_BYTES == 2);
+    }
+
+    private static void assertStaysWithinASmallHeap(String... queries) throws IOException, InterruptedException {
+        ProcessBuilder builder = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--add-modules=jdk.incubator.vector",
+                "-Xmx160m",
+                "-XX:+UseSerialGC",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-cp",
+                System.getProperty("java.class.path"),
+                LargeValueQueries.class.getName());
+        builder.command().addAll(List.of(queries));
+        Process process = builder.redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         System.out.println(output);
 

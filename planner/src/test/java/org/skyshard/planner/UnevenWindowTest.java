@@ -12,6 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.executor.api.MemoryBudget;
+import org.skyshard.executor.api.MemorySource;
 import org.skyshard.plan.QueryPlan;
 import org.skyshard.planner.api.PlannerOptions;
 
@@ -56,6 +58,30 @@ class UnevenWindowTest {
                 .hasToString("[[1000]]");
     }
 
+    @Test
+    void spillsLongTextsWhileOtherQueriesHoldTheMemory() {
+        QueryPlan plan = planQuery(
+                UNEVEN_TEXTS,
+                "SELECT SUM(v * CHAR_LENGTH(t)) FROM (SELECT t, ROW_NUMBER() OVER (ORDER BY id) AS v FROM item) AS q");
+        AtomicLong reservedBytes = new AtomicLong();
+        AtomicLong peakBytes = new AtomicLong();
+        MemorySource exhaustedPool = new MemorySource() {
+            @Override
+            public boolean tryReserve(long bytes) {
+                return false;
+            }
+
+            @Override
+            public void forceReserve(long bytes) {
+                peakBytes.accumulateAndGet(reservedBytes.addAndGet(bytes), Math::max);
+            }
+        };
+        var _ = new PlanRunner(UNEVEN_TEXTS, plan, 1, new MemoryBudget(1L << 30, exhaustedPool)).executePlan();
+
+        // The partition has 18 MB of texts.
+        assertThat(peakBytes.get()).isLessThan(17_000_000);
+    }
+
     /** The expected rows come from a partition in memory. The least memory makes the calls read the spilled blocks. */
     @ParameterizedTest
     @ValueSource(
@@ -84,10 +110,7 @@ class UnevenWindowTest {
     /** {@code frameListener} receives the size of each write to a spill file. */
     private static List<List<Object>> executeQuery(
             InMemoryRelease release, String sql, long memoryBytes, LongConsumer frameListener) {
-        QueryPlan plan = new Planner(PlannerOptions.DEFAULT)
-                .plan(sql, release.createPlanningContext(2))
-                .plan();
-        return new PlanRunner(release, plan, 1, memoryBytes) {
+        return new PlanRunner(release, planQuery(release, sql), 1, memoryBytes) {
             @Override
             public void reserveDisk(long bytes) {
                 if (bytes > 0) {
@@ -95,6 +118,12 @@ class UnevenWindowTest {
                 }
             }
         }.executePlan();
+    }
+
+    private static QueryPlan planQuery(InMemoryRelease release, String sql) {
+        return new Planner(PlannerOptions.DEFAULT)
+                .plan(sql, release.createPlanningContext(2))
+                .plan();
     }
 
     private static InMemoryRelease createRelease(int rowCount, IntFunction<String> texts) {

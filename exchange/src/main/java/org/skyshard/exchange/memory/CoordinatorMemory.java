@@ -53,6 +53,7 @@ public final class CoordinatorMemory {
                 tree.addPool("stored_rows", 0, 6.25),
                 tree.addCache("partial_indexes", 0.25, 1.5625),
                 tree.addPool("large_groups", 0, 25),
+                tree.addPool("wide_rows", 0, 25),
                 // Nor does it read replicated tables.
                 MemoryPool.createStandalone(0),
                 CachePool.createStandalone(0));

@@ -21,6 +21,7 @@ public record TaskMemory(
         MemoryPool storedRows,
         CachePool partialIndexes,
         MemoryPool largeGroups,
+        MemoryPool wideRows,
         MemoryPool dimensionTables,
         CachePool dimensionCache) {
     /** The least maximum of {@code inputs}, with which two users can each read an input of the largest size. */

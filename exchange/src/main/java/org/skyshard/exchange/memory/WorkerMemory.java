@@ -44,6 +44,7 @@ public final class WorkerMemory {
                 tree.addPool("stored_rows", 0, 6.25),
                 tree.addCache("partial_indexes", 0.5, 1.5625),
                 tree.addPool("large_groups", 0, 25),
+                tree.addPool("wide_rows", 0, 25),
                 tree.addPool("dimension_tables", 0, 20),
                 tree.addCache("dimension_cache", 0, 10));
         settings.findValue(NodeSettings.QUERY_SCAN_MEMORY).ifPresent(tasks.scanOperators()::setMaximumBytes);

@@ -71,6 +71,7 @@ public final class Partials {
                 .setRowCount(first.getRowCount() + second.getRowCount())
                 .setByteCount(first.getByteCount() + second.getByteCount())
                 .setExpandedByteCount(first.getExpandedByteCount() + second.getExpandedByteCount())
+                .setWideRowBytes(Math.max(first.getWideRowBytes(), second.getWideRowBytes()))
                 .setRowChecksum(first.getRowChecksum() + second.getRowChecksum())
                 .setExecutionNanos(first.getExecutionNanos() + second.getExecutionNanos())
                 .setPartitionCount(Math.max(first.getPartitionCount(), second.getPartitionCount()))

@@ -91,9 +91,12 @@ final class InteractiveSlots implements AutoCloseable {
 
     /** Gives the slot of the calling thread's task to the next one. */
     static void releaseSlot() {
-        if (CURRENT.isBound()) {
-            CURRENT.get().releaseSlot();
-        }
+        getSlotRelease().run();
+    }
+
+    /** Returns an action that does the same from any thread. */
+    static Runnable getSlotRelease() {
+        return CURRENT.isBound() ? CURRENT.get()::releaseSlot : () -> {};
     }
 
     /** Describes the calling thread's task, whose request arrived at {@code arrivalNanos}. */

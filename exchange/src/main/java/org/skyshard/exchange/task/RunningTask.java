@@ -129,6 +129,7 @@ public final class RunningTask implements FragmentContext {
         }
         Partial.Builder partial =
                 Partial.newBuilder().setUnits(UnitSets.encode(units)).setExecutionNanos(executionNanos);
+        partial.setWideRowBytes(Math.min(permits.wideRows.getRowBytes(), writer.getByteCount()));
         if (Stages.hasChunkOutput(stage)) {
             partial.setRoutedChunks(UnitSets.encode(writer.listPartitions()));
         }
@@ -291,6 +292,11 @@ public final class RunningTask implements FragmentContext {
                 permits.acquirePermits(executor.largeGroupMemory, Math.toIntExact(Math.ceilDiv(byteCount, 1 << 20)))) {
             ScopedValue.where(HOLDS_LARGE_GROUP, true).run(work);
         }
+    }
+
+    @Override
+    public void runWithWideRow(long rowBytes, Runnable work) {
+        permits.wideRows.runWithRow(rowBytes, work);
     }
 
     @Override

@@ -69,6 +69,10 @@ final class TaskEventStream {
         }
     }
 
+    boolean hasWorkingThread() {
+        return workingThreadCount.get() > 0;
+    }
+
     void reportBacklog(LongSupplier newBacklogNanos) {
         backlogNanos = newBacklogNanos;
     }

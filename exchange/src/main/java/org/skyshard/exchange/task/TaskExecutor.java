@@ -26,6 +26,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.AdmissionQueue;
 import org.skyshard.exchange.Failures;
+import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.memory.MemoryPriority;
 import org.skyshard.exchange.memory.TaskMemory;
 import org.skyshard.exchange.partial.PartialFetcher;
@@ -70,6 +71,7 @@ public final class TaskExecutor implements AutoCloseable {
     /** The mebibytes for the arrays of groups that have spilled. */
     final AdmissionQueue largeGroupMemory;
 
+    final WideRows wideRows;
     final DimensionCache dimensionCache;
     final ScanStepMonitor scanSteps;
 
@@ -80,6 +82,7 @@ public final class TaskExecutor implements AutoCloseable {
     private final int unitThreadCount;
     private final long diskTimeoutNanos;
     private final Set<RunningTask> tasks = ConcurrentHashMap.newKeySet();
+    private final BlockedTasks blockedTasks = new BlockedTasks();
     private final InteractiveSlots interactiveSlots;
     private final StartLimiter scanStarter;
     private final AdoptableTasks adoptableTasks;
@@ -123,6 +126,7 @@ public final class TaskExecutor implements AutoCloseable {
         this.wideBatchMemory = AdmissionQueue.createForMemory(memory.wideBatches(), 1 << 20);
         this.wideScanMemory = AdmissionQueue.createWithHeadroom(memory.wideScans(), 1 << 20);
         this.largeGroupMemory = AdmissionQueue.createForMemory(memory.largeGroups(), 1 << 20);
+        this.wideRows = new WideRows(memory.wideRows());
         this.dimensionCache = memory.createDimensionCache();
         this.inputBuffers = new InputBuffers(memory.inputs(), coreCount);
         StoredRowReader.setBufferMemory(memory.storedRows());
@@ -145,6 +149,7 @@ public final class TaskExecutor implements AutoCloseable {
         diskMonitor.start();
         scopeExpiry.start();
         counters.registerGauge("running_tasks", tasks::size);
+        counters.registerGauge("blocked_tasks", blockedTasks::getCount);
         counters.registerGauge("queued_interactive_tasks", interactiveSlots::getWaitingCount);
         counters.registerGauge("open_queries", scopes::getScopeCount);
         counters.registerGauge("reserved_memory_bytes", scopes::getReservedMemoryBytes);
@@ -174,6 +179,12 @@ public final class TaskExecutor implements AutoCloseable {
                     .setFailure(Failures.toMessage(e))
                     .setLast(true)
                     .build());
+            return () -> {};
+        }
+        SkyshardException blockage = blockedTasks.findRefusal(task);
+        if (blockage != null) {
+            task.fail(blockage);
+            task.finish(false);
             return () -> {};
         }
         tasks.add(task);
@@ -218,10 +229,15 @@ public final class TaskExecutor implements AutoCloseable {
     private void checkBlockedTasks() {
         long nanos = System.nanoTime();
         scanSteps.checkSteps(nanos);
-        for (RunningTask task : tasks) {
-            if (task.events.measureStoppedNanos(nanos) > diskTimeoutNanos) {
-                task.permits.releaseAllPermits();
-            }
+        List<RunningTask> overdueTasks = tasks.stream()
+                .filter(task -> task.events.measureStoppedNanos(nanos) > diskTimeoutNanos)
+                .toList();
+        blockedTasks.setTasks(overdueTasks.stream()
+                .filter(task -> task.events.hasWorkingThread())
+                .toList());
+        for (RunningTask task : overdueTasks) {
+            task.permits.releaseAllPermits();
+            task.permits.releaseSlot();
         }
     }
 
@@ -249,6 +265,8 @@ public final class TaskExecutor implements AutoCloseable {
         Stage stage = task.getStage();
         Fragment fragment = null;
         try {
+            task.permits.setSlotRelease(InteractiveSlots.getSlotRelease());
+            task.permits.wideRows.reserveKnownRows();
             if (stage.getKind() == Stage.Kind.CHUNKS && !task.getRequest().getInteractive()) {
                 task.permits.acquireScanPermit();
             } else if (stage.getKind() != Stage.Kind.CHUNKS) {
@@ -281,7 +299,7 @@ public final class TaskExecutor implements AutoCloseable {
         RoaringBitmap units =
                 task.getRequest().getCoalescesUnits() ? task.getUnits().limit(1) : task.getUnits();
         PrimitiveIterator.OfInt remainingUnits = units.stream().iterator();
-        int threadCount = task.getRequest().getInteractive() ? 1 : Math.min(unitThreadCount, units.getCardinality());
+        int threadCount = countThreads(task.getRequest(), task.getStage());
         CompletableFuture<?>[] otherThreads = new CompletableFuture<?>[threadCount - 1];
         for (int i = 0; i < otherThreads.length; i++) {
             otherThreads[i] = CompletableFuture.runAsync(
@@ -324,6 +342,16 @@ public final class TaskExecutor implements AutoCloseable {
                     task.getRequest().getCoalescesUnits() ? task.getUnits() : RoaringBitmap.bitmapOf(unit),
                     System.nanoTime() - startNanos);
         }
+    }
+
+    /** Returns the number of threads that may execute a task at once. */
+    int countThreads(TaskRequest request, Stage stage) {
+        if (request.getInteractive() || request.getCoalescesUnits()) {
+            return 1;
+        }
+        return stage.getKind() == Stage.Kind.CHUNKS
+                ? coreCount
+                : Math.min(unitThreadCount, UnitSets.decode(request.getUnits()).getCardinality());
     }
 
     int countScanTasks() {

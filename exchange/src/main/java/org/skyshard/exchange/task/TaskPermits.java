@@ -34,6 +34,8 @@ final class TaskPermits {
     /** The window of a block's stream, and the queue of its sender. */
     private static final long MAXIMUM_STREAM_BYTES = 10 << 20;
 
+    final WideRows.Reservation wideRows;
+
     private final TaskExecutor executor;
     private final TaskRequest request;
     private final Stage stage;
@@ -41,12 +43,14 @@ final class TaskPermits {
     private volatile AdmissionQueue.@Nullable Ticket isolationPermit;
     private volatile AdmissionQueue.@Nullable Ticket scanPermit;
     private volatile AdmissionQueue.@Nullable Ticket wideBatchPermit;
+    private volatile Runnable slotRelease = () -> {};
 
     TaskPermits(TaskExecutor executor, TaskRequest request, Stage stage, TaskEventStream events) {
         this.executor = executor;
         this.request = request;
         this.stage = stage;
         this.events = events;
+        this.wideRows = executor.wideRows.new Reservation(request, events, () -> executor.countThreads(request, stage));
     }
 
     /** Waits until no other isolated task runs. */
@@ -105,7 +109,10 @@ final class TaskPermits {
 
     /** Waits for {@code count} permits in the turn of this task's user. Throws if the task is stopped meanwhile. */
     AdmissionQueue.Ticket acquirePermits(AdmissionQueue permits, int count) {
-        AdmissionQueue.Ticket ticket = permits.enqueueWeighted(request.getUser(), count);
+        return awaitAdmission(permits.enqueueWeighted(request.getUser(), count), events);
+    }
+
+    static AdmissionQueue.Ticket awaitAdmission(AdmissionQueue.Ticket ticket, TaskEventStream events) {
         try {
             while (!events.isStopped()) {
                 events.recordActivity();
@@ -120,10 +127,20 @@ final class TaskPermits {
         throw new SkyshardException(ErrorCode.CANCELLED, "the task was stopped while it waited for a permit");
     }
 
+    void setSlotRelease(Runnable newSlotRelease) {
+        slotRelease = newSlotRelease;
+    }
+
+    /** Gives an interactive task's slot to the next one, from any thread. */
+    void releaseSlot() {
+        slotRelease.run();
+    }
+
     void releaseAllPermits() {
         releaseIsolationPermit();
         releasePermit(scanPermit);
         releasePermit(wideBatchPermit);
+        wideRows.releaseMemory();
     }
 
     void releaseIsolationPermit() {

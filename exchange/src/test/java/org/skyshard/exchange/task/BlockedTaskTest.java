@@ -1,6 +1,7 @@
 package org.skyshard.exchange.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.stub.StreamObserver;
@@ -13,11 +14,15 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.DataDirectory;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -27,7 +32,9 @@ import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.TableData;
+import org.skyshard.common.vector.ArrayEncoder;
 import org.skyshard.exchange.Failures;
+import org.skyshard.exchange.UnitSets;
 import org.skyshard.exchange.memory.TaskMemory;
 import org.skyshard.exchange.memory.WorkerMemory;
 import org.skyshard.exchange.protocol.LeaseRequest;
@@ -48,29 +55,36 @@ class BlockedTaskTest {
 
     private final CountDownLatch diskCallStart = new CountDownLatch(1);
     private final CountDownLatch diskCallEnd = new CountDownLatch(1);
+    private final Semaphore blockedReads = new Semaphore(0);
+    private Counters counters;
     private List<DataDirectory> disks;
     private TaskMemory memory;
     private TaskExecutor executor;
 
     @BeforeEach
     void createExecutor(@TempDir Path directory) {
+        createExecutor(directory, Map.of(), null);
+    }
+
+    private void createExecutor(Path directory, Map<String, String> settings, ChunkTaskRunner chunkRunner) {
         NodeConfiguration configuration =
-                NodeConfiguration.createLocal("worker-0", NodeRole.WORKER, directory, "", new Settings(Map.of()));
+                NodeConfiguration.createLocal("worker-0", NodeRole.WORKER, directory, "", new Settings(settings));
         disks = Stream.of("main", "extra")
                 .map(name -> new DataDirectory(directory.resolve(name)).prepareDirectories())
                 .toList();
+        counters = new Counters();
         memory = new WorkerMemory(configuration).tasks;
         executor = new TaskExecutor(
                 configuration,
                 memory,
                 new NodeInfo("worker-0", NodeRole.WORKER, 1, "127.0.0.1", 0, "", 2, 0, ""),
-                new Counters(),
+                counters,
                 null,
                 null,
                 new LocalFileStore(disks, 0),
                 null,
                 new BlockingTables(),
-                null);
+                chunkRunner);
     }
 
     @AfterEach
@@ -146,6 +160,94 @@ class BlockedTaskTest {
         lookup.finish(false);
         scan.finish(false);
         assertThat(executor.getScopes().getReservedMemoryBytes()).isZero();
+    }
+
+    /** Every chunk but 0 hangs. */
+    @Test
+    void servesHealthyChunksBesideABoundedNumberOfBlockedLookups(@TempDir Path directory) throws Exception {
+        executor.close();
+        createExecutor(directory, Map.of("disk.timeout", "1ms"), (task, _) -> {
+            if (!task.getUnits().contains(0)) {
+                blockedReads.release();
+                Uninterruptibles.awaitUninterruptibly(diskCallEnd);
+            }
+            task.finish(false);
+        });
+
+        for (int chunk = 1; chunk < BlockedTasks.MAXIMUM_COUNT; chunk++) {
+            blockLookup(chunk);
+        }
+        waitForBlockedTasks(BlockedTasks.MAXIMUM_COUNT - 1);
+        assertThat(runLookup(0)).isEmpty();
+        assertThat(runLookup(1)).contains("reads the same data");
+
+        blockLookup(BlockedTasks.MAXIMUM_COUNT);
+        waitForBlockedTasks(BlockedTasks.MAXIMUM_COUNT);
+        assertThat(runLookup(BlockedTasks.MAXIMUM_COUNT + 1)).contains("128 earlier tasks");
+
+        diskCallEnd.countDown();
+        waitForBlockedTasks(0);
+        assertThat(runLookup(1)).isEmpty();
+    }
+
+    @Test
+    void stopsATaskWhoseWideRowDoesNotFitAndRepeatsItAfterwards() throws Exception {
+        long rowBytes = ArrayEncoder.MAXIMUM_COLUMN_BYTES;
+        TaskRequest request = REQUEST.toBuilder().setCoalescesUnits(true).build();
+        List<TaskEvent> events = new ArrayList<>();
+        RunningTask holder =
+                new RunningTask(executor, request.toBuilder().setStageId(1).build(), _ -> {});
+        RunningTask refused = new RunningTask(executor, request, events::add);
+        RunningTask lookup = new RunningTask(
+                executor, request.toBuilder().setInteractive(true).build(), events::add);
+        holder.runWithWideRow(rowBytes, () -> {});
+
+        assertThatThrownBy(() -> refused.runWithWideRow(rowBytes, () -> {})).hasMessageContaining("stopped to wait");
+        assertThatThrownBy(() -> lookup.runWithWideRow(rowBytes, () -> {})).hasMessageContaining("stopped to wait");
+        assertThat(events)
+                .allMatch(TaskEvent::getLast)
+                .extracting(TaskEvent::getKindCase)
+                .containsExactly(TaskEvent.KindCase.KIND_NOT_SET, TaskEvent.KindCase.DEMOTED);
+
+        holder.finish(false);
+        assertThat(memory.wideRows().getReservedBytes()).isZero();
+        var _ = executor.startTask(request, _ -> {});
+        diskCallStart.await();
+        assertThat(memory.wideRows().getReservedBytes())
+                .isEqualTo(memory.wideRows().getMaximumBytes());
+    }
+
+    private void blockLookup(int chunk) throws InterruptedException {
+        Runnable cancellation = executor.startTask(createLookup(chunk), _ -> {});
+        assertThat(blockedReads.tryAcquire(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+                .isTrue();
+        cancellation.run();
+    }
+
+    /** Returns the message of its failure, which is empty after a success. */
+    private String runLookup(int chunk) {
+        CompletableFuture<TaskEvent> lastEvent = new CompletableFuture<>();
+        var _ = executor.startTask(createLookup(chunk), event -> {
+            if (event.getLast()) {
+                lastEvent.complete(event);
+            }
+        });
+        assertThat(lastEvent).succeedsWithin(TIMEOUT);
+        return lastEvent.join().getFailure().getMessage();
+    }
+
+    private void waitForBlockedTasks(long expectedCount) {
+        assertThat(Concurrency.waitUntil(
+                        () -> counters.createSnapshot().get("blocked_tasks") == expectedCount, TIMEOUT))
+                .isTrue();
+    }
+
+    private static TaskRequest createLookup(int chunk) {
+        return REQUEST.toBuilder()
+                .setInteractive(true)
+                .setStage(Stage.newBuilder().setKind(Stage.Kind.CHUNKS).build().toByteString())
+                .setUnits(UnitSets.encode(RoaringBitmap.bitmapOf(chunk)))
+                .build();
     }
 
     @Test

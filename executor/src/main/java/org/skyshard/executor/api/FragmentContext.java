@@ -15,6 +15,11 @@ public interface FragmentContext extends ExecutionContext {
         return DimensionCache.STANDALONE;
     }
 
+    /** Runs {@code work}, which computes up to {@code rowBytes} of arrays for one row, within the node's memory for such rows. */
+    default void runWithWideRow(long rowBytes, Runnable work) {
+        work.run();
+    }
+
     /** Opens the rows of one unit of the stage's RESULT scan, with all columns of the table. */
     default BatchSource openResultRows(int unit) {
         throw new UnsupportedOperationException("this context has no stored results");

@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.BytesColumn;
@@ -36,6 +35,16 @@ public final class ArrayBatchSplitter {
     /** An occurrence of a text or array column in the arguments of {@code callCount} nested calls. */
     private record ColumnReference(int columnIndex, int callCount) {}
 
+    @FunctionalInterface
+    public interface PartVisitor {
+        /**
+         * Returns false to skip the remaining parts.
+         *
+         * @param rowBytes the most bytes that the calls may copy for one row of the batch
+         */
+        boolean visitPart(RowBatch part, long rowBytes);
+    }
+
     private ArrayBatchSplitter() {}
 
     /** Returns null if no expression copies an array. */
@@ -45,28 +54,29 @@ public final class ArrayBatchSplitter {
         return splitter.copiesArrays ? splitter : null;
     }
 
-    /** Passes the selected rows to {@code consumer} in order, until it returns false. */
-    public void visitParts(RowBatch batch, Predicate<RowBatch> consumer) {
+    /** Passes the selected rows to {@code visitor} in order. */
+    public void visitParts(RowBatch batch, PartVisitor visitor) {
         int count = batch.getSelection().getCount();
         int[] rows = Arrays.copyOf(batch.getSelection().getRows(), count);
-        List<Integer> ends = count <= 1 ? List.of(count) : findPartEnds(batch, rows);
+        long[] rowBytes = count == 0 ? new long[0] : computeRowBytes(batch, rows);
+        long maximumRowBytes = Arrays.stream(rowBytes).max().orElse(0);
+        List<Integer> ends = count <= 1 ? List.of(count) : findPartEnds(batch, rows, rowBytes);
         if (ends.size() == 1) {
-            var _ = consumer.test(batch);
+            var _ = visitor.visitPart(batch, maximumRowBytes);
             return;
         }
         RowSelection selection = new RowSelection();
         int start = 0;
         for (int end : ends) {
             selection.setRows(Arrays.copyOfRange(rows, start, end), end - start, batch.getRowCount());
-            if (!consumer.test(new SubsetRowBatch(batch, selection, false))) {
+            if (!visitor.visitPart(new SubsetRowBatch(batch, selection, false), maximumRowBytes)) {
                 return;
             }
             start = end;
         }
     }
 
-    /** Returns indexes into {@code rows}. Rows with equal arguments count once, as {@link DistinctRowKernel} shares their result. */
-    private List<Integer> findPartEnds(RowBatch batch, int[] rows) {
+    private long[] computeRowBytes(RowBatch batch, int[] rows) {
         long[] rowBytes = new long[rows.length];
         Arrays.fill(rowBytes, literalBytes);
         for (ColumnReference reference : references) {
@@ -75,6 +85,11 @@ public final class ArrayBatchSplitter {
                 rowBytes[index] += (long) reference.callCount() * column.getLength(rows[index]);
             }
         }
+        return rowBytes;
+    }
+
+    /** Returns indexes into {@code rows}. Rows with equal arguments count once, as {@link DistinctRowKernel} shares their result. */
+    private List<Integer> findPartEnds(RowBatch batch, int[] rows, long[] rowBytes) {
         if (Arrays.stream(rowBytes).sum() <= MAXIMUM_PART_BYTES) {
             return List.of(rows.length);
         }

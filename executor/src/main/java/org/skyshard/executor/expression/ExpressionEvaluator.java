@@ -49,7 +49,7 @@ public final class ExpressionEvaluator {
             return selectRows(view, batch);
         }
         long[] bitmap = Bitmaps.allocate(batch.getRowCount());
-        splitter.visitParts(batch, part -> {
+        splitter.visitParts(batch, (part, _) -> {
             Bitmaps.orRange(selectRows(view, part).getBitmap(), 0, bitmap, 0, batch.getRowCount());
             return true;
         });

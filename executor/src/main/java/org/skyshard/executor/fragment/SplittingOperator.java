@@ -19,9 +19,9 @@ final class SplittingOperator extends ForwardingOperator {
 
     @Override
     public void consume(RowBatch batch) {
-        splitter.visitParts(batch, part -> {
+        splitter.visitParts(batch, (part, rowBytes) -> {
             context.checkCancelled();
-            downstream.consume(part);
+            context.runWithWideRow(rowBytes, () -> downstream.consume(part));
             return !downstream.isSatisfied();
         });
     }

@@ -37,7 +37,8 @@ final class KeyFilter {
         KeyFilter filter = new KeyFilter(definition.getRightKeys());
         try (BatchSource source = leftFile.openReader()) {
             for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-                Arrays.stream(computeBitIndexes(batch, definition.getLeftKeys())).forEach(filter.bits::set);
+                Arrays.stream(computeBitIndexes(batch, definition.getLeftKeys()))
+                        .forEach(filter.bits::set);
             }
         }
         return filter;
@@ -55,7 +56,10 @@ final class KeyFilter {
     private static int[] computeBitIndexes(Batch batch, List<Integer> keys) {
         long[] hashes = new long[batch.rowCount()];
         KeyHashes.hashRows(
-                keys.stream().map(batch::getColumn).toList(), Indexes.createSequence(0, hashes.length), hashes.length, hashes);
+                keys.stream().map(batch::getColumn).toList(),
+                Indexes.createSequence(0, hashes.length),
+                hashes.length,
+                hashes);
         int[] bitIndexes = new int[hashes.length];
         Arrays.setAll(bitIndexes, row -> (int) HashCommon.mix(hashes[row]) & (BIT_COUNT - 1));
         return bitIndexes;

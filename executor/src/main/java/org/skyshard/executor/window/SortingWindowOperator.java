@@ -16,6 +16,7 @@ import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.sort.ExternalSorter;
 import org.skyshard.executor.sort.RowComparator;
+import org.skyshard.executor.spill.MemoryReservation;
 import org.skyshard.plan.PlanNode;
 import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.SortKey;
@@ -42,6 +43,9 @@ final class SortingWindowOperator extends ForwardingOperator {
     /** Likewise for the bytes of its texts and arrays. */
     private final long maximumDictionaryBytes;
 
+    /** The growth of the aligner's texts and arrays, and then the cached blocks of a large partition. */
+    private final MemoryReservation dictionaryMemory;
+
     private final ExternalSorter sorter;
     private final ClusterAligner aligner;
     private final ExecutionContext context;
@@ -59,6 +63,7 @@ final class SortingWindowOperator extends ForwardingOperator {
         keys.addAll(window.getOrderKeysList());
         sorter = new ExternalSorter(types, keys, context);
         this.node = node;
+        dictionaryMemory = new MemoryReservation(context.getMemory());
         maximumDictionaryBytes =
                 Math.clamp(context.getMemory().getLimitBytes() / 4, MINIMUM_DICTIONARY_LIMIT_BYTES, WIDE_BUFFER_BYTES);
         evaluator = new WindowEvaluator(node, context);
@@ -82,12 +87,20 @@ final class SortingWindowOperator extends ForwardingOperator {
         while (batch != null && !downstream.isSatisfied()) {
             context.checkCancelled();
             aligner.addBatch(new PlainRowBatch(batch));
-            boolean isFull = aligner.getBufferedRowCount() > maximumRowCount
-                    || aligner.getBufferedDictionaryBytes() > maximumDictionaryBytes;
-            batch = isFull ? emitLargePartition(sorted) : sorted.readBatch();
+            long dictionaryBytes = aligner.getBufferedDictionaryBytes();
+            boolean isRefused = dictionaryBytes > MINIMUM_DICTIONARY_LIMIT_BYTES
+                    && !dictionaryMemory.tryResize(Math.min(maximumDictionaryBytes, dictionaryBytes) * 2);
+            if (isRefused
+                    || dictionaryBytes > maximumDictionaryBytes
+                    || aligner.getBufferedRowCount() > maximumRowCount) {
+                batch = emitLargePartition(sorted, isRefused ? MINIMUM_DICTIONARY_LIMIT_BYTES : maximumDictionaryBytes);
+            } else {
+                batch = sorted.readBatch();
+            }
         }
         aligner.finishInput();
         sorter.reset();
+        dictionaryMemory.close();
         downstream.finishUnit();
     }
 
@@ -95,6 +108,7 @@ final class SortingWindowOperator extends ForwardingOperator {
     public void close() {
         sorter.close();
         aligner.close();
+        dictionaryMemory.close();
     }
 
     private void emitPartitions(RowBatch batch, Clusters partitions) {
@@ -104,24 +118,30 @@ final class SortingWindowOperator extends ForwardingOperator {
     }
 
     /** Completes the partition that the aligner has begun, and returns the rows after it, or null at the end. */
-    private @Nullable Batch emitLargePartition(BatchSource sorted) {
+    private @Nullable Batch emitLargePartition(BatchSource sorted, long dictionaryLimitBytes) {
         int blockRowCount = maximumRowCount / BLOCKS_PER_ROW_LIMIT;
         try (LargePartition partition = new LargePartition(
-                node, context, evaluator, blockRowCount, 2 * maximumDictionaryBytes / BLOCKS_PER_ROW_LIMIT)) {
-            Batch firstRows = aligner.removeLastCluster();
-            partition.appendRows(firstRows, 0, firstRows.rowCount());
+                node, context, evaluator, blockRowCount, dictionaryLimitBytes / BLOCKS_PER_ROW_LIMIT)) {
+            Batch firstRow = moveBufferedRows(partition);
             Batch remainder = null;
             while (remainder == null) {
                 Batch batch = sorted.readBatch();
                 if (batch == null) {
                     break;
                 }
-                int end = partitionComparator.findUpperBound(batch, 0, firstRows, 0);
+                int end = partitionComparator.findUpperBound(batch, 0, firstRow, 0);
                 partition.appendRows(batch, 0, end);
                 remainder = end == batch.rowCount() ? null : Batches.slice(batch, end, batch.rowCount() - end);
             }
             partition.emitRows(downstream);
             return remainder;
         }
+    }
+
+    /** Returns a copy of the first row, so that the caller does not retain the others. */
+    private Batch moveBufferedRows(LargePartition partition) {
+        Batch rows = aligner.removeLastCluster();
+        partition.appendRows(rows, 0, rows.rowCount());
+        return Batches.copy(Batches.slice(rows, 0, 1));
     }
 }

@@ -2,13 +2,10 @@ package org.skyshard.executor.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.skyshard.executor.operator.RowBatch;
-import org.skyshard.executor.operator.Operator;
-import org.skyshard.executor.aggregate.input.Indexes;
-import java.util.ArrayList;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -20,7 +17,10 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.LongColumn;
 import org.skyshard.executor.aggregate.OperatorHarness;
+import org.skyshard.executor.aggregate.input.Indexes;
+import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;
+import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.plan.Join;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.PlanNode;
@@ -59,10 +59,14 @@ class JoinBuildTest {
         JoinDefinition definition = JoinDefinition.create(join);
         try (JoinSpill right = new JoinSpill(definition.rightTypes(), definition.getRightKeys(), context)) {
             for (long first = 0; first < batchCount * Batch.TARGET_ROW_COUNT; first += Batch.TARGET_ROW_COUNT) {
-                right.append(createRows(first, Batch.TARGET_ROW_COUNT), Indexes.createSequence(0, Batch.TARGET_ROW_COUNT), Batch.TARGET_ROW_COUNT);
+                right.append(
+                        createRows(first, Batch.TARGET_ROW_COUNT),
+                        Indexes.createSequence(0, Batch.TARGET_ROW_COUNT),
+                        Batch.TARGET_ROW_COUNT);
             }
             right.getFiles().finishWriting();
-            OperatorHarness probeContext = new OperatorHarness(Files.createDirectory(spillDirectory.resolve("probe")), 16 << 20, new Random(1));
+            OperatorHarness probeContext = new OperatorHarness(
+                    Files.createDirectory(spillDirectory.resolve("probe")), 16 << 20, new Random(1));
             List<Integer> outputRowCounts = new ArrayList<>();
             try (SpilledJoin spilled = new SpilledJoin(definition, probeContext, right.getFiles())) {
                 spilled.addLeftRows(new PlainRowBatch(createRows(7, 1)));
@@ -81,12 +85,18 @@ class JoinBuildTest {
             }
 
             assertThat(outputRowCounts).containsExactly(1);
-            assertThat(probeContext.getPeakReservedBytes()).isLessThan((long) Batch.TARGET_ROW_COUNT * COLUMN_COUNT * Long.BYTES / 4);
+            assertThat(probeContext.getPeakReservedBytes())
+                    .isLessThan((long) Batch.TARGET_ROW_COUNT * COLUMN_COUNT * Long.BYTES / 4);
         }
     }
 
     private static Batch createRows(long firstKey, int rowCount) {
-        return new Batch(rowCount, Collections.nCopies(COLUMN_COUNT, new LongColumn(LongStream.range(firstKey, firstKey + rowCount).toArray(), null)));
+        return new Batch(
+                rowCount,
+                Collections.nCopies(
+                        COLUMN_COUNT,
+                        new LongColumn(
+                                LongStream.range(firstKey, firstKey + rowCount).toArray(), null)));
     }
 
     private static PlanNode createJoin() {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.worker.schedule.SimulatedWorker.Column;
 import org.skyshard.worker.schedule.SimulatedWorker.Request;
@@ -54,6 +55,22 @@ class ScanScheduleTest {
             // The second set of scan threads may always load one segment.
             assertThat(worker.peakBufferBytes).as("seed %d", seed).isLessThanOrEqualTo(LIMITS.bufferBytes() * 6 / 5);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "HANG23", withExceptions = AssertionError.class)
+    void scansAHealthyChunkWhileTheReadsOfAnotherHang() {
+        SimulatedWorker worker = createWorker(simulation, 2);
+        List<Column> columns = createColumns(20, 1e5);
+        worker.hungChunk = 0;
+        Request blocked = worker.addRequest(KEY, columns, RoaringBitmap.bitmapOf(0), 1e3);
+        List<Request> healthy = new ArrayList<>();
+        simulation.runAfter(3600e9, () -> {
+            worker.schedule.cancelRequest(blocked);
+            healthy.add(worker.addRequest(KEY, columns, RoaringBitmap.bitmapOf(1), 1e3));
+        });
+        simulation.runUntilIdle();
+        assertThat(healthy.getFirst().executedChunks.toArray()).containsExactly(1);
     }
 
     @Test

@@ -57,6 +57,9 @@ final class SimulatedWorker {
     final ScanSchedule schedule;
     boolean leading = true;
     double failureProbability;
+    /** The reads of this chunk never return. */
+    int hungChunk = -1;
+
     double readBytes;
     double diskNanos;
     double processorNanos;
@@ -137,6 +140,7 @@ final class SimulatedWorker {
                                 state.readCount,
                                 state.sliceCount));
             }
+            case Step.Read(Segment segment, int _) when segment.chunkRead.chunk == hungChunk -> {}
             case Step.Read(Segment segment, int _) -> {
                 ChunkReadState state = chunkReads.get(segment.chunkRead);
                 double byteCount = state.diskBytes / state.readCount;

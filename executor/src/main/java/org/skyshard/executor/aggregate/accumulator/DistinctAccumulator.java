@@ -1,6 +1,7 @@
 package org.skyshard.executor.aggregate.accumulator;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
@@ -27,7 +28,7 @@ final class DistinctAccumulator implements ValueRetainingAccumulator {
     /** A spill copies the values into an index, and then as one state into a writer, a partition's buffer, an encoded batch and a frame. */
     private static final long STATE_COPY_COUNT = 5;
 
-    /** The copies of shorter values are not reserved, so that ordinary strings do not spill earlier. */
+    /** The copies of shorter values are reserved only for the largest group, so that ordinary strings do not spill earlier. */
     private static final int MINIMUM_LONG_VALUE_BYTES = 256;
 
     private final List<DataType> argumentTypes;
@@ -39,6 +40,10 @@ final class DistinctAccumulator implements ValueRetainingAccumulator {
 
     private int capacity;
     private long longValueBytes;
+    /** The bytes of each group's shorter texts and arrays; empty if no argument has such a type. */
+    private long[] shortValueBytes = {};
+
+    private long largestGroupBytes;
     private @Nullable EntryIndex entryIndex;
 
     DistinctAccumulator(List<DataType> argumentTypes, Accumulator delegate) {
@@ -53,6 +58,9 @@ final class DistinctAccumulator implements ValueRetainingAccumulator {
     @Override
     public void resize(int groupCapacity) {
         capacity = groupCapacity;
+        if (argumentTypes.stream().anyMatch(DataType::isBytes)) {
+            shortValueBytes = Arrays.copyOf(shortValueBytes, groupCapacity);
+        }
         entryIndex = null;
         delegate.resize(groupCapacity);
     }
@@ -141,7 +149,8 @@ final class DistinctAccumulator implements ValueRetainingAccumulator {
         return entries.getRetainedBytes()
                 + pendingRows.getRetainedBytes()
                 + delegate.getRetainedBytes()
-                + STATE_COPY_COUNT * longValueBytes;
+                + (long) Long.BYTES * shortValueBytes.length
+                + STATE_COPY_COUNT * (longValueBytes + largestGroupBytes);
     }
 
     private void insertPendingRows() {
@@ -169,7 +178,12 @@ final class DistinctAccumulator implements ValueRetainingAccumulator {
         for (ColumnVector column : batch.columns()) {
             for (int index = 0; index < newCount && column instanceof BytesColumn values; index++) {
                 int length = values.getLength(rows[index]);
-                longValueBytes += length < MINIMUM_LONG_VALUE_BYTES ? 0 : length;
+                if (length < MINIMUM_LONG_VALUE_BYTES) {
+                    shortValueBytes[newGroups[index]] += length;
+                    largestGroupBytes = Math.max(largestGroupBytes, shortValueBytes[newGroups[index]]);
+                } else {
+                    longValueBytes += length;
+                }
             }
         }
         InputRows newRows = InputRows.createFromList(rows, newCount);

@@ -40,7 +40,9 @@ final class MomentAccumulator extends ExactSumAccumulator {
      * Bit i of {@code neededProducts} stands for the i-th product. The others stay zero.
      */
     MomentAccumulator(int argumentCount, int neededProducts) {
-        super(argumentCount + (neededProducts != 0 ? 2 * argumentCount - 1 : 0), index -> new ExactSums(index < argumentCount ? 1 : 2));
+        super(
+                argumentCount + (neededProducts != 0 ? 2 * argumentCount - 1 : 0),
+                index -> new ExactSums(index < argumentCount ? 1 : 2));
         this.neededProducts = neededProducts;
         this.argumentCount = argumentCount;
     }
