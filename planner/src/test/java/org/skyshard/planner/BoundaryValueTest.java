@@ -1,5 +1,7 @@
 package org.skyshard.planner;
 
+import java.util.stream.LongStream;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -111,6 +113,31 @@ class BoundaryValueTest {
         assertThat(executeQuery("SELECT CAST(n AS DECIMAL(25, 2)) / 2 FROM generate_series(7, 7) n"
                         + " GROUP BY CAST(n AS DECIMAL(25, 2))"))
                 .containsExactly(List.of(3.5));
+    }
+
+    /** The last step makes the product of a value and the count exceed 2^53. */
+    @ParameterizedTest
+    @CsvSource({"100, 1", "360, 1", "49, 7", "100, -1", "1000, 1234567890123"})
+    void putsAValueOnAnEdgeIntoTheBucketThatItStarts(int bucketCount, long step) {
+        assertThat(executeQuery(
+                        "SELECT n FROM generate_series(0, %1$d) n WHERE WIDTH_BUCKET(n * %2$d, 0, %1$d * %2$d, %1$d) <> n + 1"
+                                .formatted(bucketCount, step)))
+                .isEmpty();
+    }
+
+    @Test
+    void findsTheBucketOfAValueNearTheGreatestDouble() {
+        assertThat(executeQuery("SELECT WIDTH_BUCKET(0.55e308, 0, 1e308, 10)")).containsExactly(List.of(6L));
+    }
+
+    @Test
+    void selectsTheDiscretePercentileThatADecimalFractionDenotes() {
+        String percentiles = LongStream.rangeClosed(1, 100)
+                .mapToObj(percent -> "PERCENTILE_DISC(" + percent / 100.0 + ") WITHIN GROUP (ORDER BY n)")
+                .collect(Collectors.joining(", "));
+        assertThat(executeQuery("SELECT " + percentiles + " FROM generate_series(1, 100) n")
+                        .getFirst())
+                .isEqualTo(LongStream.rangeClosed(1, 100).boxed().toList());
     }
 
     private static Object countCompleteFrames(int year, String grouping) {

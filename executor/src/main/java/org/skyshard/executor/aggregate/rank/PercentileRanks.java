@@ -13,9 +13,10 @@ public record PercentileRanks(long lower, long upper, double upperWeight) {
     public static PercentileRanks computeRanks(AggregateCall call, long valueCount) {
         long last = valueCount - 1;
         if (call.getFunction() == AggregateFunction.PERCENTILE_DISC) {
-            // Equals ceil(fraction * n) - 1, except that the subtraction absorbs most errors like 0.07 * 100 > 7.
-            double followingCount = Math.floor(valueCount - valueCount * call.getFraction());
-            long rank = Math.max(0, last - (long) followingCount);
+            // The product is inexact, as in 0.07 * 100 > 7, but the quotient 7.0 / 100 is rounded as the literal 0.07 is.
+            long nearestCount = Math.round(valueCount * call.getFraction());
+            boolean reachesFraction = (double) nearestCount / valueCount >= call.getFraction();
+            long rank = Math.max(0, reachesFraction ? nearestCount - 1 : nearestCount);
             return call.getDescending()
                     ? new PercentileRanks(last - rank, last - rank, 0)
                     : new PercentileRanks(rank, rank, 0);

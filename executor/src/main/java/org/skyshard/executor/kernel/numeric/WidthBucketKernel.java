@@ -41,7 +41,13 @@ record WidthBucketKernel() implements Kernel {
         if (start < end ? value >= end : value <= end) {
             return bucketCount + 1;
         }
-        // The quotient can round to 1.
-        return Math.min((long) ((double) bucketCount * ((value - start) / (end - start))) + 1, bucketCount);
+        double width = Math.abs(end - start);
+        // The scale is exact, and keeps the products finite.
+        double scale = width > 1 ? 0x1p-32 : 1;
+        double product = Math.abs(value - start) * scale * (double) bucketCount;
+        long index = (long) (product / (width * scale));
+        // For a value on an edge, the quotient can be rounded down, whereas these products are rounded alike.
+        boolean reachesNextEdge = product >= (double) (index + 1) * (width * scale);
+        return Math.min(index + (reachesNextEdge ? 2 : 1), bucketCount);
     }
 }
