@@ -17,7 +17,7 @@ The classes precede the product's on the class path of a child process, and so o
 of its comparisons had both outcomes. A renamed constant fails the test; a new one must be added to the list by hand.
 
 Where the code compares a variable that holds the constant, the list names that variable. Two constants that share one, such as
-`RadixAggregation`'s two sizes, are then not distinguished.
+`RadixAggregation`'s two sizes, are then not distinguished, unless the list gives a probe for each.
 
 ## What was wrong at first
 - With four entries for each chunk and four locations for each lookup, nearly every lookup had a marker or became a scan, and none reached
@@ -32,7 +32,19 @@ Where the code compares a variable that holds the constant, the list names that 
 | `BatchSplitter` takes each part from the start of the batch | 1 of the first 254 queries in process |
 
 Runs with new seeds and lowered thresholds found no wrong answer in over 54,000 queries in process (seeds 100 to 105, and four each from 200, 213 and 226),
-7,840 on clusters (302, 303, 315 and 316), and three chains of appends. Seeds 315 and 316 missed one side of `ChunkRelation.BLOCK_ROW_COUNT`, so it is not required.
+7,840 on clusters (302, 303, 315 and 316), and three chains of appends.
+
+## The last 45 constants
+At first, 33 constants were crossed only by some seeds, and 12 by none. The causes were:
+
+| Cause | Change |
+| --- | --- |
+| Another class compares the value, as for the slice sizes. | The list can insert a probe statement in any class. |
+| Only one shape of query reaches the path. | `PathQueryGenerator` has those shapes, and shares the passes of neighbor joins. |
+| One lowered constant disabled the path of another. With 100 rows as the limit of a dimension, no broadcast join used an array, whose length is a multiple of 4,096. | The alignment and the packed sums' blocks are lowered too. |
+| The path needs appended files, or a slow disk. | Some rounds append detections, and half of the lookups take the disk to be slow. |
+
+The new rounds found no wrong answer. The test took 131 to 156 s at load averages of 30 to 60, against 124 s before at about 10.
 
 ## Markers
 | Marker | Why it is no ordinary value | Test |
@@ -42,9 +54,7 @@ Runs with new seeds and lowered thresholds found no wrong answer in over 54,000 
 | `KeyEncoder.NULL_INTEGER`, `FrameExtrema.NULL_KEY`, `KeyHistogram.NO_PAGE`, `KeyHashes.NULL_WORD`, `DecodeKernels.NULL_INT` and `NULL_LONG` | A column can hold these bits. | `FuzzCatalog.MARKERS` stores them in indexed columns beside NULL, which queries filter, group, join, sort and frame. |
 
 ## Thresholds
-The workloads are those of `ThresholdFuzzTest`. It asserts both sides for `in-process` and `cluster`, which were crossed with each of four and three seeds.
-`rare` constants were crossed only with some seeds, in longer runs or with appends, or depend on timing. `unobserved` ones have their test value in every
-run, but no probe recorded both sides; for the slice sizes and some others, the comparison is in another class or there is none.
+The workloads are those of `ThresholdFuzzTest`, which asserts both sides with its default seed. `CodeCellsTest` asserts those of the one constant that it does not cross.
 The last column names a unit test that crosses the real value, from one instrumented run of 40 test classes of the executor, storage and planner.
 Those crossed 86 of the 194 that were listed then; `ArrayBatchSplitter` came later, and was checked with the default seed.
 
@@ -54,13 +64,13 @@ The list omits limits that refuse a query, sizes of vector lanes and of file enc
 | --- | --- | --- | --- | --- |
 | **Aggregation** | | | | |
 | `BatchSplitter.MAXIMUM_PART_BYTES` | `4 << 20` | 64 | in-process |  |
-| `CodeCells.INITIAL_CODE_COUNT` | `4096` | 0 | unobserved |  |
+| `CodeCells.INITIAL_CODE_COUNT` | `4096` | 0 | none | `CodeCellsTest` |
 | `GroupAssigner.MINIMUM_SORTED_GROUP_SIZE` | `16` | 4 | in-process | `AggregateOperatorsTest` |
 | `GroupAssigner.MINIMUM_PACKED_GROUP_SIZE` | `32` | 4 | in-process | `LargeBatchSumsTest` |
 | `GroupAssigner.MINIMUM_PACKED_ROW_COUNT` | `128` | 16 | in-process | `AggregateOperatorsTest` |
 | `GroupAssigner.MINIMUM_RUN_LENGTH` | `8` |  | in-process | `AggregateOperatorsTest` |
 | `GroupStates.TARGET_BATCH_BYTES` | `1 << 20` | 2048 | in-process |  |
-| `HashAggregation.MINIMUM_QUEUED_ARRAY_BYTES` | `1 << 20` | 4096 | rare |  |
+| `HashAggregation.MINIMUM_QUEUED_ARRAY_BYTES` | `1 << 20` | 4096 | in-process |  |
 | `PartialAggregateOperator.MAXIMUM_BYTES` | `48 << 20` | 30_000 | in-process |  |
 | `PartialAggregateOperator.EXTENDED_BYTES` | `256 << 20` | 120_000 | in-process |  |
 | `PartialAggregateOperator.VALUE_LIST_BYTES` | `4 << 20` | 8192 | in-process |  |
@@ -79,11 +89,11 @@ The list omits limits that refuse a query, sizes of vector lanes and of file enc
 | `CodeBitmaps.MAXIMUM_CODE_COUNT` | `12` | 6 | in-process |  |
 | `CodeBitmaps.MINIMUM_ROW_COUNT` | `128` | 16 | in-process | `AggregateOperatorsTest` |
 | `PendingGroups.CAPACITY` | `512` | 16 | in-process | `AggregateOperatorsTest` |
-| `PendingGroups.MAXIMUM_KEY_BYTES` | `64 << 10` | 128 | rare |  |
+| `PendingGroups.MAXIMUM_KEY_BYTES` | `64 << 10` | 128 | in-process |  |
 | `RunDeduplicator.MAXIMUM_RETAINED_BYTES` | `2 << 20` | 2048 | in-process |  |
-| `InputRows.MINIMUM_ROWS_PER_WORD` | `16` |  | rare |  |
+| `InputRows.MINIMUM_ROWS_PER_WORD` | `16` |  | in-process |  |
 | `InputRows.MINIMUM_DENSE_FRACTION` | `0.6` |  | in-process | `AggregateOperatorsTest` |
-| `LeadingRows.MAXIMUM_RANK` | `128` |  | unobserved |  |
+| `LeadingRows.MAXIMUM_RANK` | `128` | 16 | in-process |  |
 | `OrderedBytes.MAXIMUM_COPIED_BYTES` | `64` | 4 | in-process |  |
 | `SegmentPartitioner.MAXIMUM_RUN_COUNT` | `16` |  | in-process | `AggregateOperatorsTest` |
 | `SegmentPartitioner.MAXIMUM_DEPTH` | `40` | 2 | in-process | `SegmentSorterTest` |
@@ -96,15 +106,16 @@ The list omits limits that refuse a query, sizes of vector lanes and of file enc
 | `Grouping.LONG_RUN_LENGTH` | `80` | 16 | in-process | `AggregateOperatorsTest` |
 | `Grouping.SHORT_RUN_LENGTH` | `4` |  | in-process | `AggregateOperatorsTest` |
 | `HistogramAccumulator.MINIMUM_MEAN_RUN_LENGTH` | `32` | 4 | in-process | `AggregateOperatorsTest` |
-| `PackedSums.SEGMENT_LENGTH` | `4096` |  | rare | `BatchSizeIndependenceTest` |
-| `PackedSums.TOLERATED_OUTLIER_COUNT` | `1 << 15` | 16 | rare | `LargeBatchSumsTest` |
+| `PackedSums.SEGMENT_LENGTH` | `4096` | 128 | in-process | `BatchSizeIndependenceTest` |
+| `PackedSums.BLOCK_LENGTH` | `1024` | 64 | in-process |  |
+| `PackedSums.TOLERATED_OUTLIER_COUNT` | `1 << 15` | 16 | in-process | `LargeBatchSumsTest` |
 | `PercentileAccumulator.MAXIMUM_SORTED_GROUP_SIZE` | `20` |  | in-process | `AggregateOperatorsTest` |
 | `PercentileAccumulator.MAXIMUM_SORTED_KEY_COUNT` | `1 << 16` | 256 | in-process | `WindowOperatorsTest` |
 | `RealPercentiles.RANKED_LENGTH` | `2 * NARROW_LANES` |  | in-process | `AggregateOperatorsTest` |
 | `ResultSlices.SLICE_STATE_BYTES` | `512 << 10` | 1024 | in-process | `AggregateOperatorsTest` |
 | `ResultSlices.MINIMUM_SLICE_GROUP_COUNT` | `64` | 8 | in-process |  |
-| `ScaledPieceAdder.MAXIMUM_RESIDUAL_COUNT` | `16` | 2 | rare | `BatchSizeIndependenceTest` |
-| `CellBatch.MAXIMUM_CELLS_PER_ROW` | `2` |  | unobserved |  |
+| `ScaledPieceAdder.MAXIMUM_RESIDUAL_COUNT` | `16` | 2 | in-process | `BatchSizeIndependenceTest` |
+| `CellBatch.MAXIMUM_CELLS_PER_ROW` | `2` | 1 | in-process |  |
 | **Hash tables** | | | | |
 | `CachedGroupTable.CACHE_CREATION_ROW_COUNT` | `1024` | 16 | in-process | `AggregateOperatorsTest` |
 | `CachedGroupTable.FIRST_SAMPLE_ROW_COUNT` | `256` | 16 | in-process | `AggregateOperatorsTest` |
@@ -132,7 +143,7 @@ The list omits limits that refuse a query, sizes of vector lanes and of file enc
 | `ExternalSorter.MAXIMUM_RUN_BYTES` | `256 << 20` | 30_000 | in-process |  |
 | `ExternalSorter.MAXIMUM_MERGE_WIDTH` | `128` | 3 | in-process |  |
 | `ExternalSorter.MINIMUM_TRUNCATED_ROW_COUNT` | `64` | 4 | in-process | `SortOperatorTest` |
-| `RankFilterOperator.MAXIMUM_BYTES` | `256 << 20` | 16_384 | rare |  |
+| `RankFilterOperator.MAXIMUM_BYTES` | `256 << 20` | 16_384 | in-process |  |
 | `RowSorter.INSERTION_SORT_ROW_COUNT` | `32` |  | in-process | `AggregateOperatorsTest` |
 | `RowSorter.MAXIMUM_PREFIX_BYTES` | `64` | 14 | in-process | `SortOperatorTest` |
 | `RunMerger.MAXIMUM_BLOCK_BYTES` | `8 << 20` | 2048 | in-process |  |
@@ -140,20 +151,21 @@ The list omits limits that refuse a query, sizes of vector lanes and of file enc
 | `SharedTopNBound.MAXIMUM_PARTITION_PASS_COUNT` | `12` | 2 | in-process | `SharedTopNBoundTest` |
 | `SortedBatchSource.TARGET_BATCH_BYTES` | `256 << 10` | 2048 | in-process | `AggregateOperatorsTest` |
 | **Joins** | | | | |
-| `BroadcastLookups.MAXIMUM_MARKED_ROW_COUNT` | `1 << 17` | 28 | unobserved |  |
+| `BroadcastLookups.MAXIMUM_MARKED_ROW_COUNT` | `1 << 17` | 28 | in-process |  |
+| `BroadcastLookups.RANGE_ALIGNMENT` | `4096` | 4 | in-process |  |
 | `DimensionTable.MAXIMUM_ROW_COUNT` | `1 << 22` | 100 | in-process |  |
-| `ScanKeys.MAXIMUM_KEY_BYTES` | `4 << 20` | 1024 | rare |  |
-| `ScanRegions.MAXIMUM_CIRCLE_COUNT` | `100_000` | 3 | rare |  |
-| `TableRowBatch.MINIMUM_MEAN_RUN_LENGTH` | `24` | 3 | rare | `SharedScanTest` |
+| `ScanKeys.MAXIMUM_KEY_BYTES` | `4 << 20` | 1024 | in-process |  |
+| `ScanRegions.MAXIMUM_CIRCLE_COUNT` | `100_000` | 3 | cluster |  |
+| `TableRowBatch.MINIMUM_MEAN_RUN_LENGTH` | `24` | 3 | in-process | `SharedScanTest` |
 | `TableRowBatch.MINIMUM_CODED_ROW_COUNT` | `512` | 16 | in-process | `SharedScanTest` |
 | `TableRowBatch.MAXIMUM_ENTRY_COUNT` | `1 << 15` | 16 | cluster |  |
 | `UniqueKeyIndex.MAXIMUM_ARRAY_FACTOR` | `4` |  | cluster | `SharedScanTest` |
-| `ViewPlan.MAXIMUM_BROADCAST_BYTES` | `64 << 20` | 4096 | unobserved |  |
-| `ChunkRelation.BLOCK_ROW_COUNT` | `Batch.TARGET_ROW_COUNT` | 32 | rare |  |
+| `ViewPlan.MAXIMUM_BROADCAST_BYTES` | `64 << 20` | 4096 | in-process |  |
+| `ChunkRelation.BLOCK_ROW_COUNT` | `Batch.TARGET_ROW_COUNT` | 32 | in-process |  |
 | `JoinBuild.MAXIMUM_REUSED_BYTES` | `4 << 20` | 4096 | in-process | `HashJoinTest` |
-| `JoinDefinition.MAXIMUM_STAGE_VALUE_COUNT` | `1 << 22` | 1024 | rare |  |
-| `NeighborFinder.MAXIMUM_SHARED_PAIRS_PER_ROW` | `8` | 2 | rare |  |
-| `BatchCandidates.MAXIMUM_PAIRS_PER_ROW` | `16` | 2 | rare | `NeighborJoinTest` |
+| `JoinDefinition.MAXIMUM_STAGE_VALUE_COUNT` | `1 << 22` | 1024 | in-process |  |
+| `NeighborFinder.MAXIMUM_SHARED_PAIRS_PER_ROW` | `8` | 2 | in-process |  |
+| `BatchCandidates.MAXIMUM_PAIRS_PER_ROW` | `16` | 1 | in-process | `NeighborJoinTest` |
 | `NeighborIndex.MAXIMUM_CROWDING` | `16` | 4 | in-process | `NeighborJoinTest` |
 | `NeighborIndex.MAXIMUM_RADIUS_IN_CELLS` | `16` |  | in-process | `NeighborJoinTest` |
 | `PositionGrid.MAXIMUM_PLANAR_DEGREES` | `0.25` |  | in-process | `NeighborJoinTest` |
@@ -181,10 +193,10 @@ The list omits limits that refuse a query, sizes of vector lanes and of file enc
 | `InLists.MAXIMUM_COMPARISON_COUNT` | `8` | 2 | in-process | `SharedScanTest` |
 | `MembershipKernels.MAXIMUM_BITMAP_SIZE` | `1 << 21` | 16 | in-process | `SharedScanTest` |
 | `DistinctRowKernel.MINIMUM_MEAN_VALUE_BYTES` | `256` | 4 | in-process | `GeometryColumnTest` |
-| `PrecomputedColumns.MAXIMUM_VALUE_COUNT` | `1 << 21` | 100 | rare |  |
+| `PrecomputedColumns.MAXIMUM_VALUE_COUNT` | `1 << 21` | 100 | in-process |  |
 | `ReleaseSchedule.FUSION_ROW_COUNT` | `1 << 16` | 64 | in-process | `ArithmeticFusionTest` |
 | **Planning** | | | | |
-| `ConstraintExtractor.MAXIMUM_JOINED_CELLS` | `100_000` | 8 | unobserved |  |
+| `ConstraintExtractor.MAXIMUM_JOINED_CELLS` | `100_000` | 8 | in-process |  |
 | `GroupingPlanner.MAXIMUM_RANKED_ROWS` | `5_000` | 3 | in-process |  |
 | `GroupingPlanner.MINIMUM_GROUPS_PER_PARTITION` | `4096` | 16 | in-process |  |
 | `IndexKeys.MAXIMUM_COMBINATION_COUNT` | `10_000` | 4 | in-process |  |
@@ -197,26 +209,27 @@ The list omits limits that refuse a query, sizes of vector lanes and of file enc
 | `JoinPlanner.MAXIMUM_UNIFORM_RADIUS_DEGREES` | `0.5` |  | in-process |  |
 | `LocalJoins.MAXIMUM_SWAPPED_JOIN_COUNT` | `16` | 0 | in-process |  |
 | `RangeOverlaps.MAXIMUM_OFFSET` | `10_000` | 2 | in-process |  |
-| `RangeOverlaps.MAXIMUM_EDGE_ROW_COUNT` | `200_000` | 20 | unobserved |  |
+| `RangeOverlaps.MAXIMUM_EDGE_ROW_COUNT` | `200_000` | 20 | in-process |  |
 | `RangeWindowPlanner.MINIMUM_ROW_COUNT` | `500_000` |  | in-process |  |
 | `RangeWindowPlanner.MINIMUM_SPLIT_ROW_COUNT` | `10_000_000` |  | in-process |  |
-| `ReplicatedFootprints.MINIMUM_JOINED_ROW_COUNT` | `20_000` |  | rare | `GeometryColumnTest` |
-| `ReplicatedFootprints.MAXIMUM_BROADCAST_ROW_COUNT` | `500_000` |  | rare |  |
-| `ReplicatedFootprints.MAXIMUM_POSITION_COUNT` | `100_000` | 40 | rare |  |
-| `ReplicatedLookups.MINIMUM_JOINED_ROW_COUNT` | `50_000` |  | rare |  |
+| `ReplicatedFootprints.MINIMUM_JOINED_ROW_COUNT` | `20_000` |  | in-process | `GeometryColumnTest` |
+| `ReplicatedFootprints.MAXIMUM_BROADCAST_ROW_COUNT` | `500_000` |  | in-process |  |
+| `ReplicatedFootprints.MAXIMUM_POSITION_COUNT` | `100_000` | 40 | in-process |  |
+| `ReplicatedLookups.MINIMUM_JOINED_ROW_COUNT` | `50_000` |  | in-process |  |
 | `ReplicatedLookups.MAXIMUM_CACHED_BYTES` | `32 << 20` |  | in-process |  |
 | `ReplicatedLookups.MAXIMUM_KEY_COUNT` | `100_000` | 25 | in-process |  |
-| `StageGraph.MAXIMUM_UNGROUPED_PARTITIONS` | `256` | 20_000 | unobserved |  |
-| `DimensionGrouping.MINIMUM_ROWS_PER_DIMENSION_ROW` | `60` |  | rare |  |
-| `DimensionGrouping.MINIMUM_ENCODED_ROWS_PER_DIMENSION_ROW` | `1_000` |  | rare |  |
+| `StageGraph.MAXIMUM_UNGROUPED_PARTITIONS` | `256` | 60_000 | cluster |  |
+| `DimensionGrouping.MINIMUM_ROWS_PER_DIMENSION_ROW` | `60` | 100_000 | in-process |  |
+| `DimensionGrouping.MINIMUM_ENCODED_ROWS_PER_DIMENSION_ROW` | `1_000` | 200_000 | in-process |  |
+| `DimensionGrouping.ENCODED_ROWS_PER_PARENT` | `500` | 20 | in-process |  |
 | `JoinOrdering.MAXIMUM_RELATIONS` | `16` | 3 | in-process |  |
 | `JoinReduction.MAXIMUM_FRACTION` | `0.25` |  | in-process | `GeometryColumnTest` |
 | `JoinReduction.MAXIMUM_OPERATOR_COUNT` | `400` | 6 | in-process |  |
-| `DisjunctiveJoins.MAXIMUM_OPERATOR_COUNT` | `200` | 8 | rare |  |
-| `Decorrelator.MAXIMUM_REPEATED_OPERATORS` | `24` | 3 | rare |  |
+| `DisjunctiveJoins.MAXIMUM_OPERATOR_COUNT` | `200` | 8 | in-process |  |
+| `Decorrelator.MAXIMUM_REPEATED_OPERATORS` | `24` | 3 | in-process |  |
 | `LimitPushdown.MAXIMUM_ROWS` | `1_000_000` | 8 | in-process |  |
-| `NearestMatch.MAXIMUM_MATCH_COUNT` | `10_000` | 2 | rare |  |
-| `NearestMatch.MAXIMUM_KEY_COUNT` | `100` | 10 | rare |  |
+| `NearestMatch.MAXIMUM_MATCH_COUNT` | `10_000` | 2 | in-process |  |
+| `NearestMatch.MAXIMUM_KEY_COUNT` | `100` | 10 | in-process |  |
 | `WindowAggregation.MINIMUM_ROW_COUNT` | `200_000` |  | in-process |  |
 | `WindowAggregation.MINIMUM_ROWS_PER_PARTITION` | `16` | 4 | in-process |  |
 | **Indexes, lookups and pruning** | | | | |
@@ -233,25 +246,26 @@ The list omits limits that refuse a query, sizes of vector lanes and of file enc
 | `QueryClassifier.MAXIMUM_ROW_COUNT` | `5_000_000` | 1000 | cluster |  |
 | `QueryClassifier.MAXIMUM_UNPRUNED_ROW_COUNT` | `300_000` | 400 | cluster |  |
 | `QueryClassifier.MAXIMUM_CHUNK_COUNT` | `64` | 8 | cluster |  |
-| `QueryClassifier.MAXIMUM_ROW_LIMIT` | `100_000` | 8 | rare |  |
+| `QueryClassifier.MAXIMUM_ROW_LIMIT` | `100_000` | 3 | cluster |  |
 | `LocalTasks.MAXIMUM_INLINE_ROW_COUNT` | `4096` | 8 | cluster |  |
 | `LocalTasks.MAXIMUM_INLINE_STAGE_BYTES` | `2 << 10` | 256 | cluster |  |
-| `TaskRequests.MAXIMUM_INLINE_BYTES_PER_TASK` | `1 << 20` | 1024 | unobserved |  |
+| `TaskRequests.MAXIMUM_INLINE_BYTES_PER_TASK` | `1 << 20` | 1024 | cluster |  |
 | `UnitAssigner.MAXIMUM_LOCAL_INPUT_BYTES` | `8 << 20` | 2048 | cluster |  |
-| `LookupRunner.SLICE_ROW_COUNT` | `32_768` | 8 | unobserved |  |
-| `LookupRunner.PLANNED_CHUNK_COUNT` | `32` | 2 | rare |  |
+| `LookupRunner.SLICE_ROW_COUNT` | `32_768` | 8 | cluster |  |
+| `LookupRunner.PLANNED_CHUNK_COUNT` | `32` | 2 | cluster |  |
+| `ReadAdvisor.SLOW_READ_NANOS` | a duration |  | cluster |  |
 | `LookupRunner.MAXIMUM_GAP_ROW_COUNT` | `8` | 1 | cluster |  |
 | `LookupRunner.MAXIMUM_SEPARATE_ROW_COUNT` | `256` | 2 | cluster |  |
 | `ChunkStore.MAXIMUM_ADVISED_KEY_COUNT` | `64` | 2 | cluster |  |
-| `ReplicatedTable.ROWS_PER_INDEX_SEARCH` | `1000` | 2 | rare |  |
-| `LookupPlanner.MAXIMUM_ADVISED_BYTES` | `16 << 20` | 512 | rare |  |
+| `ReplicatedTable.ROWS_PER_INDEX_SEARCH` | `1000` | 8 | cluster |  |
+| `LookupPlanner.MAXIMUM_ADVISED_BYTES` | `16 << 20` | 512 | cluster |  |
 | `RowPruner.MAX_TESTED_REGION_COUNT` | `32` | 1 | cluster |  |
 | `SlicePlanner.MAX_GAP_ROW_COUNT` | `512` | 2 | cluster | `PruningTest` |
-| `ScanSizes.PARENT_SLICE_ROW_COUNT` | `32_768` | 16 | unobserved |  |
-| `ScanSizes.CHILD_SLICE_ROW_COUNT` | `262_144` | 256 | unobserved |  |
+| `ScanSizes.PARENT_SLICE_ROW_COUNT` | `32_768` | 16 | cluster |  |
+| `ScanSizes.CHILD_SLICE_ROW_COUNT` | `262_144` | 256 | cluster |  |
 | `LateMaterialization.MINIMUM_COLUMN_COUNT` | `16` | 3 | cluster |  |
 | `ScanTask.MINIMUM_WIDE_COLUMN_COUNT` | `128` | 4 | cluster |  |
-| `ScanTask.MINIMUM_RESULT_PARTIAL_BYTES` | `8 << 20` | 2048 | rare |  |
-| `ScanTask.MAXIMUM_PARTIAL_BYTES` | `128 << 20` | 16_384 | rare |  |
-| `MergedColumnReader.MAXIMUM_MERGED_STRING_COUNT` | `1024` | 8 | rare |  |
-| `MergedColumnReader.MAXIMUM_UNCODED_ROW_COUNT` | `1024` | 8 | rare |  |
+| `ScanTask.MINIMUM_RESULT_PARTIAL_BYTES` | `8 << 20` | 2048 | cluster |  |
+| `ScanTask.MAXIMUM_PARTIAL_BYTES` | `128 << 20` | 16_384 | cluster |  |
+| `MergedColumnReader.MAXIMUM_MERGED_STRING_COUNT` | `1024` | 8 | cluster |  |
+| `MergedColumnReader.MAXIMUM_UNCODED_ROW_COUNT` | `1024` | 8 | cluster |  |

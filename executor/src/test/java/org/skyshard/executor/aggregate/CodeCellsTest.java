@@ -2,6 +2,7 @@ package org.skyshard.executor.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.skyshard.common.DataType;
@@ -51,6 +53,37 @@ class CodeCellsTest {
                 return List.of(Vectors.copyRange(entries, 0, entryCount));
             });
         }
+    }
+
+    /** Each batch has another dictionary, so its rows do not repay the insertion of its codes. */
+    @Test
+    void assignsTheSameGroupsAfterItStopsPacking() {
+        Random random = new Random(1);
+        CachedGroupTable table = new CachedGroupTable(List.of(DataType.BIGINT));
+        CodeCells codeCells = new CodeCells(List.of(0), table, () -> {});
+        int[] rows = IntStream.range(0, ROW_COUNT).toArray();
+        List<Boolean> packedBatches = new ArrayList<>();
+        for (int dictionary = 0; dictionary < 6; dictionary++) {
+            long[] keys = random.longs(ROW_COUNT, 0, ROW_COUNT)
+                    .map(key -> key << Integer.SIZE)
+                    .toArray();
+            int[] codes = random.ints(ROW_COUNT, 0, ROW_COUNT).toArray();
+            RowBatch batch = new CodedBatch(
+                    new DictionaryCodes(codes, new LongColumn(keys, null), ROW_COUNT),
+                    new RowSelection().setRows(rows, ROW_COUNT, ROW_COUNT),
+                    new AtomicInteger());
+            try (ArrayLease lease = new ArrayLease()) {
+                CodeCells.CodeBatch result = Objects.requireNonNull(codeCells.assignCells(batch, true, lease));
+                int[] groupIds = result.cells().resolveGroupIds(lease);
+
+                assertThat(((LongColumn) table.getKeyColumn(0, groupIds, ROW_COUNT)).values())
+                        .startsWith(Arrays.stream(codes)
+                                .mapToLong(code -> keys[code])
+                                .toArray());
+                packedBatches.add(result.packsSums());
+            }
+        }
+        assertThat(packedBatches).startsWith(true).endsWith(false);
     }
 
     /** The keys are too sparse for a dense cache. They repeat within a dictionary and between dictionaries. */

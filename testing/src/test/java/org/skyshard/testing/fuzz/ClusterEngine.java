@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -94,24 +95,43 @@ final class ClusterEngine implements FuzzEngine {
     /** Publishes the catalog as a new current release. */
     void loadCatalog(FuzzCatalog catalog, ReferenceDatabase reference, int chunkBytes)
             throws IOException, SQLException {
-        StringBuilder manifest = new StringBuilder(
-                "release: dr" + ++releaseCount + "\noverlap_arcsec: " + catalog.getOverlapArcsec() + "\ntables:\n");
+        loadBaseRelease(catalog, reference, chunkBytes, "TRUE");
+    }
+
+    /** As {@link #loadCatalog}, but a second release appends some of the detections, so that chunks have two files. */
+    void loadWithAppend(FuzzCatalog catalog, ReferenceDatabase reference, int chunkBytes)
+            throws IOException, SQLException {
+        String isAppended = "rowid % 40 = 0";
+        loadBaseRelease(catalog, reference, chunkBytes, "NOT (" + isAppended + ")");
+        reference.exportRows(catalog.getTable("detection"), isAppended, directory.resolve("appended.parquet"));
+        publishRelease(
+                "base: dr" + releaseCount + "\ntables: [{name: detection, files: appended.parquet, mode: append}]",
+                List.of());
+    }
+
+    private void loadBaseRelease(
+            FuzzCatalog catalog, ReferenceDatabase reference, int chunkBytes, String detectionFilter)
+            throws IOException, SQLException {
+        StringBuilder manifest = new StringBuilder("overlap_arcsec: " + catalog.getOverlapArcsec() + "\ntables:\n");
         for (FuzzCatalog.Table table : catalog.getTables()) {
-            reference.exportTable(table, directory.resolve(table.name() + ".parquet"));
+            reference.exportRows(
+                    table,
+                    table.name().equals("detection") ? detectionFilter : "TRUE",
+                    directory.resolve(table.name() + ".parquet"));
             manifest.append("  - {name: %1$s, files: [%1$s.parquet], %2$s}\n"
                     .formatted(table.name(), formatDefinition(catalog, table)));
         }
-        Path manifestFile = Files.writeString(directory.resolve("manifest.yaml"), manifest);
-        var _ = ProcessCluster.runCommand(
-                        "release",
-                        "load",
-                        manifestFile.toString(),
-                        "--url",
-                        cluster.getUrl(0),
-                        "--chunk-size",
-                        String.valueOf(chunkBytes),
-                        "--publish")
-                .getSuccessfulOutput();
+        publishRelease(manifest.toString(), List.of("--chunk-size", String.valueOf(chunkBytes)));
+    }
+
+    /** {@code manifest} lacks the release's name. */
+    private void publishRelease(String manifest, List<String> options) throws IOException {
+        Path manifestFile =
+                Files.writeString(directory.resolve("manifest.yaml"), "release: dr" + ++releaseCount + "\n" + manifest);
+        List<String> arguments = new ArrayList<>(
+                List.of("release", "load", manifestFile.toString(), "--url", cluster.getUrl(0), "--publish"));
+        arguments.addAll(options);
+        var _ = ProcessCluster.runCommand(arguments.toArray(String[]::new)).getSuccessfulOutput();
     }
 
     /** Returns the keys of the table's manifest entry, other than its name and files. */

@@ -85,6 +85,7 @@ final class Fuzzer {
     private final Semaphore referencePermits;
     private final Map<Outcome, Integer> counts = new ConcurrentSkipListMap<>();
     private final Map<String, Integer> signatureCounts = new ConcurrentSkipListMap<>();
+    private boolean sharesPasses;
 
     Fuzzer(FuzzOptions options, FuzzEngine.Factory engineFactory, PrintStream log) {
         this.options = options;
@@ -133,6 +134,12 @@ final class Fuzzer {
 
     int getOutcomeCount(Outcome outcome) {
         return counts.getOrDefault(outcome, 0);
+    }
+
+    /** As {@link #verifyGeneratorRounds}, and each query shares its passes with its neighbors. */
+    void verifySharedRounds(Generator generator, LongFunction<FuzzCatalog> catalogFactory) throws Exception {
+        sharesPasses = true;
+        verifyGeneratorRounds(generator, catalogFactory);
     }
 
     static FuzzCatalog createCatalog(long seed, boolean hasLightCurves) {
@@ -383,7 +390,7 @@ final class Fuzzer {
             List<? extends List<?>> actual;
             try {
                 actual = engine.executeSharedQuery(
-                        query.sql(), hasLightCurves ? generateConcurrentSql(index) : List.of());
+                        query.sql(), hasLightCurves || sharesPasses ? generateConcurrentSql(index) : List.of());
             } catch (RuntimeException | AssertionError | StackOverflowError failure) {
                 String correctedSql = UnitRefusals.findCorrection(query.sql(), failure);
                 if (correctedSql != null) {

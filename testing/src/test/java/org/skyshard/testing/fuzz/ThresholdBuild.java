@@ -81,9 +81,15 @@ final class ThresholdBuild {
 
     /** Returns whether one comparison with {@code threshold} has had both outcomes in the processes that used {@link #getClassPath}. */
     boolean hasReachedBothSides(Threshold threshold) {
+        return listOutcomes(threshold).stream().anyMatch(outcomes -> outcomes.size() == 2);
+    }
+
+    /** Returns the outcomes of each comparison with {@code threshold}. */
+    List<List<Boolean>> listOutcomes(Threshold threshold) {
         return IntStream.range(0, thresholdsBySite.size())
-                .anyMatch(site -> thresholdsBySite.get(site).equals(threshold)
-                        && ThresholdProbe.hasBothOutcomes(outcomeDirectory, site));
+                .filter(site -> thresholdsBySite.get(site).equals(threshold))
+                .mapToObj(site -> ThresholdProbe.listOutcomes(outcomeDirectory, site))
+                .toList();
     }
 
     /** Returns nothing if {@code file} uses no threshold. Every user is compiled, because the compiler inlines constants. */
@@ -94,13 +100,13 @@ final class ThresholdBuild {
                         ? text.contains(threshold.constantName())
                         : text.contains(threshold.getName()))
                 .toList();
-        if (usedThresholds.isEmpty()) {
+        List<Edit> edits = createProbeStatements(file, text);
+        if (usedThresholds.isEmpty() && edits.isEmpty()) {
             return List.of();
         }
         JavacTask task = (JavacTask) compiler.getTask(
                 null, null, null, null, null, List.of(SimpleJavaFileObject.forSource(file.toUri(), text)));
         CompilationUnitTree unit = Iterables.getOnlyElement(task.parse());
-        List<Edit> edits = new ArrayList<>();
         for (Threshold threshold : usedThresholds) {
             boolean isDeclaringFile = file.endsWith(threshold.className() + ".java");
             new EditCollector(
@@ -115,6 +121,26 @@ final class ThresholdBuild {
         edits.sort(Comparator.comparingInt(Edit::start).reversed());
         edits.forEach(edit -> rewritten.replace(edit.start(), edit.end(), edit.text()));
         return List.of(SimpleJavaFileObject.forSource(file.toUri(), rewritten.toString()));
+    }
+
+    private List<Edit> createProbeStatements(Path file, String text) {
+        List<Edit> edits = new ArrayList<>();
+        for (Threshold threshold : thresholds) {
+            if (threshold.probe() instanceof Threshold.Probe(var className, var anchor, var statement)
+                    && file.endsWith(className + ".java")) {
+                assertThat(text).as("the source of %s", className).containsOnlyOnce(anchor);
+                int start = text.indexOf(anchor);
+                edits.add(new Edit(start, start, statement.replace("$probe(", addSite(threshold, "recordOutcome"))));
+            }
+        }
+        return edits;
+    }
+
+    /** Returns the start of a call of {@link ThresholdProbe} for a new site. */
+    private String addSite(Threshold threshold, String methodName) {
+        thresholdsBySite.add(threshold);
+        return "%s.%s(\"%s\", %d, "
+                .formatted(ThresholdProbe.class.getName(), methodName, outcomeDirectory, thresholdsBySite.size() - 1);
     }
 
     private final class EditCollector extends TreeScanner<Void, Void> {
@@ -178,19 +204,12 @@ final class ThresholdBuild {
         }
 
         private boolean refersToThreshold(Tree tree) {
-            return reference.matcher(tree.toString()).find();
+            return threshold.probe() == null
+                    && reference.matcher(tree.toString()).find();
         }
 
         private void addProbe(Tree tree, String methodName, String arguments) {
-            String prefix = "%s.%s(\"%s\", %d, %s"
-                    .formatted(
-                            ThresholdProbe.class.getName(),
-                            methodName,
-                            outcomeDirectory,
-                            thresholdsBySite.size(),
-                            arguments);
-            thresholdsBySite.add(threshold);
-            edits.add(new Edit(getStart(tree), getStart(tree), prefix));
+            edits.add(new Edit(getStart(tree), getStart(tree), addSite(threshold, methodName) + arguments));
             edits.add(new Edit(getEnd(tree), getEnd(tree), ")"));
         }
 

@@ -37,17 +37,20 @@ class ThresholdFuzzTest {
 
         int exitStatus = runFuzzerProcess(build.getClassPath(), workload);
 
-        List<Threshold> uncrossed = thresholds.stream()
-                .filter(threshold -> !build.hasReachedBothSides(threshold))
+        List<String> uncrossed = thresholds.stream()
+                .filter(threshold -> threshold.workload().equals(workload) && !build.hasReachedBothSides(threshold))
+                .map(threshold -> threshold.getName() + " " + build.listOutcomes(threshold))
                 .toList();
-        System.out.println(
-                "not crossed: " + uncrossed.stream().map(Threshold::getName).toList());
+        System.out.println("not crossed: " + uncrossed);
+        assertThat(thresholds)
+                .extracting(Threshold::workload)
+                .allMatch(name -> name.equals(IN_PROCESS) || name.equals(CLUSTER) || name.endsWith("Test"));
         assertThat(exitStatus)
                 .as("the exit status; the output has the minimized queries")
                 .isZero();
         assertThat(uncrossed)
-                .as("thresholds of which the run reached at most one side")
-                .noneMatch(threshold -> threshold.workload().equals(workload));
+                .as("thresholds of which the run reached at most one side, with the outcomes of each comparison")
+                .isEmpty();
     }
 
     private int runFuzzerProcess(String classPath, String workload) throws IOException, InterruptedException {
@@ -74,8 +77,15 @@ class ThresholdFuzzTest {
         public static void main(String[] arguments) throws Exception {
             Path directory = Path.of(arguments[1]);
             switch (arguments[0]) {
-                case IN_PROCESS ->
-                    verifyRounds((catalog, _, seed) -> new InProcessEngine(catalog, seed, new PlanFeatures()));
+                case IN_PROCESS -> {
+                    FuzzEngine.Factory factory =
+                            (catalog, _, seed) -> new InProcessEngine(catalog, seed, new PlanFeatures());
+                    verifyRounds(factory);
+                    verifyPathRounds(factory, 1);
+                    new Fuzzer(readOptions(24), factory, System.out)
+                            .verifySharedRounds(
+                                    PathQueryGenerator::generateNeighborJoin, seed -> new FuzzCatalog(seed, 500));
+                }
                 case CLUSTER -> verifyClusterRounds(directory);
                 case APPENDS -> new AppendFuzzTest().verifyVersions(directory);
                 default -> throw new IllegalArgumentException("unknown workload " + arguments[0]);
@@ -96,6 +106,15 @@ class ThresholdFuzzTest {
                     // The round closes its engine, which must not stop the cluster.
                     return sql -> cluster.executeQuery(sql);
                 });
+                verifyPathRounds(
+                        (catalog, reference, seed) -> {
+                            cluster.loadWithAppend(
+                                    catalog,
+                                    reference,
+                                    ClusterShape.pick(seed, catalog).chunkBytes());
+                            return sql -> cluster.executeQuery(sql);
+                        },
+                        2);
             }
         }
 
@@ -109,6 +128,18 @@ class ThresholdFuzzTest {
             new Fuzzer(readOptions(80), factory, System.out)
                     .verifyGeneratorRounds(
                             ThresholdQueryGenerator::generateQuery, seed -> new FuzzCatalog(seed, 20, 1000));
+        }
+
+        private static void verifyPathRounds(FuzzEngine.Factory factory, int queryDivisor) throws Exception {
+            new Fuzzer(readOptions(200 / queryDivisor), factory, System.out)
+                    .verifyGeneratorRounds(PathQueryGenerator::generateQuery, seed -> {
+                        FuzzCatalog catalog = new FuzzCatalog(seed, 200);
+                        catalog.addFootprints();
+                        return catalog;
+                    });
+            new Fuzzer(readOptions(120 / queryDivisor), factory, System.out)
+                    .verifyGeneratorRounds(
+                            PathQueryGenerator::generateCurveQuery, seed -> new FuzzCatalog(seed, 20, 1000));
         }
 
         /** Seed 10 has sentinel IDs, and several chunks for each of three workers. */

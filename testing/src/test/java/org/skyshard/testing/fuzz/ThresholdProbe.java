@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Records the outcomes of the comparisons that {@link ThresholdBuild} instruments, as files, so that those of every process are kept. */
 public final class ThresholdProbe {
@@ -45,8 +47,10 @@ public final class ThresholdProbe {
         return result;
     }
 
-    static boolean hasBothOutcomes(Path directory, int siteIndex) {
-        return Files.exists(getFile(directory, siteIndex, true)) && Files.exists(getFile(directory, siteIndex, false));
+    static List<Boolean> listOutcomes(Path directory, int siteIndex) {
+        return Stream.of(false, true)
+                .filter(outcome -> Files.exists(getFile(directory, siteIndex, outcome)))
+                .toList();
     }
 
     private static Path getFile(Path directory, int siteIndex, boolean outcome) {

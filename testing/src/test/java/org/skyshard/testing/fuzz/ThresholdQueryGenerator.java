@@ -57,7 +57,7 @@ final class ThresholdQueryGenerator {
                 Long.MAX_VALUE);
     }
 
-    private static String generateValues(FuzzCatalog catalog, Choices choices, String columnName, String format) {
+    static String generateValues(FuzzCatalog catalog, Choices choices, String columnName, String format) {
         return Stream.generate(() -> choices.pickElement(catalog.getValues(columnName)))
                 .limit(choices.pickElement(List.of(2, 4, 7, 12, 40)))
                 .map(value -> format.formatted(DualSql.createLiteral(value)))

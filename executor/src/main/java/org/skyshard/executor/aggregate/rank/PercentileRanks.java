@@ -13,7 +13,8 @@ public record PercentileRanks(long lower, long upper, double upperWeight) {
     public static PercentileRanks computeRanks(AggregateCall call, long valueCount) {
         long last = valueCount - 1;
         if (call.getFunction() == AggregateFunction.PERCENTILE_DISC) {
-            // The product is inexact, as in 0.07 * 100 > 7, but the quotient 7.0 / 100 is rounded as the literal 0.07 is.
+            // The product is inexact, as in 0.07 * 100 > 7, but the quotient 7.0 / 100 is rounded as the literal 0.07
+            // is.
             long nearestCount = Math.round(valueCount * call.getFraction());
             boolean reachesFraction = (double) nearestCount / valueCount >= call.getFraction();
             long rank = Math.max(0, reachesFraction ? nearestCount - 1 : nearestCount);

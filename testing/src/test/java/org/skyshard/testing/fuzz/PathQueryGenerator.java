@@ -1,0 +1,103 @@
+package org.skyshard.testing.fuzz;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.skyshard.testing.fuzz.Term.Kind;
+
+/**
+ * Generates the queries for those thresholds of {@code thresholds.txt} that only one shape of query reaches. Each has an integer and an
+ * inexact number. The arguments of a template are a number from 1 to 6, a list of small integers, and a list of HEALPix cells as rows.
+ */
+final class PathQueryGenerator {
+    private static final String DISTANCE = "{DISTANCE@ref_distance}(a.ra, a.dec, b.ra, b.dec)";
+    private static final String CONTAINS =
+            "{CONTAINS(POINT(a.ra, a.dec), f.outline) = 1@ref_within(a.ra, a.dec, f.ra, f.dec, f.extent)}";
+    /** No scale of a sum fits all these values. */
+    private static final String WIDE_VALUE = "1.1 * POWER(2, -MOD(ABS(detection_id), %1$d00))";
+
+    /** These need only the ordinary tables. */
+    private static final List<String> CURVE_QUERIES = List.of(
+            "SELECT COUNT(*), SUM(flux) FROM detection GROUP BY FLOOR(%1$d * SIN(flags + 0.5))",
+            "SELECT COUNT(*), SUM(flux_err) FROM detection WHERE detector <> %1$d GROUP BY FLOOR(9 * ATAN(flags + 0.5))",
+            "SELECT COUNT(*), SUM(flux) FROM detection WHERE detector < 2 * %1$d GROUP BY MOD(detection_id, 1%1$d + 30) * 1.1",
+            "SELECT detector, SUM(" + WIDE_VALUE + ") FROM detection GROUP BY detector",
+            "SELECT COUNT(*), SUM(" + WIDE_VALUE + ") FROM detection",
+            "SELECT COUNT(*), SUM(CASE WHEN MOD(detection_id, %1$d0) = 0 THEN 1.1e-40 ELSE mjd END) FROM detection",
+            "SELECT detection_id, r FROM (SELECT d.detection_id, RANK() OVER (PARTITION BY d.object_id ORDER BY d.flux) AS r FROM detection AS d JOIN object AS o ON d.object_id = o.object_id) AS a WHERE r <= 7 * %1$d",
+            "SELECT detection_id, r FROM (SELECT detection_id, RANK() OVER (PARTITION BY visit_id, detector, flux_err ORDER BY flux) AS r FROM detection) AS a WHERE r <= MOD(%1$d, 3) + 1",
+            "SELECT COUNT(*), SUM(v.n) FROM detection AS d JOIN (SELECT visit_id, CAST(COUNT(*) AS INTEGER) AS n FROM visit WHERE visit_id < 7 * %1$d GROUP BY visit_id) AS v ON d.visit_id = v.visit_id",
+            "SELECT COUNT(*), MAX(LENGTH(v.text || d.band)) FROM detection AS d JOIN (SELECT visit_id, MAX(band || '"
+                    + "x".repeat(200)
+                    + "' || CAST(visit_id AS VARCHAR)) AS text FROM visit WHERE visit_id < 7 * %1$d GROUP BY visit_id) AS v ON d.visit_id = v.visit_id",
+            "SELECT COUNT(*), SUM(d.flux_err * EXP(v.color) + d.detector * SIN(v.mjd) + d.flux * COS(v.ra) + d.flux_err * SIN(v.dec / %1$d) + d.detector * ATAN(v.dec)) FROM detection AS d JOIN visit AS v ON d.visit_id = v.visit_id",
+            "SELECT COUNT(*), SUM(d.flux) FROM detection AS d JOIN visit AS v ON d.visit_id = v.visit_id GROUP BY v.band, FLOOR(v.mjd / %1$d00)",
+            "SELECT COUNT(*), SUM(flux) FROM detection WHERE MOD(detector, 7) <> %1$d GROUP BY band, FLOOR(mjd / 1000)",
+            "SELECT detection_id, SUM(detector) OVER (ORDER BY detection_id ROWS BETWEEN 1 + MOD(%1$d, 2) PRECEDING AND CURRENT ROW) + LEAD(detector) OVER (ORDER BY detection_id) FROM detection WHERE detector < %1$d - 3",
+            "SELECT COUNT(*), MAX(LENGTH(band || CAST(detection_id AS VARCHAR))) FROM detection GROUP BY band, object_id",
+            "SELECT {CARDINALITY@LEN}(ARRAY_AGG(mjd)), {CARDINALITY@LEN}(ARRAY_AGG(flux)) FROM detection GROUP BY MOD(detector, %1$d * 2)");
+
+    private static final List<String> OTHER_QUERIES = List.of(
+            "SELECT healpix, tract FROM object JOIN (VALUES %3$s) AS v(cell) ON {IVO_HEALPIX_INDEX(12, ra, dec)@healpix} = cell",
+            "SELECT a.healpix, f.extent FROM object AS a JOIN field AS f ON " + CONTAINS + " WHERE a.tract < 10 * %1$d",
+            "SELECT a.target_id, f.extent FROM (SELECT target_id, ra, dec FROM target ORDER BY target_id DESC LIMIT %1$d) AS a LEFT JOIN field AS f ON "
+                    + CONTAINS,
+            "SELECT a.healpix, f.extent FROM detection AS a JOIN field AS f ON " + CONTAINS + " AND f.tract > %1$d",
+            "SELECT COUNT(*), 1 FROM (SELECT flags FROM object LIMIT %1$d) AS a",
+            "SELECT visit_id, mjd FROM visit WHERE visit_id IN (%2$s)",
+            "SELECT COUNT(*), SUM(extent) FROM field WHERE narrow_marker IN (%2$s)",
+            "SELECT COUNT(*), SUM(extent) FROM field WHERE marker IN (%2$s)",
+            "SELECT v.visit_id, a.flux FROM (SELECT tract, flux FROM object ORDER BY object_id LIMIT %1$d0) AS a JOIN visit AS v ON v.visit_id = a.tract",
+            "SELECT COUNT(*), SUM(b.flux) FROM object AS a JOIN source AS b ON a.tract = b.tract + %1$d OR a.healpix = b.healpix",
+            "SELECT COUNT(*), SUM(b.flux) FROM object AS a LEFT JOIN source AS b ON a.tract = b.tract + %1$d OR a.healpix = b.healpix",
+            "SELECT a.healpix, MIN(" + DISTANCE
+                    + ") FROM object AS a JOIN source AS b ON MOD(a.tract, %1$d) = MOD(b.tract, %1$d) GROUP BY a.healpix",
+            "SELECT a.healpix, MIN(" + DISTANCE
+                    + ") FROM object AS a JOIN source AS b ON a.tract = b.tract + %1$d GROUP BY a.healpix",
+            "SELECT target_id, d FROM (SELECT a.target_id, " + DISTANCE
+                    + " AS d, ROW_NUMBER() OVER (PARTITION BY a.target_id ORDER BY " + DISTANCE
+                    + ") AS r FROM target AS a, object AS b) AS p WHERE r <= %1$d",
+            "SELECT COUNT(*), SUM(a.tract * b.detector) FROM object AS a JOIN object AS b ON MOD(a.tract, %1$d0) = b.tract");
+
+    private static final List<String> QUERIES =
+            Stream.concat(CURVE_QUERIES.stream(), OTHER_QUERIES.stream()).toList();
+
+    private PathQueryGenerator() {}
+
+    /** {@code catalog} must have footprints. */
+    static GeneratedQuery generateQuery(FuzzCatalog catalog, Choices choices) {
+        return fillTemplate(catalog, choices, QUERIES);
+    }
+
+    static GeneratedQuery generateCurveQuery(FuzzCatalog catalog, Choices choices) {
+        return fillTemplate(catalog, choices, CURVE_QUERIES);
+    }
+
+    /** Returns a join within the overlap. Those in one pass can share their candidates. */
+    static GeneratedQuery generateNeighborJoin(FuzzCatalog catalog, Choices choices) {
+        double radius = catalog.getOverlapArcsec() / 3600 * Math.pow(choices.pickFraction(), 3);
+        return createQuery("SELECT COUNT(*), SUM(b.flux) FROM object AS a JOIN object AS b ON " + DISTANCE + " < "
+                + DualSql.createLiteral(radius));
+    }
+
+    private static GeneratedQuery fillTemplate(FuzzCatalog catalog, Choices choices, List<String> templates) {
+        return createQuery(choices.pickElement(templates)
+                .formatted(
+                        1 + choices.pickIndex(6),
+                        IntStream.range(-3, choices.pickElement(List.of(0, 3, 9, 20)))
+                                .mapToObj(String::valueOf)
+                                .collect(Collectors.joining(", ")),
+                        ThresholdQueryGenerator.generateValues(catalog, choices.fork(), "healpix", "(%s)")));
+    }
+
+    private static GeneratedQuery createQuery(String sql) {
+        return new GeneratedQuery(
+                DualSql.renderForEngine(sql),
+                DualSql.renderForReference(sql),
+                List.of(new Term(Kind.INTEGER, ""), new Term(Kind.DOUBLE, "", 1e5, false)),
+                List.of(),
+                0,
+                Long.MAX_VALUE);
+    }
+}
