@@ -1,4 +1,4 @@
-# A value on a bucket's edge, and a percentile's rank, were off by one
+# WRONG53: a value on a bucket's edge, and a percentile's rank, were off by one
 
 - **Found by:** an independent model-run test of clients.
 - **Symptom:** `WIDTH_BUCKET(29, 0, 100, 100)` gave 29, so a histogram of integers had doubled and empty bins. `PERCENTILE_DISC(0.55)` of 1 to 100 gave 56.
