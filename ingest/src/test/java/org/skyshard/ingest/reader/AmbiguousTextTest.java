@@ -39,6 +39,8 @@ class AmbiguousTextTest {
             t.txt => `# ra dec~# deg deg~1.5 2.5~# ra dec~# rad rad~0.5 0.25` => second table starts at line 5
             t.cat => `# 1 X~# 2 Y~1.5 2.5~# 1 Y~# 2 X~3.5 4.5` => second table starts at line 5
             t.tsv => g mag~1\t98.3~2\t-35~3\t12.5 => header=
+            t.dat => `90.0254 6470 g g;r 329.3~60.0254 63232 "red giant" "" ""~121.0254 9 star a,b 15.0259~71.6 3 g g;r 271.0256~105.6 6 "" "" 77.0251` => t.dat:
+            t.txt => `# Filter V~filter survey~     g    qso~galaxy galaxy~  star    A0V` => is ambiguous
             t.csv => id,n~1,2~n,id~3,4 => second table starts at line 3
             t.csv => `# id count~1,5~2,17~3,250` => is ambiguous
             t.csv => id count~1,5~2,17~3,250 => is ambiguous

@@ -89,7 +89,8 @@ class ConcatenatedTextTest {
                 "id,name~name,id~Vega,1~Mira,2~",
                 "id,ra,dec~id,ra,dec~id,dec,ra~2,3.5,4.5~",
                 "id ra dec~# id dec ra~1 2.5 3.5~2 3.5 4.5~",
-                "# survey~qso~A0V~# nobs~86048~5~",
+                "======~Object~======~3C 273~======~=======~ Object~=======~NGC 224~=======~",
+"# survey~qso~A0V~# nobs~86048~5~",
                 "# star~3C_273~NGC_224~# teff mjd~146.507232 125.582512~",
                 "band x~galaxy 174.3~g 187.5~star~\"Alpha Cen\"~Mira~Mira~Vega~\"NGC 224\"~",
                 "# host~NGC 224~# flux~-61.940117~216.890187~",
@@ -114,6 +115,7 @@ class ConcatenatedTextTest {
             `mjd,mag~1.5,2.5~# bad mag~3.5,4.5~` => 2
             `id ra dec mag~# id ra dec magnitude~1 1.5 2.5 3.5~` => 1
             `star,mag~galaxy,1.5~star,2.5~` => 2
+            `otype,star,class~star,Vega,star~qso,M31,agn~` => 2
             `mjd mag~1.5 2.5~# cloudy sky~3.5 4.5~` => 2
             `A B C~x y z~# bad B value~u v w~` => 2
             `id ra dec mag~1 1.5 2.5 3.5~# high dec targets below~2 4.5 85.5 6.5~` => 2

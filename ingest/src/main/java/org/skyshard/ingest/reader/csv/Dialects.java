@@ -191,7 +191,7 @@ final class Dialects {
                         && (reading.getRows().isEmpty()
                                 || !file.hasExtension("[ct]sv")
                                 || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField(pattern))));
-        boolean hasSeveralNames = names.hasUnquotedField("(?i).*  .*|(id|name) .*")
+        boolean hasSeveralNames = names.hasUnquotedField("(?i).*  .*|(id|name) .*|-?\\d+\\.\\d+ (.* )?-?[\\d.]+( .*)?")
                 || names.hasUnquotedField(".* .* .*")
                         && reading.getRows().stream()
                                 .limit(1)

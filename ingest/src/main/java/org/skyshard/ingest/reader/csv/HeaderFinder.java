@@ -88,12 +88,7 @@ final class HeaderFinder {
     private boolean isCertainComment(Reading comment, CsvRow row) {
         boolean isIndented = comment.names().lineNumber() + 1 == row.lineNumber()
                 && text.lines().stream().allMatch(line -> line.text().matches("  \\S.*"));
-        // R quotes plain words, and does not comment its header.
-        boolean isQuoted = row.quoted().get(0)
-                && row.getField(0).matches("\\w+")
-                && comment.names().quoted().isEmpty();
-        return !isHeaderDeclared
-                && !isQuoted
+        return !isHeaderDeclared && !HeaderRows.statesBand(comment.names())
                 && !HeaderRows.hasKnownName(row)
                 && (comment.names().getField(0).matches(HeaderRows.FIRST_NAME)
                         || HeaderRows.hasKnownName(comment.names())

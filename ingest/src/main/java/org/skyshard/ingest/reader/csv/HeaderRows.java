@@ -80,6 +80,10 @@ final class HeaderRows {
                                         .test(suffix.substring(1).split("[\\s;|]", 2)[0]));
     }
 
+    static boolean statesBand(CsvRow comment) {
+        return String.join(" ", comment.fields()).matches("(?i)(filter|band) [a-z]");
+    }
+
     static boolean isCatalogPrefix(String field) {
         return CATALOG_PREFIX.test(field);
     }

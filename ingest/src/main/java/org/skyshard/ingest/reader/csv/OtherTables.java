@@ -92,8 +92,10 @@ public final class OtherTables {
                     }
                     names = words;
                     namesLine = line;
-                } else {
-                    rowCount++;
+                } else if (number == header.names().lineNumber()) {
+return number;
+} else {
+rowCount++;
                     // White space gives the first name to a column that is left of it, such as pandas' index.
                     hasIndex = !line.startsWith(" ") && line.indexOf(' ') < getIndent(namesLine) - 1;
                 }
@@ -202,9 +204,7 @@ public final class OtherTables {
         List<String> names = header.columnNames();
         CsvRow other = row.startsWithHash() ? parseComment(header, row) : row;
         return header.form() == Reading.Form.ROW
-                && other.fields().size() == names.size()
-                && mayBeNames(other)
-                && IntStream.range(0, names.size())
+                && other.fields().size() == names.size() && other.hasDistinctFields() && mayBeNames(other) && IntStream.range(0, names.size())
                                 .filter(column -> isWord(other.getField(column))
                                         && names.contains(other.getField(column))
                                         && !names.get(column).equals(other.getField(column)))
