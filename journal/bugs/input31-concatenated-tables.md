@@ -41,9 +41,57 @@ Three seeds were run once, after the last change of the reader. Half of the gene
 
 No file that 0.3.0 or 0.4.0 read correctly is misread. Of those that 0.4.0 read correctly, 82 are refused; the 19 that were inspected have `# Filter V` beside two commented names.
 
-**Still misread.** The aim of no misread was missed.
+**Misread after the first fix.**
 - 61 files are two different tables in one file. In those of the earlier seeds, most had a later header of unknown words and at most one column of numbers, which are also the bytes of one table with a column of text.
-  Others had a narrower table after one in reStructuredText (the expected failure in `ConcatenatedTextTest`), or a first table of only words under a commented header.
+  Others had a narrower table after one in reStructuredText, or a first table of only words under a commented header.
 - Two are concatenated outputs of pandas' `to_string`, and one is R's unquoted row names, each with the name `g mag`, which is split.
 - One is a column of decimal commas with a repeated header, which is split at the commas.
 - The generated one is left-aligned text with equally many words in each row, whose header has fewer and is skipped as a title.
+
+## Second fix
+The misread files were sorted by one test: a script wrote the cells that were read as one table, with pandas, NumPy and astropy, and compared the bytes. Forms without such a twin are now refused.
+
+| form | what contradicted the reading |
+| --- | --- |
+| A table after one in reStructuredText, or in other padded text | The lines change their length at a row of words, or two borders precede it. `OtherTables.checkAlignment` reads a padded file once more. |
+| `g mag` above pandas' index, in two tables of different widths | The first name starts right of the first column. |
+| The first row taken for the header, between two commented headers | A second comment of names follows. |
+| `id,2020,2019` as a second header | The first name recurs beside numbers. |
+| A header directly under another | It has the same names in another order. |
+| Several columns read as one | The name consists of numbers, or other lines quote a value for its space. |
+
+Six rules that chose a reading were narrowed, so that both readings remain: a comment is not certain above pandas' index or if it states a band, a comment is no title, one word is no row of units for several columns,
+a typed column does not outweigh an aligned header, and white space does not split a name above R's row names in a `.tsv` file.
+
+**FAIL53, a regression of the first fix.** `# high dec targets below` among the rows of four columns was refused.
+- Under a row of names, a comment is again a comment, unless it has two of those names, `ra` and `dec`, or their delimiter other than a space.
+- Under a commented header, it is a comment if it has a word that names do not have, such as `below` or `second`. `# cloudy sky` under `# mjd mag` stays refused, because NumPy writes that for a second table.
+- The 82 refused files were another form: `# Filter V` beside `# id mag`. A band beside a known name is no header. This is the one new rule that excludes a reading.
+
+Three new seeds were run after the reader's last change but one. An earlier three had shown a new refusal of a first row with `star` twice under a column `star`, and three forms of misreads, which were fixed.
+
+| 300,000 generated files | right | refused | ordinary files among those | misread |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 187,361 | 45,681 | 1 | 66,958 |
+| first fix | 208,273 | 91,727 | 1 | 0 |
+| second fix | 208,346 | 91,654 | 1 | 0 |
+
+| 15,000 files of real writers | right | refused | of those, unedited single tables | misread |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 11,194 | 1,878 | 125 | 1,928 |
+| first fix | 11,335 | 3,596 | 125 | 69 |
+| second fix | 11,335 | 3,636 | 125 | 29 |
+
+No file that 0.4.0 read correctly is refused or misread. One of the 29, a table of one row in reStructuredText, led to the last change, and is now refused.
+**The other 28 have no fix:** each has exactly the bytes of one table, and loads as that table, with every line as a row. A slash is a line break.
+
+| bytes | two tables | one table |
+| --- | --- | --- |
+| `Object/3C 273/Mira/M31/kind/A0V` | `to_csv` of the columns `Object` and `kind` | `to_csv` of `Object` with five values |
+| `kind/A0V/count/9/69155` | the columns `kind` and `count` | `kind` with the text `A0V`, `count`, `9` and `69155` |
+| `u v w/1 2 3/# p q s/4 5 6` | astropy's basic format, then NumPy's | astropy's basic format with a comment |
+| `# id ra dec/# x y z/1 2 3` | an empty table, then another | a header with a comment under it |
+
+The last two forms are not in the corpus. The first of them was refused before the fix of FAIL53.
+
+**The reader grew to about 4,100 lines.** Four more rules were disabled in turn. Three failed tests, and without `isOnlyLastLine` four of 100,000 correctly read files were refused. None was deleted.

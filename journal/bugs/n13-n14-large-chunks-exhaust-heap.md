@@ -8,5 +8,7 @@
   The limit is three quarters of a unit's sort memory for parents, and 16 MB for the metadata of a file. Appends and value-added catalogs read a stored chunk's IDs and offsets in batches. The bytes of files are unchanged.
 - **Cost:** Temporary disk of up to about 130 bytes for each parent. Lookups in a spilled ID table are random accesses to the page cache, and are slow if that is too small. Unlike other temporary files, the mapped ones have no checksums.
   A column chunk's Thrift metadata is serialized once and parsed up to four times.
+A default load of 6 million parents of three columns took 15.7, 16.1 and 17.6 s, against 13.2, 13.9 and 15.3 s, alternately on a busy machine.
+- **Measured:** A worker of 256 MB loaded 15 million parents with text IDs and 5 million children as one chunk in 133 s, and an append to it in 37 s.
 - **Still in the heap:** about 150 bytes for each row group, and 4 for each page of one column. During an append, a stored chunk's unknown parent IDs, and 8 bytes for each run of new child rows.
 - **Tests:** `LargePageLoadTest.loadsAChunkOfARequestedSizeOnASmallWorker`, `PageMetadataMemoryTest`, `IdTableTest`.

@@ -4,6 +4,5 @@ Independent model-run tests found these. None has a test that is expected to fai
 
 | ID | symptom | cause |
 | --- | --- | --- |
-| INPUT31, numeric names | A concatenated header such as `id,2020,2019` loads as a row. | Seen once, and not analyzed. |
 
 The fuzzer's queries of about 15 stages once kept restarting for minutes, with lowered thresholds and a worker killed every 3 s on an overloaded machine. The cause is unknown.

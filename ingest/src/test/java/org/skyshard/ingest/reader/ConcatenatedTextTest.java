@@ -90,7 +90,7 @@ class ConcatenatedTextTest {
                 "id,ra,dec~id,ra,dec~id,dec,ra~2,3.5,4.5~",
                 "id ra dec~# id dec ra~1 2.5 3.5~2 3.5 4.5~",
                 "======~Object~======~3C 273~======~=======~ Object~=======~NGC 224~=======~",
-"# survey~qso~A0V~# nobs~86048~5~",
+                "# survey~qso~A0V~# nobs~86048~5~",
                 "# star~3C_273~NGC_224~# teff mjd~146.507232 125.582512~",
                 "band x~galaxy 174.3~g 187.5~star~\"Alpha Cen\"~Mira~Mira~Vega~\"NGC 224\"~",
                 "# host~NGC 224~# flux~-61.940117~216.890187~",

@@ -63,7 +63,9 @@ final class ExclusionRules {
         }
         if (other.startsAfter(reading)) {
             // The title of the other reading is a complete row of this one.
-            return otherDelimiter.isSpace() && !(reading.form() == Form.COMMENT && delimiter.isSpace()) && !(other.form() == Form.COMMENT && reading.form() != Form.ROW && reading.form() != Form.NONE)
+            return otherDelimiter.isSpace()
+                    && !(reading.form() == Form.COMMENT && delimiter.isSpace())
+                    && !(other.form() == Form.COMMENT && reading.form() != Form.ROW && reading.form() != Form.NONE)
                     && (!other.isConfirmed() || reading.isConfirmed() && !HeaderRows.hasKnownName(other.names()));
         }
         // Spaces, and commas that a space or a fraction follows, also occur inside fields.

@@ -88,7 +88,8 @@ final class HeaderFinder {
     private boolean isCertainComment(Reading comment, CsvRow row) {
         boolean isIndented = comment.names().lineNumber() + 1 == row.lineNumber()
                 && text.lines().stream().allMatch(line -> line.text().matches("  \\S.*"));
-        return !isHeaderDeclared && !HeaderRows.statesBand(comment.names())
+        return !isHeaderDeclared
+                && !HeaderRows.statesBand(comment.names())
                 && !HeaderRows.hasKnownName(row)
                 && (comment.names().getField(0).matches(HeaderRows.FIRST_NAME)
                         || HeaderRows.hasKnownName(comment.names())

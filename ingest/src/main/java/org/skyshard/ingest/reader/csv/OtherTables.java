@@ -93,9 +93,9 @@ public final class OtherTables {
                     names = words;
                     namesLine = line;
                 } else if (number == header.names().lineNumber()) {
-return number;
-} else {
-rowCount++;
+                    return number;
+                } else {
+                    rowCount++;
                     // White space gives the first name to a column that is left of it, such as pandas' index.
                     hasIndex = !line.startsWith(" ") && line.indexOf(' ') < getIndent(namesLine) - 1;
                 }
@@ -204,7 +204,10 @@ rowCount++;
         List<String> names = header.columnNames();
         CsvRow other = row.startsWithHash() ? parseComment(header, row) : row;
         return header.form() == Reading.Form.ROW
-                && other.fields().size() == names.size() && other.hasDistinctFields() && mayBeNames(other) && IntStream.range(0, names.size())
+                && other.fields().size() == names.size()
+                && other.hasDistinctFields()
+                && mayBeNames(other)
+                && IntStream.range(0, names.size())
                                 .filter(column -> isWord(other.getField(column))
                                         && names.contains(other.getField(column))
                                         && !names.get(column).equals(other.getField(column)))
