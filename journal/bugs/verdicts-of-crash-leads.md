@@ -35,3 +35,16 @@ The last run was too short to be conclusive: the second had its first heap error
 
 `46d7d5ca` then ran for 30 minutes at a load average of 25 to 111, with no violation. The 8,895 lookups had a p99 of 0.13 s and a maximum of 0.9 s, and none of them or of the 849 scans failed.
 70 s later the live heaps were 41 to 51 MB, from 36 MB. The coordinator and one worker still had 95 and 53 more threads, and the nodes 18 to 53 more descriptors.
+
+## Threads and descriptors after a soak test
+
+They are idle pools, and no leak. A soak test of 75 s left about as many as that of 30 minutes, and they were counted by name 70, 190 and 320 s later.
+
+- A worker's 59 additional `http` threads ended at about one per minute. The coordinator's additional threads fell from 62 to 53, and the others belong to pools that start on first use: result encoders, upload readers, RPC threads and fork-join pools.
+- A worker's additional descriptors were 37 to 40 Parquet files, which `FileCache` keeps for a day, and 4 pollers. The coordinator's were 18 pollers. None of these counts changed.
+
+## Queries of 15 stages while workers are killed
+
+The fuzzer's queries once seemed to restart for minutes with a worker killed every 3 s. A job of 14 chained aggregations, which takes 5 s on three warm workers,
+had 104 of its 115 units after 100 s and 31 kills, when the run was ended. No accepted output was revoked or reset, and only 56 units were assigned again.
+So that job was slow, but did not restart. Its processor time had tripled, as no worker lived for 10 s, and each stage waits for the holders of its input. The fuzzer's own queries were not run again.
