@@ -249,9 +249,20 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     }
 
     @Override
-    public void stageRelease(ReleaseManifest manifest, Placement placement, Supplier<List<NodeInfo>> usableWorkers) {
-        stager.stageRelease(manifest, placement, usableWorkers);
+    public void stageRelease(ReleaseManifest manifest, Placement placement, Supplier<List<NodeInfo>> usableWorkers, Instant lastInputChangeTime) {
+        stager.stageRelease(manifest, placement, usableWorkers, lastInputChangeTime);
         lease.awaitRenewal();
+    }
+
+    @Override
+    public Instant getLastInputChangeTime(ReleaseStatus release) {
+        return new CatalogStore(services.metadata())
+                .readLatestCatalog()
+                .findByHash(release.manifestHash())
+                .map(ReleaseRecord::getLastInputChangeMillis)
+                .filter(millis -> millis != 0)
+                .map(Instant::ofEpochMilli)
+                .orElse(release.stagedAt());
     }
 
     @Override

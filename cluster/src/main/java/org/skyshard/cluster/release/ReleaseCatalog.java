@@ -1,5 +1,6 @@
 package org.skyshard.cluster.release;
 
+import java.time.Instant;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -91,7 +92,15 @@ public interface ReleaseCatalog {
      *     CORRUPT_DATA if a missing or damaged file has no intact source; UNAVAILABLE if a worker is down, or if
      *     {@code placement} is not safe by the {@link ReplicaPolicy} of {@code usableWorkers}
      */
-    void stageRelease(ReleaseManifest manifest, Placement placement, Supplier<List<NodeInfo>> usableWorkers);
+    default void stageRelease(ReleaseManifest manifest, Placement placement, Supplier<List<NodeInfo>> usableWorkers) {
+        stageRelease(manifest, placement, usableWorkers, Instant.EPOCH);
+    }
+
+    /** Returns the time that the staging has recorded, or else that of the staging itself. */
+    Instant getLastInputChangeTime(ReleaseStatus release);
+
+    /** Also records {@code lastInputChangeTime}, which is from the clock of the input files' file system. */
+    void stageRelease(ReleaseManifest manifest, Placement placement, Supplier<List<NodeInfo>> usableWorkers, Instant lastInputChangeTime);
 
     /** Makes a release current, or an external catalog visible. On return, no coordinator uses the previous state. Idempotent. */
     void publishRelease(String name);

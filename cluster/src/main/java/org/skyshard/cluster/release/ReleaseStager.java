@@ -128,7 +128,7 @@ final class ReleaseStager {
                 .map(value -> new LoadRecord(release.getDirectory(), value.data(), release.getBaseHash()));
     }
 
-    void stageRelease(ReleaseManifest manifest, Placement placement, Supplier<List<NodeInfo>> usableWorkers) {
+    void stageRelease(ReleaseManifest manifest, Placement placement, Supplier<List<NodeInfo>> usableWorkers, Instant lastInputChangeTime) {
         if (placement.getUnitCount() != manifest.getUnitCount()) {
             throw new IllegalArgumentException("placement has " + placement.getUnitCount()
                     + " units, but the manifest has " + manifest.getUnitCount());
@@ -162,7 +162,7 @@ final class ReleaseStager {
                         .filter(file -> !manifest.isOwnFile(file.name()))
                         .mapToLong(StoredFile::size)
                         .sum())
-                .setStagedAtMillis(Instant.now().toEpochMilli())
+                .setStagedAtMillis(Instant.now().toEpochMilli()).setLastInputChangeMillis(lastInputChangeTime.toEpochMilli())
                 .setLoaderVersion(ReleaseCatalog.LOADER_VERSION)
                 .build();
         // A load writes replicated tables on the first unit's workers; the others look for them on the manifest's
@@ -231,7 +231,9 @@ final class ReleaseStager {
                     : getBase(snapshot, release.getName(), release.getBaseHash());
             if (base != null) {
                 // This time orders the versions, whatever the coordinators' clocks show.
-                staged.setStagedAtMillis(Math.max(release.getStagedAtMillis(), base.getStagedAtMillis() + 1));
+                ReleaseRecord newest = snapshot.listVersions(CatalogSnapshot.getLineage(base)).stream()
+                        .reduce(base, (_, later) -> later);
+                staged.setStagedAtMillis(Math.max(release.getStagedAtMillis(), newest.getStagedAtMillis() + 1));
             }
             if (base != null && manifest.getBase().getSharesUnits()) {
                 int[] baseUnits = BaseUnits.mapUnits(catalogFiles.loadManifest(base), manifest);

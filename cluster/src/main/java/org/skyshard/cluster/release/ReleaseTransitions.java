@@ -1,9 +1,10 @@
 package org.skyshard.cluster.release;
 
+import java.util.Collections;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -33,6 +34,8 @@ import org.slf4j.LoggerFactory;
 final class ReleaseTransitions {
     private static final Logger LOG = LoggerFactory.getLogger(ReleaseTransitions.class);
     private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(60);
+
+    private static final int RECENT_SWITCH_COUNT = 32;
 
     /** Longer than a paused worker, from which a coordinator may be fetching a manifest, stays registered. */
     private static final Duration MANIFEST_TIMEOUT = Duration.ofSeconds(15);
@@ -194,30 +197,42 @@ final class ReleaseTransitions {
     private void switchCatalog(String name, Function<CatalogSnapshot, Optional<CatalogRecord.Builder>> change) {
         while (true) {
             QuorumFlag flag = flags.createFlag();
-            AtomicBoolean proposed = new AtomicBoolean();
+            AtomicReference<List<Long>> idsAtProposal = new AtomicReference<>();
             // A write of unknown outcome may have been completed already, so its flag is not used again.
-            CatalogSnapshot marked =
-                    store.updateCatalog(snapshot -> snapshot.catalog().hasPendingSwitch() || proposed.getAndSet(true)
-                            ? List.of()
-                            : change
-                                    .apply(snapshot)
-                                    .map(changed -> createSwitch(snapshot, name, changed.build(), flag))
-                                    .stream()
-                                    .toList());
+            CatalogSnapshot marked = store.updateCatalog(snapshot -> snapshot.catalog().hasPendingSwitch()
+                            || !idsAtProposal.compareAndSet(null, snapshot.catalog().getRecentSwitchIdsList())
+                    ? List.of()
+                    : change
+                            .apply(snapshot)
+                            .map(changed -> createSwitch(snapshot, name, changed.build(), flag))
+                            .stream()
+                            .toList());
             if (marked.catalog().hasPendingSwitch()) {
                 completeSwitch(marked);
-                if (marked.catalog().getPendingSwitch().getFlag().equals(flag)) {
-                    return;
-                }
-            } else if (change.apply(marked).isEmpty()) {
+            }
+            // Later commands may have undone the change, which must not be applied a second time.
+            List<Long> recentIds = marked.catalog().getRecentSwitchIdsList();
+            if (recentIds.contains(flag.getId())
+                    || (!marked.catalog().hasPendingSwitch() && change.apply(marked).isEmpty())) {
                 return;
+            }
+            List<Long> formerIds = idsAtProposal.get();
+            if (formerIds != null && recentIds.size() == RECENT_SWITCH_COUNT && Collections.disjoint(formerIds, recentIds)) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE,
+                        "the change of release " + name + " has an unknown outcome, and at least " + RECENT_SWITCH_COUNT
+                                + " other changes have followed; see 'skyshard release list'");
             }
         }
     }
 
     private static MetadataOperation createSwitch(
             CatalogSnapshot snapshot, String name, CatalogRecord changed, QuorumFlag flag) {
+        List<Long> ids = snapshot.catalog().getRecentSwitchIdsList();
         return snapshot.createUpdate(snapshot.catalog().toBuilder()
+                .clearRecentSwitchIds()
+                .addAllRecentSwitchIds(ids.subList(Math.max(0, ids.size() + 1 - RECENT_SWITCH_COUNT), ids.size()))
+                .addRecentSwitchIds(flag.getId())
                 .setPendingSwitch(PendingSwitch.newBuilder()
                         .setFlag(flag)
                         .setReleaseName(name)

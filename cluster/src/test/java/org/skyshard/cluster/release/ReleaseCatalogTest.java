@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import org.skyshard.cluster.metadata.ZooKeeperStore;
+import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -234,6 +236,26 @@ class ReleaseCatalogTest {
                         .setCurrentName("dr1")))));
         await().atMost(TIMEOUT).until(() -> !store.readCatalog().catalog().hasPendingSwitch());
         assertThat(getCurrentName(otherCatalog)).isEqualTo("dr1");
+    }
+
+    @Test
+    void doesNotRepeatAPublishThatOthersHaveCompletedAndReplacedDuringAPause() {
+        loadRelease("dr1");
+        loadRelease("dr2");
+        ZooKeeperStore metadata = (ZooKeeperStore) cluster.getNode("coordinator-0").getMetadataStore();
+        AtomicBoolean hasPaused = new AtomicBoolean();
+        MetadataStore pausingStore = Reflection.newProxy(MetadataStore.class, (_, method, arguments) -> {
+            Object result = method.invoke(metadata, arguments);
+            if (method.getName().equals("commit") && arguments[0] instanceof List<?> && !hasPaused.getAndSet(true)) {
+                await().atMost(TIMEOUT).ignoreExceptions().until(() -> getCurrentName(otherCatalog).equals("dr1"));
+                otherCatalog.publishRelease("dr2");
+            }
+            return result;
+        });
+
+        new ReleaseTransitions(pausingStore, metadata.createFlags(), null).publishRelease("dr1");
+
+        assertThat(getCurrentName(otherCatalog)).isEqualTo("dr2");
     }
 
     @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -265,6 +267,33 @@ class SharedFileTest {
         cluster.corruptFile("worker-2", name);
 
         await().atMost(TIMEOUT).untilAsserted(() -> assertThat(copy).hasBinaryContent(expectedBytes));
+    }
+
+    @Test
+    void ordersSiblingVersionsByTheirStagingIfAClockIsWrong() throws IOException {
+        startCluster(2, 2, Map.of());
+        ReleaseManifest base = versions.getFirst();
+        Instant laterClockTime = Instant.now().plus(Duration.ofHours(2)).truncatedTo(ChronoUnit.MILLIS);
+        catalog.stageRelease(
+                TestReleases.writeDerivedRelease(cluster, "v1", base, getPlacement(base), _ -> false),
+                getPlacement(base),
+                catalog::getPlacementWorkers,
+                Instant.ofEpochMilli(7));
+        new CatalogStore(cluster.getNode("coordinator-0").getMetadataStore())
+                .updateCatalog(snapshot -> List.of(snapshot.createUpdate(snapshot.putRelease(snapshot.getByName("v1").toBuilder()
+                        .setStagedAtMillis(laterClockTime.toEpochMilli())
+                        .build()))));
+
+        deriveVersion("v2", base, _ -> false);
+
+        assertThat(catalog.listReleases())
+                .filteredOn(release -> !release.base().isEmpty())
+                .extracting(ReleaseStatus::stagedAt)
+                .containsExactly(laterClockTime, laterClockTime.plusMillis(1));
+        assertThat(catalog.listReleases())
+                .filteredOn(release -> release.name().equals("v1"))
+                .map(catalog::getLastInputChangeTime)
+                .containsExactly(Instant.ofEpochMilli(7));
     }
 
     private Path getFirstFilePath(String workerId, ReleaseManifest manifest, int unit) {

@@ -208,6 +208,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
                 .setResultEncodingVersion(hasOutdatedCoordinator ? 0 : RowGroupMeasurer.ENCODING_VERSION)
                 .setExcludesOutdatedCoordinators(!hasOutdatedCoordinator && tableChange == null)
                 .setEndTime(storage.clock().getMillis())
+                .setOutcomeTime(record.getRetainsOutcome() ? storage.clock().estimateLatestMillis() : 0)
                 .setResult(result)
                 .clearOpenWriteSequences()
                 .setByteCount(byteCount)

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job;
 
+import java.util.UUID;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -46,14 +47,18 @@ record JobSubmitter(
         JobRecord.Builder builder = JobRecord.newBuilder();
         Supplier<JobRecord> creator =
                 () -> policy.get().createJobWithinQuota(submission, () -> createJob(submission, builder.clone()));
-        if (submission.idempotencyKey().isEmpty()) {
+        boolean changesTable = TableChanges.findChange(submission.getSql()).isPresent();
+        boolean hasKey = !submission.idempotencyKey().isEmpty();
+        if (!hasKey && !changesTable) {
             return creator.get();
         }
-        String keyHash = IdempotencyKeys.hashKey(submission.user(), submission.idempotencyKey());
+        // After a commit with an unknown outcome, only a key tells a job that has run and is gone from one that was never created.
+        String keyHash = IdempotencyKeys.hashKey(
+                submission.user(), hasKey ? submission.idempotencyKey() : UUID.randomUUID().toString());
         ByteString digest = IdempotencyKeys.computeDigest(submission);
         builder.setKeyHash(keyHash)
                 .setRequestDigest(digest)
-                .setRetainsOutcome(TableChanges.findChange(submission.getSql()).isPresent());
+                .setRetainsOutcome(changesTable);
         boolean needsFiles =
                 JobFiles.needsRequestFiles(Payload.getDefaultInstance(), submission.parameters(), submission.uploads());
         // The commit detects a repeated request, so an earlier read only saves writing its files again.

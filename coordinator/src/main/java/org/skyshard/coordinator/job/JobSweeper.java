@@ -363,7 +363,7 @@ final class JobSweeper {
     }
 
     private long fetchUndoEndTime() {
-        return storage.store().getGeneration().fetchUndoEndTime(storage.clock().getMillis());
+        return storage.store().getGeneration().fetchUndoEndTime(storage.clock().estimateLatestMillis());
     }
 
     private void recordRepair(RecordRepair repair) {

@@ -66,7 +66,12 @@ public final class ClusterClock {
                     ErrorCode.UNAVAILABLE,
                     "no worker of another failure domain has been reachable yet to confirm this coordinator's clock");
         }
-        return getMonotonicMillis() + laterOffsetMillis;
+        return estimateLatestMillis();
+    }
+
+    /** As {@link #getLatestMillis}, but does not wait for another failure domain's clock. */
+    public long estimateLatestMillis() {
+        return confirmed ? getMonotonicMillis() + laterOffsetMillis : getMillis();
     }
 
     /** Returns true if the time has certainly passed: false until another failure domain's clock has been compared. */

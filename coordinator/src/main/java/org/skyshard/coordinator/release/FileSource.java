@@ -124,6 +124,12 @@ final class FileSource implements LoadSource {
     }
 
     @Override
+    public Instant getLastInputChangeTime() {
+        return Instant.EPOCH.plusNanos(
+                files.stream().mapToLong(InputSplit::getChangedNanos).max().orElse(0));
+    }
+
+    @Override
     public @Nullable String refreshInputs() {
         List<InputSplit> refreshed = mapFiles(files, this::refreshChangeTime);
         String changedName = null;

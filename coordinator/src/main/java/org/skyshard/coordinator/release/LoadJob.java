@@ -170,7 +170,7 @@ final class LoadJob {
 
     /** Returns why a new load with the same manifest and options could give other rows than {@code existing} has, or null. */
     private @Nullable String findDifference(ReleaseStatus existing) {
-        String changedName = source.findInputChangedAfter(existing.stagedAt());
+        String changedName = source.findInputChangedAfter(catalog.getLastInputChangeTime(existing));
         if (changedName != null) {
             return "the contents or attributes of " + changedName + " have changed since";
         }
@@ -375,7 +375,7 @@ final class LoadJob {
         hasStartedStaging = true;
 
         long startNanos = System.nanoTime();
-        catalog.stageRelease(manifest, writer.getPlacement(manifest), () -> listUsableWorkers(runner));
+        catalog.stageRelease(manifest, writer.getPlacement(manifest), () -> listUsableWorkers(runner), source.getLastInputChangeTime());
         LOG.info(
                 "{}: staging took {} ms",
                 directory,

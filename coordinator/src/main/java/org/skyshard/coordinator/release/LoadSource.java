@@ -72,6 +72,11 @@ sealed interface LoadSource permits FileSource, GeneratorSource {
         return null;
     }
 
+    /** Returns the earliest time for which {@link #findInputChangedAfter} returns null. */
+    default Instant getLastInputChangeTime() {
+        return Instant.EPOCH;
+    }
+
     /**
      * Returns the name of an input file that may have other contents although its size and modification time are the same, which
      * workers do not notice, or null. The next {@link #prepareRows} reads all such files again.

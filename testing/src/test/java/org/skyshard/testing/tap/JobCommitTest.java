@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import org.skyshard.cluster.metadata.UnknownCommitOutcomeException;
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -224,6 +225,56 @@ class JobCommitTest {
             await().atMost(TIMEOUT).until(() -> peer.listJobs(100).stream().allMatch(JobSummary::isFinal));
             assertTableHolds(name, 2);
         }
+    }
+
+    /** The commit is applied, and its coordinator learns nothing until the job has run and its table is dropped. */
+    @Test
+    void doesNotCreateAJobAgainWhoseRecordIsGoneAfterAnUnknownOutcome() {
+        String user = coordinator.getJobService().getJob(waitForJob(submitJob("SELECT 1")).id()).user();
+        AtomicReference<String> jobId = new AtomicReference<>();
+        FAULT.set(new CommitFault(
+                record -> record.getPhase() == JobRecord.Phase.PENDING && !record.getId().isEmpty() && jobId.compareAndSet(null, record.getId()),
+                commit -> {
+                    commit.run();
+                    coordinator.getJobService().startJob(jobId.get(), UserRole.USER);
+                    waitForJob(jobId.get()).checkCompleted();
+                    peer.fetchRows("DROP TABLE mydb.created_once");
+                    await().atMost(TIMEOUT).until(() -> !hasRecord(jobId.get()));
+                    throw new UnknownCommitOutcomeException("the session has expired", new IOException());
+                }));
+
+        var _ = coordinator.getJobService().createJob(new JobSubmission(
+                user,
+                UserRole.USER,
+                Map.of("QUERY", "CREATE TABLE mydb.created_once AS SELECT 1 AS x", "LANG", "ADQL"),
+                List.of(),
+                JobSubmission.Mode.PENDING,
+                null,
+                Duration.ZERO,
+                ""));
+
+        assertThat(hasRecord(jobId.get())).isFalse();
+    }
+
+    /** The times that the median clock gives are those of a slow clock if only two are sampled. */
+    @Test
+    void keepsTheKeyOfAStatementWhoseEndTimeIsFromASlowClock() {
+        long startMillis = System.currentTimeMillis();
+        String jobId = peer.submitJob(new TapQuery("CREATE TABLE mydb.slow_clock AS SELECT 1 AS x", "csv"), "slow");
+        waitForJob(jobId).checkCompleted();
+        JobStore store = new JobStore(runtime.getMetadataStore(), null, null);
+        store.awaitWriteBarrier();
+        String keyHash = store.updateRecord(jobId, record -> record.setEndTime(1)).getKeyHash();
+
+        peer.deleteJob(jobId);
+
+        assertThat(store.findCurrentKeyRecord(keyHash))
+                .hasValueSatisfying(outcome -> assertThat(outcome.getDestructionTime()).isGreaterThan(startMillis));
+    }
+
+    private static boolean hasRecord(String jobId) {
+        runtime.getMetadataStore().awaitWriteBarrier();
+        return runtime.getMetadataStore().getValue(JobIds.getRecordPath(jobId)).isPresent();
     }
 
     @Test

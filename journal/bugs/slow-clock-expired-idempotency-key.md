@@ -1,0 +1,7 @@
+# A slow clock expired the key of a statement at once
+
+- **Found by:** an independent model-run test with one worker's clock two hours behind, while another worker was down.
+- **Symptom:** A repeated `DROP TABLE` with its `Idempotency-Key` removed a newer table.
+- **Cause:** Of two clocks, the cluster's time is the earlier. The key's hour started from that time, and had passed when the third clock returned.
+- **Fix:** The hour starts from the later clock, like a job's lifetime. So do the periods after a metadata recovery. A fast clock keeps the key longer.
+- **Test:** `JobCommitTest.keepsTheKeyOfAStatementWhoseEndTimeIsFromASlowClock`.
