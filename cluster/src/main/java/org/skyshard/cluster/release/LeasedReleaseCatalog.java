@@ -249,7 +249,11 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     }
 
     @Override
-    public void stageRelease(ReleaseManifest manifest, Placement placement, Supplier<List<NodeInfo>> usableWorkers, Instant lastInputChangeTime) {
+    public void stageRelease(
+            ReleaseManifest manifest,
+            Placement placement,
+            Supplier<List<NodeInfo>> usableWorkers,
+            Instant lastInputChangeTime) {
         stager.stageRelease(manifest, placement, usableWorkers, lastInputChangeTime);
         lease.awaitRenewal();
     }

@@ -1,7 +1,7 @@
 package org.skyshard.cluster.release;
 
-import java.time.Instant;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -100,7 +100,11 @@ public interface ReleaseCatalog {
     Instant getLastInputChangeTime(ReleaseStatus release);
 
     /** Also records {@code lastInputChangeTime}, which is from the clock of the input files' file system. */
-    void stageRelease(ReleaseManifest manifest, Placement placement, Supplier<List<NodeInfo>> usableWorkers, Instant lastInputChangeTime);
+    void stageRelease(
+            ReleaseManifest manifest,
+            Placement placement,
+            Supplier<List<NodeInfo>> usableWorkers,
+            Instant lastInputChangeTime);
 
     /** Makes a release current, or an external catalog visible. On return, no coordinator uses the previous state. Idempotent. */
     void publishRelease(String name);

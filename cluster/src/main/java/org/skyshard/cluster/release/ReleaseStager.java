@@ -128,7 +128,11 @@ final class ReleaseStager {
                 .map(value -> new LoadRecord(release.getDirectory(), value.data(), release.getBaseHash()));
     }
 
-    void stageRelease(ReleaseManifest manifest, Placement placement, Supplier<List<NodeInfo>> usableWorkers, Instant lastInputChangeTime) {
+    void stageRelease(
+            ReleaseManifest manifest,
+            Placement placement,
+            Supplier<List<NodeInfo>> usableWorkers,
+            Instant lastInputChangeTime) {
         if (placement.getUnitCount() != manifest.getUnitCount()) {
             throw new IllegalArgumentException("placement has " + placement.getUnitCount()
                     + " units, but the manifest has " + manifest.getUnitCount());
@@ -162,7 +166,8 @@ final class ReleaseStager {
                         .filter(file -> !manifest.isOwnFile(file.name()))
                         .mapToLong(StoredFile::size)
                         .sum())
-                .setStagedAtMillis(Instant.now().toEpochMilli()).setLastInputChangeMillis(lastInputChangeTime.toEpochMilli())
+                .setStagedAtMillis(Instant.now().toEpochMilli())
+                .setLastInputChangeMillis(lastInputChangeTime.toEpochMilli())
                 .setLoaderVersion(ReleaseCatalog.LOADER_VERSION)
                 .build();
         // A load writes replicated tables on the first unit's workers; the others look for them on the manifest's

@@ -1,7 +1,7 @@
 package org.skyshard.cluster.release;
 
-import java.util.Collections;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -199,25 +199,30 @@ final class ReleaseTransitions {
             QuorumFlag flag = flags.createFlag();
             AtomicReference<List<Long>> idsAtProposal = new AtomicReference<>();
             // A write of unknown outcome may have been completed already, so its flag is not used again.
-            CatalogSnapshot marked = store.updateCatalog(snapshot -> snapshot.catalog().hasPendingSwitch()
-                            || !idsAtProposal.compareAndSet(null, snapshot.catalog().getRecentSwitchIdsList())
-                    ? List.of()
-                    : change
-                            .apply(snapshot)
-                            .map(changed -> createSwitch(snapshot, name, changed.build(), flag))
-                            .stream()
-                            .toList());
+            CatalogSnapshot marked =
+                    store.updateCatalog(snapshot -> snapshot.catalog().hasPendingSwitch()
+                                    || !idsAtProposal.compareAndSet(
+                                            null, snapshot.catalog().getRecentSwitchIdsList())
+                            ? List.of()
+                            : change
+                                    .apply(snapshot)
+                                    .map(changed -> createSwitch(snapshot, name, changed.build(), flag))
+                                    .stream()
+                                    .toList());
             if (marked.catalog().hasPendingSwitch()) {
                 completeSwitch(marked);
             }
             // Later commands may have undone the change, which must not be applied a second time.
             List<Long> recentIds = marked.catalog().getRecentSwitchIdsList();
             if (recentIds.contains(flag.getId())
-                    || (!marked.catalog().hasPendingSwitch() && change.apply(marked).isEmpty())) {
+                    || (!marked.catalog().hasPendingSwitch()
+                            && change.apply(marked).isEmpty())) {
                 return;
             }
             List<Long> formerIds = idsAtProposal.get();
-            if (formerIds != null && recentIds.size() == RECENT_SWITCH_COUNT && Collections.disjoint(formerIds, recentIds)) {
+            if (formerIds != null
+                    && recentIds.size() == RECENT_SWITCH_COUNT
+                    && Collections.disjoint(formerIds, recentIds)) {
                 throw new SkyshardException(
                         ErrorCode.UNAVAILABLE,
                         "the change of release " + name + " has an unknown outcome, and at least " + RECENT_SWITCH_COUNT

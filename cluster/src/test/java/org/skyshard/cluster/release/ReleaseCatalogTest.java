@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import org.skyshard.cluster.metadata.ZooKeeperStore;
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,6 +30,7 @@ import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.proto.LeaseRecord;
 import org.skyshard.cluster.proto.PendingSwitch;
@@ -242,12 +242,15 @@ class ReleaseCatalogTest {
     void doesNotRepeatAPublishThatOthersHaveCompletedAndReplacedDuringAPause() {
         loadRelease("dr1");
         loadRelease("dr2");
-        ZooKeeperStore metadata = (ZooKeeperStore) cluster.getNode("coordinator-0").getMetadataStore();
+        ZooKeeperStore metadata =
+                (ZooKeeperStore) cluster.getNode("coordinator-0").getMetadataStore();
         AtomicBoolean hasPaused = new AtomicBoolean();
         MetadataStore pausingStore = Reflection.newProxy(MetadataStore.class, (_, method, arguments) -> {
             Object result = method.invoke(metadata, arguments);
             if (method.getName().equals("commit") && arguments[0] instanceof List<?> && !hasPaused.getAndSet(true)) {
-                await().atMost(TIMEOUT).ignoreExceptions().until(() -> getCurrentName(otherCatalog).equals("dr1"));
+                await().atMost(TIMEOUT)
+                        .ignoreExceptions()
+                        .until(() -> getCurrentName(otherCatalog).equals("dr1"));
                 otherCatalog.publishRelease("dr2");
             }
             return result;

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -280,9 +280,10 @@ class SharedFileTest {
                 catalog::getPlacementWorkers,
                 Instant.ofEpochMilli(7));
         new CatalogStore(cluster.getNode("coordinator-0").getMetadataStore())
-                .updateCatalog(snapshot -> List.of(snapshot.createUpdate(snapshot.putRelease(snapshot.getByName("v1").toBuilder()
-                        .setStagedAtMillis(laterClockTime.toEpochMilli())
-                        .build()))));
+                .updateCatalog(snapshot ->
+                        List.of(snapshot.createUpdate(snapshot.putRelease(snapshot.getByName("v1").toBuilder()
+                                .setStagedAtMillis(laterClockTime.toEpochMilli())
+                                .build()))));
 
         deriveVersion("v2", base, _ -> false);
 

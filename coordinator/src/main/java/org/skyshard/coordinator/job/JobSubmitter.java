@@ -1,9 +1,9 @@
 package org.skyshard.coordinator.job;
 
-import java.util.UUID;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -52,13 +52,13 @@ record JobSubmitter(
         if (!hasKey && !changesTable) {
             return creator.get();
         }
-        // After a commit with an unknown outcome, only a key tells a job that has run and is gone from one that was never created.
+        // After a commit with an unknown outcome, only a key tells a job that has run and is gone from one that was
+        // never created.
         String keyHash = IdempotencyKeys.hashKey(
-                submission.user(), hasKey ? submission.idempotencyKey() : UUID.randomUUID().toString());
+                submission.user(),
+                hasKey ? submission.idempotencyKey() : UUID.randomUUID().toString());
         ByteString digest = IdempotencyKeys.computeDigest(submission);
-        builder.setKeyHash(keyHash)
-                .setRequestDigest(digest)
-                .setRetainsOutcome(changesTable);
+        builder.setKeyHash(keyHash).setRequestDigest(digest).setRetainsOutcome(changesTable);
         boolean needsFiles =
                 JobFiles.needsRequestFiles(Payload.getDefaultInstance(), submission.parameters(), submission.uploads());
         // The commit detects a repeated request, so an earlier read only saves writing its files again.

@@ -375,7 +375,11 @@ final class LoadJob {
         hasStartedStaging = true;
 
         long startNanos = System.nanoTime();
-        catalog.stageRelease(manifest, writer.getPlacement(manifest), () -> listUsableWorkers(runner), source.getLastInputChangeTime());
+        catalog.stageRelease(
+                manifest,
+                writer.getPlacement(manifest),
+                () -> listUsableWorkers(runner),
+                source.getLastInputChangeTime());
         LOG.info(
                 "{}: staging took {} ms",
                 directory,

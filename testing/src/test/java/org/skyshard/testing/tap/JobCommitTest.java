@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import org.skyshard.cluster.metadata.UnknownCommitOutcomeException;
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +36,7 @@ import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.metadata.UnknownCommitOutcomeException;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
@@ -230,28 +234,35 @@ class JobCommitTest {
     /** The commit is applied, and its coordinator learns nothing until the job has run and its table is dropped. */
     @Test
     void doesNotCreateAJobAgainWhoseRecordIsGoneAfterAnUnknownOutcome() {
-        String user = coordinator.getJobService().getJob(waitForJob(submitJob("SELECT 1")).id()).user();
+        String user = coordinator
+                .getJobService()
+                .getJob(waitForJob(submitJob("SELECT 1")).id())
+                .user();
         AtomicReference<String> jobId = new AtomicReference<>();
         FAULT.set(new CommitFault(
-                record -> record.getPhase() == JobRecord.Phase.PENDING && !record.getId().isEmpty() && jobId.compareAndSet(null, record.getId()),
+                record -> record.getPhase() == JobRecord.Phase.PENDING
+                        && !record.getId().isEmpty()
+                        && jobId.compareAndSet(null, record.getId()),
                 commit -> {
                     commit.run();
-                    coordinator.getJobService().startJob(jobId.get(), UserRole.USER);
+                    startOnPeer(jobId.get());
                     waitForJob(jobId.get()).checkCompleted();
                     peer.fetchRows("DROP TABLE mydb.created_once");
                     await().atMost(TIMEOUT).until(() -> !hasRecord(jobId.get()));
                     throw new UnknownCommitOutcomeException("the session has expired", new IOException());
                 }));
 
-        var _ = coordinator.getJobService().createJob(new JobSubmission(
-                user,
-                UserRole.USER,
-                Map.of("QUERY", "CREATE TABLE mydb.created_once AS SELECT 1 AS x", "LANG", "ADQL"),
-                List.of(),
-                JobSubmission.Mode.PENDING,
-                null,
-                Duration.ZERO,
-                ""));
+        var _ = coordinator
+                .getJobService()
+                .createJob(new JobSubmission(
+                        user,
+                        UserRole.USER,
+                        Map.of("QUERY", "CREATE TABLE mydb.created_once AS SELECT 1 AS x", "LANG", "ADQL"),
+                        List.of(),
+                        JobSubmission.Mode.PENDING,
+                        null,
+                        Duration.ZERO,
+                        ""));
 
         assertThat(hasRecord(jobId.get())).isFalse();
     }
@@ -264,12 +275,28 @@ class JobCommitTest {
         waitForJob(jobId).checkCompleted();
         JobStore store = new JobStore(runtime.getMetadataStore(), null, null);
         store.awaitWriteBarrier();
-        String keyHash = store.updateRecord(jobId, record -> record.setEndTime(1)).getKeyHash();
+        String keyHash =
+                store.updateRecord(jobId, record -> record.setEndTime(1)).getKeyHash();
 
         peer.deleteJob(jobId);
 
         assertThat(store.findCurrentKeyRecord(keyHash))
-                .hasValueSatisfying(outcome -> assertThat(outcome.getDestructionTime()).isGreaterThan(startMillis));
+                .hasValueSatisfying(
+                        outcome -> assertThat(outcome.getDestructionTime()).isGreaterThan(startMillis));
+    }
+
+    private static void startOnPeer(String jobId) {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(
+                            URI.create(cluster.getUrl(0) + "/tap/async/" + jobId + "/phase"))
+                    .header("Content-Type", "application/x-www-form-urlencoded")
+                    .POST(HttpRequest.BodyPublishers.ofString("PHASE=RUN"))
+                    .build();
+            assertThat(http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                            .join()
+                            .statusCode())
+                    .isEqualTo(303);
+        }
     }
 
     private static boolean hasRecord(String jobId) {

@@ -144,7 +144,8 @@ public final class IdempotencyKeys {
 
     /** The record expires like any job, which removes the key. */
     private static JobRecord createOutcomeRecord(String keyHash, JobRecord job) {
-        long startMillis = Math.max(job.getOutcomeTime(), job.getDeleted() ? job.getDestructionTime() : job.getEndTime());
+        long startMillis =
+                Math.max(job.getOutcomeTime(), job.getDeleted() ? job.getDestructionTime() : job.getEndTime());
         JobRecord.Builder outcome = JobRecord.newBuilder()
                 .setFormatVersion(JobStore.FORMAT_VERSION)
                 .setId(JobIds.createId(job.getUser(), job.getCreationTime()))
