@@ -10,18 +10,25 @@ import java.nio.channels.WritableByteChannel;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.skyshard.common.DataType;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.RowRangeSource;
+import org.skyshard.coordinator.protocol.ResultLayout;
 import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.tap.format.ResultFormat;
 import org.skyshard.tap.format.ResultStreamer;
@@ -30,6 +37,7 @@ import org.skyshard.tap.http.BufferBudget;
 class ResultStreamerTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final int STALLED_COUNT = 100;
+    private static final int WIDE_COLUMN_COUNT = 400;
 
     @Test
     void boundsStalledSmallResultsAndSendsALookupMeanwhile() {
@@ -97,6 +105,83 @@ class ResultStreamerTest {
             assertThat(file.toString(StandardCharsets.UTF_8).lines().skip(1).map(String::length))
                     .containsExactly(300_000, 300_000, 300_000, rowBytes, 1, 300_000, 300_000, 300_000);
         }
+    }
+
+    /** The reservation must cover one batch, and two copies of the encoded rows that are written in one piece. */
+    @ParameterizedTest
+    @EnumSource(ResultFormat.class)
+    void reservesMemoryForTheBatchesOfAWideResult(ResultFormat format) throws IOException {
+        FakeResult result = createWideResult();
+        MemoryPool downloads = MemoryPool.createStandalone(288 << 20);
+        LongSummaryStatistics reservedBytes = new LongSummaryStatistics();
+        LongSummaryStatistics bufferBytes = new LongSummaryStatistics();
+
+        try (ResultStreamer streamer = createStreamer(downloads)) {
+            var _ = streamer.streamResult("anonymous", result, format, (bytes, _) -> {
+                reservedBytes.accept(downloads.getReservedBytes());
+                bufferBytes.accept(bytes.hasArray() ? bytes.array().length : 0);
+            });
+        }
+
+        assertThat(reservedBytes.getMin())
+                .isGreaterThan(
+                        (long) Double.BYTES * WIDE_COLUMN_COUNT * Batch.TARGET_ROW_COUNT + 2 * bufferBytes.getMax());
+    }
+
+    /** A stored layout can have seek points at which no segment ends. */
+    @ParameterizedTest
+    @EnumSource(
+            value = ResultFormat.class,
+            names = {"CSV", "TSV", "VOTABLE_TABLEDATA", "FITS"})
+    void servesARangeFromTheLayoutOfOtherSegments(ResultFormat format) throws IOException {
+        FakeResult result = createWideResult();
+        Batch batch = result.batches().getFirst();
+        FakeResult otherBatches = new FakeResult(
+                result.columns(),
+                IntStream.range(0, 2 * batch.rowCount() / 64)
+                        .mapToObj(index -> RowRangeSource.sliceBatch(batch, index * 64 % batch.rowCount(), 64))
+                        .toList());
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        ByteArrayOutputStream range = new ByteArrayOutputStream();
+
+        try (ResultStreamer streamer = createStreamer(MemoryPool.createStandalone(288 << 20))) {
+            ResultLayout layout = streamer.streamResult(
+                    "anonymous",
+                    otherBatches,
+                    format,
+                    (bytes, _) -> Channels.newChannel(file).write(bytes));
+            streamer.streamRange(
+                    "anonymous",
+                    result,
+                    format,
+                    layout,
+                    1_000_000,
+                    file.size(),
+                    (bytes, _) -> Channels.newChannel(range).write(bytes));
+        }
+
+        assertThat(Arrays.mismatch(range.toByteArray(), Arrays.copyOfRange(file.toByteArray(), 1_000_000, file.size())))
+                .isEqualTo(-1);
+    }
+
+    private static ResultStreamer createStreamer(MemoryPool downloads) {
+        return new ResultStreamer(
+                1, new BufferBudget(downloads), MemoryPool.createStandalone(192 << 20), Duration.ofDays(1));
+    }
+
+    private static FakeResult createWideResult() {
+        FakeResult column = SampleResults.createSingleColumn(
+                DataType.DOUBLE,
+                new Random(1).doubles(Batch.TARGET_ROW_COUNT).boxed().toArray());
+        Batch batch = new Batch(
+                Batch.TARGET_ROW_COUNT,
+                Collections.nCopies(
+                        WIDE_COLUMN_COUNT, column.batches().getFirst().getColumn(0)));
+        return new FakeResult(
+                IntStream.range(0, WIDE_COLUMN_COUNT)
+                        .mapToObj(index -> new ColumnSchema("c" + index, DataType.DOUBLE))
+                        .toList(),
+                List.of(batch, batch));
     }
 
     /** A batch has 17 kB as CSV. */

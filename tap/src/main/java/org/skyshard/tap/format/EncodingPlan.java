@@ -1,5 +1,8 @@
 package org.skyshard.tap.format;
 
+import java.util.Set;
+import org.skyshard.common.vector.ArrayView;
+import org.skyshard.common.vector.Batch;
 import org.skyshard.coordinator.api.QueryResult;
 
 /**
@@ -8,6 +11,7 @@ import org.skyshard.coordinator.api.QueryResult;
  * @param segmentBytes the size of a segment before encoding; in Parquet, a segment is a row group
  * @param sectionRowCount see {@link org.skyshard.exchange.partial.SegmentReader}
  * @param tasksPerSegment each task encodes a range of a segment's columns
+ * @param minTaskCount the tasks between reading and writing; a download gets more only while memory is plentiful
  * @param taskBytes the heap of one task between reading and writing
  * @param sharedBytes the heap that does not depend on the number of tasks in progress
  * @param interactive whether the result is small enough not to queue behind downloads
@@ -16,10 +20,10 @@ record EncodingPlan(
         int segmentBytes,
         long sectionRowCount,
         int tasksPerSegment,
+        int minTaskCount,
         long taskBytes,
         long sharedBytes,
         boolean interactive) {
-    /** The tasks between reading and writing. A download gets more only while memory is plentiful. */
     static final int MIN_TASK_COUNT = 2;
 
     private static final long MAX_INTERACTIVE_VALUE_COUNT = 512 << 10;
@@ -47,20 +51,56 @@ record EncodingPlan(
     /** Columns exist as vectors and as pages, and the last batch exceeds the nominal size. */
     private static final int COLUMN_TASK_BUFFER_RATIO = 3;
 
+    /** BINARY2 rows exist as vectors, as bytes and in Base64, the last two in growing buffers. */
+    private static final int BASE64_TASK_BUFFER_RATIO = 5;
+
+    /** The formats whose bytes do not depend on the segments. BINARY2 ends a line with each segment. */
+    private static final Set<ResultFormat> SEGMENT_INDEPENDENT_FORMATS =
+            Set.of(ResultFormat.CSV, ResultFormat.TSV, ResultFormat.VOTABLE_TABLEDATA, ResultFormat.FITS);
+
+    /** The batch whose rows are being encoded, its successor, and the frame from which that is decoded. */
+    private static final int SOURCE_BATCH_COUNT = 3;
+
     static boolean isInteractive(QueryResult result) {
         return isInteractive(result.getRowCount(), result.getColumns().size())
                 && result.getByteCount() <= MAX_INTERACTIVE_BYTES;
     }
 
-    /** The size in bytes selects only the memory pool, so it cannot change the file. */
+    /** The sizes of the result and of its batches select only the memory and the segments of {@link #SEGMENT_INDEPENDENT_FORMATS}, so they cannot change the file. */
     static EncodingPlan createPlan(QueryResult result, ResultFormat format) {
         EncodingPlan plan = createPlan(result.getRowCount(), result.getColumns().size(), format);
+        long rowBytes = result.getColumns().stream()
+                .mapToLong(column -> column.type().isBytes()
+                        ? Integer.BYTES
+                        : Math.max(Float.BYTES, ArrayView.getValueBytes(column.type())))
+                .sum();
+        long batchBytes = rowBytes * Math.min(result.getRowCount(), Batch.TARGET_ROW_COUNT);
+        long sectionRowCount = plan.sectionRowCount;
+        int minTaskCount = plan.minTaskCount;
+        long taskBytes = plan.taskBytes;
+        long sharedBytes = plan.sharedBytes;
+        if (batchBytes > plan.segmentBytes && !RowGroupRelay.isApplicable(result, format)) {
+            long wholeBatchBytes = batchBytes
+                    * (format == ResultFormat.PARQUET || format == ResultFormat.ARROW
+                            ? COLUMN_TASK_BUFFER_RATIO
+                            : BASE64_TASK_BUFFER_RATIO);
+            if (SEGMENT_INDEPENDENT_FORMATS.contains(format)) {
+                sectionRowCount = Math.max(1, plan.segmentBytes / rowBytes);
+                sharedBytes += isInteractive(result) ? 0 : SOURCE_BATCH_COUNT * (batchBytes - plan.segmentBytes);
+            } else if (!isInteractive(result) && wholeBatchBytes > plan.tasksPerSegment * taskBytes) {
+                // A segment is a whole batch.
+                minTaskCount = 1;
+                taskBytes = wholeBatchBytes / plan.tasksPerSegment;
+                sharedBytes += plan.tasksPerSegment == 1 ? 0 : SOURCE_BATCH_COUNT * (batchBytes - plan.segmentBytes);
+            }
+        }
         return new EncodingPlan(
                 plan.segmentBytes,
-                plan.sectionRowCount,
+                sectionRowCount,
                 plan.tasksPerSegment,
-                plan.taskBytes,
-                plan.sharedBytes,
+                minTaskCount,
+                taskBytes,
+                sharedBytes,
                 isInteractive(result));
     }
 
@@ -72,9 +112,10 @@ record EncodingPlan(
         long valueCount = rowCount * columnCount;
         boolean interactive = isInteractive(rowCount, columnCount);
         if (format != ResultFormat.PARQUET) {
-            return new EncodingPlan(ROW_SEGMENT_BYTES, Long.MAX_VALUE, 1, ROW_TASK_BYTES, 0, interactive);
+            return new EncodingPlan(
+                    ROW_SEGMENT_BYTES, Long.MAX_VALUE, 1, MIN_TASK_COUNT, ROW_TASK_BYTES, 0, interactive);
         } else if (interactive) {
-            return new EncodingPlan(MIN_ROW_GROUP_BYTES, Long.MAX_VALUE, 1, ROW_TASK_BYTES, 0, true);
+            return new EncodingPlan(MIN_ROW_GROUP_BYTES, Long.MAX_VALUE, 1, MIN_TASK_COUNT, ROW_TASK_BYTES, 0, true);
         }
         long estimatedBytes = valueCount * Float.BYTES;
         int rowGroupBytes = Math.clamp(
@@ -89,6 +130,7 @@ record EncodingPlan(
                 rowGroupBytes,
                 Math.ceilDiv((long) MIN_ROW_GROUPS_PER_SECTION * rowGroupBytes, (long) Float.BYTES * columnCount),
                 taskCount,
+                MIN_TASK_COUNT,
                 (long) COLUMN_TASK_BUFFER_RATIO * rowGroupBytes / taskCount,
                 rowBytes + footerBytes,
                 false);
@@ -96,7 +138,7 @@ record EncodingPlan(
 
     /** Includes one more task, for the rows that are being read and the bytes that are being written. */
     long getRequiredBytes() {
-        return sharedBytes + (MIN_TASK_COUNT + 1) * taskBytes;
+        return sharedBytes + (minTaskCount + 1) * taskBytes;
     }
 
     boolean hasEnlargedRowGroups() {

@@ -55,19 +55,29 @@ final class RangeWriter implements RowGroupRelay.RowGroupSink {
         return seekPoints.getLast().getRowIndex() - seekPoints.getFirst().getRowIndex();
     }
 
-    /** Receives the next encoded rows. */
+    /** Receives the next encoded rows. They may span seek points, since a stored layout can come from other segments. */
     @Override
     public void writeRows(ByteBuffer bytes) throws IOException {
         long offset = rowsOffset;
-        rowsOffset += bytes.remaining();
-        checksum.update(bytes.duplicate());
-        if (verifiedPointIndex + 1 < seekPoints.size()
-                && rowsOffset >= seekPoints.get(verifiedPointIndex + 1).getByteOffset()) {
+        long rowsEndOffset = offset + bytes.remaining();
+        while (verifiedPointIndex + 1 < seekPoints.size()
+                && rowsEndOffset >= seekPoints.get(verifiedPointIndex + 1).getByteOffset()) {
+            updateChecksum(bytes, offset, seekPoints.get(verifiedPointIndex + 1).getByteOffset());
             verifySeekPoint((int) checksum.getValue());
             checksum.reset();
         }
+        updateChecksum(bytes, offset, rowsEndOffset);
+        if (rowsOffset > seekPoints.getLast().getByteOffset()) {
+            throw createMismatch(seekPoints.getLast());
+        }
         writeHeader();
         writeOverlap(bytes, offset);
+    }
+
+    /** Advances {@link #rowsOffset} to {@code nextOffset} within {@code bytes}, which start at {@code offset}. */
+    private void updateChecksum(ByteBuffer bytes, long offset, long nextOffset) {
+        checksum.update(bytes.slice(bytes.position() + (int) (rowsOffset - offset), (int) (nextOffset - rowsOffset)));
+        rowsOffset = nextOffset;
     }
 
     @Override

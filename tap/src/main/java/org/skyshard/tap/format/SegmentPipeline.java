@@ -105,7 +105,7 @@ final class SegmentPipeline implements AutoCloseable {
         /** A stack, so that no more buffers are allocated than are in use at once. */
         private final Deque<SegmentEncoder> idleEncoders = new ConcurrentLinkedDeque<>();
 
-        private int taskCount = EncodingPlan.MIN_TASK_COUNT;
+        private int taskCount;
         private int passIndex;
 
         /** The rows that this run has started to encode, in all passes. */
@@ -116,6 +116,7 @@ final class SegmentPipeline implements AutoCloseable {
             this.reservedRowBytes = plan.getRequiredBytes() / LONG_ROW_BUFFER_RATIO;
             this.plan = plan;
             this.reservation = reservation;
+            this.taskCount = plan.minTaskCount();
             while (!plan.interactive() && taskCount < maxTaskCount && reservation.tryGrowBy(plan.taskBytes())) {
                 taskCount++;
             }
