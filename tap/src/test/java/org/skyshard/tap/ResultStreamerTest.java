@@ -110,6 +110,7 @@ class ResultStreamerTest {
     /** The reservation must cover one batch, and two copies of the encoded rows that are written in one piece. */
     @ParameterizedTest
     @EnumSource(ResultFormat.class)
+    @SuppressWarnings("ByteBufferBackingArray")
     void reservesMemoryForTheBatchesOfAWideResult(ResultFormat format) throws IOException {
         FakeResult result = createWideResult();
         MemoryPool downloads = MemoryPool.createStandalone(288 << 20);

@@ -13,6 +13,7 @@ import java.net.SocketException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapQuery;
@@ -99,6 +101,42 @@ class SyncQueryTest extends ServerFixture {
         backend.overloaded = true;
         assertThat(sendPost("/tap/sync", "QUERY=SELECT+COUNT(*)+FROM+detection").statusCode())
                 .isEqualTo(200);
+    }
+
+    /** wget accepts an orderly close within a chunk as the end of the body, but not one between two chunks. */
+    @Test
+    void neverEndsAnIncompleteChunkWithAnOrderlyClose() throws Exception {
+        FakeResult rows = SampleResults.createSingleColumn(
+                DataType.BIGINT, Collections.nCopies(4096, Long.MAX_VALUE).toArray());
+        backend.results.put(
+                "large",
+                new FakeResult(
+                        rows.columns(),
+                        Collections.nCopies(10_000, rows.batches().getFirst())));
+        try (Socket socket = openSocket("GET /tap/sync?QUERY=large&FORMAT=csv HTTP/1.1\r\nHost: localhost\r\n\r\n")) {
+            // The server's write is most likely blocked after this second.
+            await().atMost(Duration.ofMinutes(1))
+                    .during(Duration.ofSeconds(1))
+                    .until(() -> socket.getInputStream().available() > 0);
+            server.close();
+            server = null;
+            assertThat(countMissingChunkBytes(socket)).isZero();
+        }
+    }
+
+    /** Returns 0 if the connection is reset, or is closed between two chunks. */
+    private static int countMissingChunkBytes(Socket socket) throws IOException {
+        String response;
+        try {
+            response = new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+        } catch (SocketException _) {
+            return 0;
+        }
+        int chunkEnd = response.indexOf("\r\n\r\n") + 2;
+        for (int sizeEnd; (sizeEnd = response.indexOf("\r\n", chunkEnd + 2)) >= 0; ) {
+            chunkEnd = sizeEnd + 2 + Integer.parseInt(response.substring(chunkEnd + 2, sizeEnd), 16);
+        }
+        return Math.max(0, chunkEnd - response.length());
     }
 
     @Test

@@ -66,6 +66,10 @@ public final class HttpCall {
     private volatile boolean bodyStarted;
     private volatile boolean hasDiscardedInput;
     private volatile boolean resetsOnClose;
+
+    /** Whether the body is chunked, and its last write has succeeded. */
+    private volatile boolean isBetweenChunks;
+
     private volatile Runnable lastWriteListener = () -> {};
 
     HttpCall(Request request, Response response, RequestSettings settings) {
@@ -271,7 +275,8 @@ public final class HttpCall {
         if (completesBody) {
             lastWriteListener.run();
         }
-        if (!completesBody && contentLength >= 0 && !resetsOnClose) {
+        isBetweenChunks = false;
+        if (!completesBody && !resetsOnClose) {
             setResetOnClose(true);
         } else if (completesBody && resetsOnClose) {
             // A reset would discard the bytes that the kernel has not sent, so it ends just before the last one.
@@ -281,18 +286,38 @@ public final class HttpCall {
             setResetOnClose(false);
         }
         Content.Sink.write(response, last, bytes);
+        isBetweenChunks = contentLength < 0 && supportsChunks();
     }
 
-    /** Python's {@code http.client} accepts an orderly close before the end of a Content-Length. The option outlasts a crash. */
+    /**
+     * Python's {@code http.client} accepts an orderly close before the end of a Content-Length, and wget one within a chunk. The option
+     * outlasts a crash.
+     */
     private void setResetOnClose(boolean resets) throws IOException {
         resetsOnClose = resets;
         getSocket().setOption(StandardSocketOptions.SO_LINGER, resets ? 0 : -1);
     }
 
-    /** Resets the connection if the body lacks bytes of its Content-Length. Jetty would end TLS in an orderly way. */
+    /**
+     * Resets the connection if the body is incomplete. Jetty would end TLS in an orderly way. Between two chunks, every client notices an
+     * orderly close, which also delivers the format's error marker.
+     */
     void resetIncompleteBody() {
-        if (resetsOnClose) {
-            IO.close(getSocket());
+        try {
+            if (resetsOnClose && isBetweenChunks) {
+                setResetOnClose(false);
+            } else if (resetsOnClose) {
+                IO.close(getSocket());
+            }
+        } catch (IOException _) {
+            // The socket is closed already.
+        }
+    }
+
+    /** Ends a body whose handler has returned without a last write. */
+    void finishBody() throws IOException {
+        if (resetsOnClose && !response.getHeaders().contains(HttpHeader.CONTENT_LENGTH)) {
+            writeBody(BufferUtil.EMPTY_BUFFER, true);
         }
     }
 

@@ -74,6 +74,7 @@ public final class Router extends Handler.Abstract {
         Throwable abortCause = null;
         try {
             dispatchCall(call, request, response);
+            call.finishBody();
         } catch (Throwable failure) {
             abortCause = reportFailure(call, response, failure);
         } finally {
