@@ -1,4 +1,4 @@
-# A paused coordinator repeated its commit
+# WRONG54: a paused coordinator repeated its commit
 
 - **Found by:** an independent model-run test that paused a coordinator just after it had sent a commit.
 - **Symptom:** A dropped table returned with other rows. The default release went back from `dr2` to `dr1`.

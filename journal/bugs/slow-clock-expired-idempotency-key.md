@@ -1,4 +1,4 @@
-# A slow clock expired the key of a statement at once
+# LOSS43: a slow clock expired the key of a statement at once
 
 - **Found by:** an independent model-run test with one worker's clock two hours behind, while another worker was down.
 - **Symptom:** A repeated `DROP TABLE` with its `Idempotency-Key` removed a newer table.

@@ -27,6 +27,6 @@ So before an upgraded coordinator sends its own bytes, the stored record gets an
 since a download could also begin on one that returns. Versions 0.3.0 and 0.4.0 then fail each read of that result, and neither repair nor collect its files.
 
 - **Rejected:** A higher format version of the record, which would also fail the user's job list on the older coordinator. A `RESULT_ID` that includes the encoding, which 0.3.0 ignores. Excluding always instead of relaying, which would fail the parts of one result on every older coordinator.
-- **Cost:** One commit at the first such download of an earlier job. The older coordinator's error says that a stored message is malformed. `cluster health` of an older `skyshard` command cannot check these jobs.
+- **Cost:** One commit at the first such download of an earlier job. The older coordinator's error says that a stored message is malformed. Until the last coordinator is upgraded, `cluster health` can report these jobs as unverified. By reading, an older `skyshard` command cannot check them at all.
 - **Limit:** A `CREATE TABLE` is not excluded, since its stored result is the table. Its download is one row, which older versions send without reading that field.
 - **Test:** `JobFileCollectionTest.storesAResultThatOutdatedCoordinatorsCannotReadBeforeSendingItsOwnBytes`.
