@@ -11,7 +11,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeRole;
+import org.skyshard.common.DataType;
 import org.skyshard.common.schema.AttachedTable;
+import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.schema.GeometryType;
+import org.skyshard.common.schema.TableKind;
+import org.skyshard.common.schema.TableSchema;
 import org.skyshard.coordinator.tapschema.PublishedSchema;
 import org.skyshard.coordinator.tapschema.TapSchemaTables;
 import org.skyshard.tap.http.Json;
@@ -20,6 +25,16 @@ class ServiceMetadataTest extends ServerFixture {
     @BeforeEach
     void startServer() throws Exception {
         startServer(null);
+    }
+
+    @Test
+    void publishesTheUnitOfAPersonalPointColumn() {
+        ColumnSchema point = new ColumnSchema("p", DataType.VARCHAR).withGeometryType(GeometryType.POINT);
+        TableSchema table = new TableSchema("t", TableKind.RESULT, "", List.of(point), -1, -1, -1, "", 0, List.of());
+        AttachedTable columns = TapSchemaTables.create(PublishedSchema.addPersonalTables(
+                        PublishedSchema.describeReleases(List.of(), null), List.of(table)))
+                .get(2);
+        assertThat(SampleResults.getRows(columns.batches()).getFirst()).contains("p", "point", "deg");
     }
 
     @Test

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +16,8 @@ import java.util.concurrent.locks.Lock;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,10 @@ public final class CatalogFiles {
     private static final int MIN_REPLICA_COUNT = 3;
     private static final Duration LOCAL_COPY_TIMEOUT = Duration.ofSeconds(1);
     private static final String INTERMEDIATE_SUFFIX = ".intermediate";
+
+    /** Since version 0.5.0, a placement's name has its size and checksum, which the catalog keeps only while it refers to the file. */
+    private static final Pattern PLACEMENT_NAME_PATTERN =
+            Pattern.compile("_(\\d{1,18})_(\\p{XDigit}{8})(\\.intermediate)?$");
 
     private static final int RECENT_MANIFEST_HEAP_DIVISOR = 16;
 
@@ -168,14 +175,20 @@ public final class CatalogFiles {
     }
 
     FileReferenceMessage writePlacement(String releaseDirectory, Placement placement) {
-        return writeFile(getPlacementDirectory(releaseDirectory) + "/" + UUID.randomUUID(), placement.toBytes());
+        return writePlacementFile(releaseDirectory, placement, "");
     }
 
     /** Writes a target placement, or a current placement that a move in progress will replace. */
     FileReferenceMessage writeIntermediatePlacement(String releaseDirectory, Placement placement) {
+        return writePlacementFile(releaseDirectory, placement, INTERMEDIATE_SUFFIX);
+    }
+
+    private FileReferenceMessage writePlacementFile(String releaseDirectory, Placement placement, String suffix) {
+        byte[] data = placement.toBytes();
+        FileInfo file = FileInfo.describeBytes(getPlacementDirectory(releaseDirectory) + "/" + UUID.randomUUID(), data);
         return writeFile(
-                getPlacementDirectory(releaseDirectory) + "/" + UUID.randomUUID() + INTERMEDIATE_SUFFIX,
-                placement.toBytes());
+                file.name() + "_" + file.sizeBytes() + "_" + HexFormat.of().toHexDigits(file.checksum()) + suffix,
+                data);
     }
 
     /** Forgets whatever {@code snapshot} does not refer to. */
@@ -244,6 +257,27 @@ public final class CatalogFiles {
                         release.getPlacement(),
                         () -> loadPlacement(release.getPlacement()).toBytes()))
                 .build();
+    }
+
+    /** Checksums this node's placements in the directory of a release or lineage, including former ones, and replaces those that are damaged. */
+    public VerifyReplicasResponse verifyStoredPlacements(String releaseDirectory) {
+        VerifyReplicasResponse.Builder response = VerifyReplicasResponse.newBuilder();
+        try {
+            for (String name : services.files().listFiles(getPlacementDirectory(releaseDirectory))) {
+                Matcher matcher = PLACEMENT_NAME_PATTERN.matcher(name);
+                if (matcher.find()
+                        && !evictableNames.contains(name)
+                        && services.files().containsFile(name)) {
+                    FileReferenceMessage reference = new FileInfo(
+                                    name, Long.parseLong(matcher.group(1)), HexFormat.fromHexDigits(matcher.group(2)))
+                            .toMessage();
+                    response.mergeFrom(verifyLocalCopy(reference, () -> fetchContents(reference)));
+                }
+            }
+        } catch (SkyshardException failure) {
+            response.addUnrepaired("cannot verify the placements of " + releaseDirectory + ": " + failure.getMessage());
+        }
+        return response.build();
     }
 
     /** Replaces this node's copies of a release's manifest and placement if their sizes are wrong. Returns whether both exist. */

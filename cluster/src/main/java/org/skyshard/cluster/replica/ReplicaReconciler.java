@@ -233,11 +233,17 @@ final class ReplicaReconciler implements AutoCloseable {
     }
 
     private void scrubCatalogFiles() {
-        for (ReleaseRecord release : snapshot.listCompleteReleases()) {
-            VerifyReplicasResponse response = catalogFiles.verifyLocalCopies(release);
-            Iterables.concat(response.getRepairedList(), response.getUnrepairedList())
-                    .forEach(LOG::warn);
-        }
+        List<ReleaseRecord> releases = snapshot.listCompleteReleases();
+        releases.forEach(release -> logDamage(catalogFiles.verifyLocalCopies(release)));
+        releases.stream()
+                .flatMap(release -> Stream.of(release.getDirectory(), CatalogSnapshot.getLineage(release)))
+                .distinct()
+                .forEach(directory -> logDamage(catalogFiles.verifyStoredPlacements(directory)));
+    }
+
+    private static void logDamage(VerifyReplicasResponse response) {
+        Iterables.concat(response.getRepairedList(), response.getUnrepairedList())
+                .forEach(LOG::warn);
     }
 
     private Optional<ReplicaFile> findFile(String name) {

@@ -270,6 +270,26 @@ class ReplicaRepairTest {
     }
 
     @Test
+    void scrubsAFormerPlacement() throws IOException {
+        startCluster(2, 2, Map.of("scrub.interval", "100ms"));
+        String placementDirectory = manifest.getDirectory() + "/.placements";
+        String name = placementDirectory + "/"
+                + cluster.getNode("worker-0")
+                        .getFileStore()
+                        .listDirectory(placementDirectory)
+                        .getFirst();
+        Path path = directory.resolve("worker-0/files").resolve(name);
+        byte[] expected = Files.readAllBytes(path);
+        cluster.startNode("worker-2");
+        waitUntil(() -> getPlacement().findUnits("worker-2").length > 0
+                && !fetchRelease().getMoving());
+
+        cluster.corruptFile("worker-0", name);
+
+        waitUntil(() -> Arrays.equals(Files.readAllBytes(path), expected));
+    }
+
+    @Test
     void scrubsEveryFileAlthoughRestartsInterruptEachPass() throws IOException {
         startCluster(2, 2, Map.of());
         ReleaseManifest loaded = TestReleases.loadRelease(cluster, "dr2", 40, 2, FILE_BYTES);

@@ -18,6 +18,7 @@ import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.ingest.manifest.LoadManifest;
 import org.skyshard.ingest.manifest.ManifestValue;
+import org.skyshard.ingest.manifest.NestedChildren;
 import org.skyshard.storage.proto.BaseEntry;
 import org.skyshard.storage.proto.TableEntry;
 import org.skyshard.storage.release.DerivedManifests;
@@ -126,6 +127,27 @@ final class BaseRelease {
                 : loaded.kind() != TableKind.PARTITIONED || loaded.generatesIds()) {
             throw location.createError("table '" + child + "' needs its parent '" + parent
                     + "' as a partitioned table with id_column; keep that table, or drop both");
+        }
+    }
+
+    /** Throws if the files of a replaced {@code parent} have new rows of a child that the manifest does not name, which would keep its old ones. */
+    void checkNestedChildren(TableSchema parent) {
+        LoadManifest.Table loaded = loadedTables.get(parent.name());
+        if (loaded == null || loaded.mode() != LoadManifest.Mode.REPLACE) {
+            return;
+        }
+        for (TableSchema child : streamKeptTables()
+                .filter(table -> table.parent().equals(parent.name()))
+                .toList()) {
+            NestedChildren.findUnloadedColumn(
+                            manifest, manifest.getSchema().getTable(getBaseName(child.name())), parent)
+                    .ifPresent(column -> {
+                        throw loaded.name()
+                                .createError("the files of table " + parent.name() + " have the nested column " + column
+                                        + " with rows of its child " + child.name()
+                                        + "; replace that table too, with nested_column: " + column
+                                        + ", or keep its old rows with exclude_columns: [" + column + "]");
+                    });
         }
     }
 

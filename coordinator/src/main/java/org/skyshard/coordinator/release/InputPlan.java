@@ -76,6 +76,7 @@ final class InputPlan {
         schemas = new ArrayList<>(SchemaResolver.resolveSchemas(
                 manifest, inputs.stream().map(InspectedTable::getLayouts).toList(), storedParents));
         if (base != null) {
+            schemas.forEach(base::checkNestedChildren);
             schemas.addAll(base.listAffectedTables());
             schemas.replaceAll(table -> base.isRewritten(table) ? prepareRewrittenTable(manifest, table) : table);
         }

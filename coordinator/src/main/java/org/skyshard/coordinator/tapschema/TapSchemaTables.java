@@ -68,7 +68,7 @@ public final class TapSchemaTables {
                 Ints.tryParse(Objects.toString(type.arraysize(), "")),
                 emptyToNull(column.source().description()),
                 emptyToNull(column.getUtype()),
-                emptyToNull(column.source().unit()),
+                emptyToNull(VoTableType.getUnit(column.source())),
                 emptyToNull(column.source().ucd()),
                 column.indexed() ? 1 : 0,
                 1,

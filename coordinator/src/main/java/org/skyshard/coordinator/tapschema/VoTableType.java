@@ -26,6 +26,11 @@ public record VoTableType(
         };
     }
 
+    /** Returns the column's unit in VOTable, VOSI and TAP_SCHEMA, where a point, circle or polygon is an array of degrees. */
+    public static String getUnit(ColumnSchema column) {
+        return column.geometryType() != null && column.geometryType().isNumeric() ? "deg" : column.unit();
+    }
+
     /** {@code outputType} is that of the column's values in the document. */
     public static VoTableType fromColumn(ColumnSchema column, DataType outputType) {
         GeometryType type = column.geometryType();

@@ -78,6 +78,15 @@ record BaseDefinitions(ReleaseManifest base) {
                 .orElse("");
     }
 
+    @Nullable
+    String findNestedColumn(TableSchema table) {
+        String definition = getDefinition(getSimpleName(table));
+        return definition.isEmpty()
+                ? null
+                : parseDefinition(getSimpleName(table), definition, ManifestParser.TABLE_KEYS)
+                        .findText("nested_column");
+    }
+
     List<Node> listColumnDeclarations(String simpleName, List<String> allowedKeys) {
         String definition = getDefinition(simpleName);
         return definition.isEmpty()

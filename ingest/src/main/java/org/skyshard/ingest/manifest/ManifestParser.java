@@ -44,7 +44,7 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
 /** Reads and validates a manifest; docs/loading.md describes the format. Every error is INVALID_INPUT. */
 public final class ManifestParser {
     private static final List<String> ROOT_KEYS = List.of("release", "catalog", "base", "overlap_arcsec", "tables");
-    private static final List<String> TABLE_KEYS = List.of(
+    static final List<String> TABLE_KEYS = List.of(
             "name",
             "mode",
             "kind",

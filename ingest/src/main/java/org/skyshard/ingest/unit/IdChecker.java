@@ -148,13 +148,19 @@ final class IdChecker {
         }
     }
 
-    /** Call it while {@link #ids} has only parents. */
+    /** An ID is reported as a sentinel only if this is false, and as adopted only if it is true, so the repetition of the phase ends. */
+    private boolean hasParentRow(int number) {
+        return number != IdTable.ABSENT
+                && number < parentSources.size()
+                && parentSources.getLong(number) != StoredParents.ORPHAN_SOURCE;
+    }
+
     private List<SentinelId> findAdoptedSentinelIds(int[] children) {
         boolean isText = idValues.getVector() instanceof BytesColumn;
         List<SentinelId> adopted = new ArrayList<>();
         for (int child : children) {
             phase.getTable(child).sentinelIds().stream()
-                    .filter(id -> ids.containsText(id, isText))
+                    .filter(id -> hasParentRow(ids.findText(id, isText)))
                     .forEach(id -> adopted.add(
                             SentinelId.newBuilder().setTable(child).setId(id).build()));
         }
@@ -199,7 +205,7 @@ final class IdChecker {
         for (int row = 0; row < rows.rowCount(); row++) {
             int number = addId(parentIds, row, Math.abs(lengths[row]) * rowBytes);
             boolean hasChunk = number < placedIdCount;
-            if (number < parentSources.size() && parentSources.getLong(number) != StoredParents.ORPHAN_SOURCE) {
+            if (hasParentRow(number)) {
                 attachedRowCount += Math.abs(lengths[row]);
             } else {
                 orphanIds.set(number);

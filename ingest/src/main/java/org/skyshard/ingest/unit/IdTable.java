@@ -57,9 +57,9 @@ final class IdTable implements AutoCloseable {
         return getSize() > 0 && find(ids, row) != ABSENT;
     }
 
-    /** {@code id} has the form of {@link TableSchema#sentinelIds}. */
-    boolean containsText(String id, boolean isVarchar) {
-        return containsId(createColumn(id, isVarchar), 0);
+    /** As {@link #find}, for an {@code id} in the form of {@link TableSchema#sentinelIds}. */
+    int findText(String id, boolean isVarchar) {
+        return find(createColumn(id, isVarchar), 0);
     }
 
     /** Returns the type of the builder that {@link #appendId} needs for the table's IDs or parent IDs. */

@@ -62,10 +62,7 @@ public final class VoTableDocument {
                             "xtype",
                             nullToEmpty(type.xtype()),
                             "unit",
-                            column.geometryType() != null
-                                            && column.geometryType().isNumeric()
-                                    ? "deg"
-                                    : column.unit(),
+                            VoTableType.getUnit(column),
                             "ucd",
                             column.ucd(),
                             "utype",

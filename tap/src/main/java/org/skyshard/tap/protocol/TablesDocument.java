@@ -67,7 +67,7 @@ record TablesDocument(boolean tapPlusFlags) {
                         tapPlusFlags ? "0" : "")
                 .addElement("name", column.name())
                 .addOptionalElement("description", column.source().description())
-                .addOptionalElement("unit", column.source().unit())
+                .addOptionalElement("unit", VoTableType.getUnit(column.source()))
                 .addOptionalElement("ucd", column.source().ucd())
                 .addOptionalElement("utype", column.getUtype())
                 .addElement(

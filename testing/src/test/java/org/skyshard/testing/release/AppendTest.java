@@ -9,6 +9,10 @@ import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +26,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cli.release.ReleaseExporter;
 import org.skyshard.cluster.release.ReleaseStatus;
@@ -220,6 +226,38 @@ class AppendTest {
                 });
         assertThat(releases.listReleases()).isEqualTo(expected);
         assertThat(releases.verifyRelease("valid")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"nested_column: lc", "parent_id_column: id, files: [{path: nested1.parquet, nested_column: lc}]"
+            })
+    void refusesToReplaceAParentWithoutItsNestedChild(String childKeys) throws IOException, SQLException {
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement()) {
+            for (int version = 1; version <= 2; version++) {
+                statement.execute("COPY (SELECT 1 id, 5 ra, 5 AS dec, [{'mjd': 7, 'flux': %d}] lc%s) TO '%s'"
+                        .formatted(
+                                version,
+                                version == 1 ? "" : ", [{'flux': 9}] spectrum",
+                                directory.resolve("nested" + version + ".parquet")));
+            }
+        }
+        String base = "nested" + childKeys.length();
+        loadManifest(
+                "release: " + base + "\ntables: [" + formatTable("object", OBJECT, "nested1.parquet")
+                        + ", {name: detection, kind: child, parent: object, " + childKeys + "}]",
+                null);
+        String prefix = "base: " + base + "\ntables: [{name: object, mode: replace, files: nested2.parquet";
+
+        assertThatThrownBy(() -> loadManifest("release: stale\n" + prefix + "}]", null))
+                .hasMessageContainingAll("nested column lc", "detection", "exclude_columns");
+        loadManifest("release: " + base + "_kept\n" + prefix + ", exclude_columns: [lc]}]", null);
+        assertThat(client.fetchRows("SELECT flux FROM detection")).hasToString("[[1]]");
+        loadManifest(
+                "release: " + base + "_replaced\n" + prefix + "}, {name: detection, mode: replace, nested_column: lc}]",
+                null);
+        assertThat(client.fetchRows("SELECT flux FROM detection")).hasToString("[[2]]");
     }
 
     private String writeRows(String name, IntStream ids) throws IOException {

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.common.client.TapClient;
 import org.skyshard.testing.ProcessCluster;
@@ -117,6 +118,38 @@ class IdColumnsTest {
                     Files.writeString(
                             exported, Files.readString(exported).replace("release: indexed", "release: copy")));
             verifyIndexes(client);
+        }
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void loadsAValueAddedSentinelIdThatAnOrphanOfTheReleaseHas(@TempDir Path directory) throws IOException {
+        writeRows(
+                directory.resolve("object.csv"),
+                "id,ra,dec",
+                IntStream.rangeClosed(1, 1000).mapToObj(id -> id + "," + id % 360 + ",10.5"));
+        writeRows(directory.resolve("detection.csv"), "id,flux", Stream.of("1,1.5", "0,2.5"));
+        writeRows(
+                directory.resolve("redshift.csv"),
+                "id,z",
+                IntStream.rangeClosed(1, 200_000).mapToObj(row -> (row <= 1000 ? row : 0) + ",0.5"));
+        try (TapClient client = new TapClient(cluster.getUrl(0))) {
+            loadRelease(client, Files.writeString(directory.resolve("release.yaml"), """
+                    release: orphaned
+                    tables:
+                      - {name: object, kind: partitioned, files: [object.csv], id_column: id, ra_column: ra, dec_column: dec}
+                      - {name: detection, kind: child, files: [detection.csv], parent: object, parent_id_column: id}
+                    """));
+            loadRelease(client, Files.writeString(directory.resolve("catalog.yaml"), """
+                    catalog: photometric
+                    tables: [{name: redshift, kind: child, files: [redshift.csv], parent: orphaned.object, parent_id_column: id}]
+                    """));
+            assertThat(client.fetchRows("SELECT COUNT(*) FROM photometric.redshift WHERE id IN (0, 1)"))
+                    .hasToString("[[199001]]");
+            assertThat(
+                            client.fetchRows(
+                                    "SELECT d.id, COUNT(*) FROM photometric.redshift r JOIN orphaned.detection d ON r.id = d.id GROUP BY 1 ORDER BY 1"))
+                    .hasToString("[[0, 199000], [1, 1]]");
         }
     }
 

@@ -1,0 +1,9 @@
+# A replaced parent left its nested child with the old rows
+
+- **Found by.** An independent model-run reading of the code, confirmed by a run.
+- **Symptom.** A derived release replaced only a parent whose files held the light curves of its child. The child kept the base's rows, and the parent gained the new ones as arrays, without a message.
+- **Cause.** The manual required the child in the manifest, but only an append checked it, through its comparison of columns.
+- **Fix.** The load is refused if the parent gains the child's nested column. The name comes from the child's stored definition. Without one there, it is a nested column that has all the child's columns as fields.
+  Replacing the child implicitly was rejected, because it may have rows from other files, which the base does not record.
+- **Cost.** A parent cannot gain such a column as arrays unless the manifest names the child too.
+- **Test.** `AppendTest.refusesToReplaceAParentWithoutItsNestedChild`.
