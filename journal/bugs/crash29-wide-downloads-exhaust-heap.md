@@ -7,6 +7,9 @@
 **Fix.** `EncodingPlan` computes the size of a batch from the column types. CSV, TSV, TABLEDATA and FITS divide a wide batch, and reserve the batches that they read. In Arrow, Parquet and BINARY2 (its line breaks) the segments determine
 the bytes, so these reserve a whole batch for each task, and start with one task. No file changes. `RangeWriter` verifies seek points within a segment too, so stored layouts stay valid.
 
+**Regression of the fix.** An independent model-run test showed that the reservation of a wide VOTable could exceed the budget, so that one slow reader blocked all other users. As for long rows, it is now at most three quarters
+of the budget. A heap of 1 GB therefore runs one such download at a time, which can use somewhat more than it has reserved.
+
 **Cost.** A download of 1,000 `REAL` columns reserves 57 MiB in CSV, 94 MiB in Arrow and 156 MiB in BINARY2, so fewer run at once. Parquet from stored row groups is unchanged.
 
-**Tests.** `ResultStreamerTest.reservesMemoryForTheBatchesOfAWideResult` and `servesARangeFromTheLayoutOfOtherSegments`.
+**Tests.** `ResultStreamerTest.reservesMemoryForTheBatchesOfAWideResult`, `leavesAQuarterOfTheMemoryBesideAWideResult` and `servesARangeFromTheLayoutOfOtherSegments`.

@@ -129,6 +129,18 @@ class ResultStreamerTest {
                         (long) Double.BYTES * WIDE_COLUMN_COUNT * Batch.TARGET_ROW_COUNT + 2 * bufferBytes.getMax());
     }
 
+    @ParameterizedTest
+    @EnumSource(
+            value = ResultFormat.class,
+            names = {"VOTABLE", "ARROW", "PARQUET"})
+    void leavesAQuarterOfTheMemoryBesideAWideResult(ResultFormat format) throws IOException {
+        MemoryPool downloads = MemoryPool.createStandalone(72 << 20);
+        try (ResultStreamer streamer = createStreamer(downloads);
+                var _ = streamer.reserveMemory("alice", createWideResult(), format)) {
+            assertThat(downloads.getReservedBytes()).isLessThanOrEqualTo(48 << 20);
+        }
+    }
+
     /** A stored layout can have seek points at which no segment ends. */
     @ParameterizedTest
     @EnumSource(

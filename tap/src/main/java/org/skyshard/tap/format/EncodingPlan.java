@@ -36,6 +36,8 @@ record EncodingPlan(
     /** A segment's rows and their text. */
     private static final int ROW_TASK_BYTES = 4 << 20;
 
+    static final long MIN_REQUIRED_BYTES = (MIN_TASK_COUNT + 1L) * ROW_TASK_BYTES;
+
     private static final int MIN_ROW_GROUP_BYTES = 3 << 20;
 
     /** Row groups grow beyond this only to keep the footer within {@link #TARGET_COLUMN_CHUNK_COUNT}. */

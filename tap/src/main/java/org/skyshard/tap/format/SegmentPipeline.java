@@ -68,7 +68,11 @@ final class SegmentPipeline implements AutoCloseable {
         long requiredBytes = plan.getRequiredBytes();
         if (!plan.hasEnlargedRowGroups()) {
             return new Run(
-                    user, plan, (plan.interactive() ? interactiveMemory : memory).reserveBytes(user, requiredBytes));
+                    user,
+                    plan,
+                    plan.interactive()
+                            ? interactiveMemory.reserveBytes(user, requiredBytes)
+                            : memory.reserveBytes(user, limitToShare(requiredBytes)));
         }
         boolean fits = requiredBytes <= memory.getTotalBytes();
         BufferBudget.Reservation reservation =
@@ -81,6 +85,11 @@ final class SegmentPipeline implements AutoCloseable {
                             + memory.getTotalBytes() + ": download the files that the job's results/parts lists");
         }
         return new Run(user, plan, reservation);
+    }
+
+    /** Leaves a quarter of the budget to other users, unless the rest would not suffice for a narrow result. */
+    private long limitToShare(long byteCount) {
+        return Math.min(byteCount, Math.max(EncodingPlan.MIN_REQUIRED_BYTES, memory.getTotalBytes() * 3 / 4));
     }
 
     /** Blocks until the memory for a result that is encoded in one piece is free. */
@@ -157,7 +166,9 @@ final class SegmentPipeline implements AutoCloseable {
                     ? interactiveMemory.reserveBytes(user, byteCount)
                     : memory.reserveBytes(
                             user,
-                            Math.max(plan.getRequiredBytes(), Math.min(byteCount, memory.getTotalBytes() * 3 / 4)));
+                            plan.hasEnlargedRowGroups()
+                                    ? Math.max(plan.getRequiredBytes(), limitToShare(byteCount))
+                                    : limitToShare(Math.max(plan.getRequiredBytes(), byteCount)));
         }
 
         /** Stops before a segment with a row that the reservation does not cover. Returns the bytes of the longest row that it has read. */
