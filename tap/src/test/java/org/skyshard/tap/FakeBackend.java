@@ -1,5 +1,7 @@
 package org.skyshard.tap;
 
+import java.time.InstantSource;
+import org.skyshard.tap.link.LinkSigner;
 import static org.skyshard.common.schema.TableSchema.NO_COLUMN;
 
 import java.util.List;
@@ -30,6 +32,7 @@ import org.skyshard.tap.backend.TapBackend;
 
 /** Answers the queries in {@link #results}, {@code upload} with the last upload, and {@code block} never. */
 final class FakeBackend implements TapBackend, QueryService {
+    static final LinkSigner SIGNER = new LinkSigner(() -> new byte[] {1}, InstantSource.system());
     static final ReleaseSchema RELEASE = new ReleaseSchema(
             "dr1",
             "hash",
@@ -141,6 +144,11 @@ final class FakeBackend implements TapBackend, QueryService {
     @Override
     public Map<String, Map<String, Long>> getNodeCounters() {
         return Map.of("worker-0", Map.of("scan_bytes_read", 42L));
+    }
+
+    @Override
+    public Optional<LinkSigner> findLinkSigner() {
+        return Optional.of(SIGNER);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.skyshard.tap.backend;
 
+import org.skyshard.tap.link.LinkSigner;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ImmutableList;
@@ -64,6 +65,11 @@ public final class ClusterBackend implements TapBackend {
     @Override
     public Optional<LinkIssuer> findLinkIssuer() {
         return Optional.of(links).filter(LinkIssuer::hasServers);
+    }
+
+    @Override
+    public Optional<LinkSigner> findLinkSigner() {
+        return links.membership().isConnected() ? Optional.of(links.signer()) : Optional.empty();
     }
 
     @Override

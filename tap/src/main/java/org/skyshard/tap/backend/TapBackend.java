@@ -1,5 +1,6 @@
 package org.skyshard.tap.backend;
 
+import org.skyshard.tap.link.LinkSigner;
 import java.util.List;
 import java.util.Optional;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -23,6 +24,11 @@ public interface TapBackend {
 
     /** Returns nothing unless some worker serves links. */
     default Optional<LinkIssuer> findLinkIssuer() {
+        return Optional.empty();
+    }
+
+    /** Returns nothing while the signing key may be unreadable. */
+    default Optional<LinkSigner> findLinkSigner() {
         return Optional.empty();
     }
 

@@ -1,5 +1,6 @@
 package org.skyshard.tap.protocol;
 
+import org.skyshard.common.client.TapHeaders;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -49,17 +50,15 @@ public final class ResultRoutes implements Routes {
 
     @Override
     public void addRoutes(Router router) {
-        router.addRoute(
-                "GET",
+        router.addDownloadRoute(
                 RESULTS_PATTERN + "/result",
-                Access.USER,
+                this::isContinuation,
                 call -> context.recorder()
                         .recordEvent(QueryEvent.Kind.DOWNLOAD, call, event -> sendResult(call, event)));
         router.addRoute("GET", RESULTS_PATTERN + "/parts", Access.USER, this::sendPartList);
-        router.addRoute(
-                "GET",
+        router.addDownloadRoute(
                 RESULTS_PATTERN + "/parts/{name}",
-                Access.USER,
+                this::isContinuation,
                 call -> context.recorder().recordEvent(QueryEvent.Kind.DOWNLOAD, call, event -> sendPart(call, event)));
     }
 
@@ -122,9 +121,11 @@ public final class ResultRoutes implements Routes {
                         && rowGroups.isPresent()
                 ? backend.findLinkIssuer()
                 : Optional.empty();
-        return call.getMethod().equals("HEAD") || (issuer.isEmpty() && offset == null)
-                ? context.resultSender().sendFile(call, file, result)
-                : context.resultSender()
+        if (call.getMethod().equals("HEAD") || (issuer.isEmpty() && offset == null)) {
+            return context.resultSender().sendFile(call, file, result);
+        }
+        issueContinuation(call);
+        return context.resultSender()
                         .sendSegments(
                                 call,
                                 file,
@@ -133,6 +134,25 @@ public final class ResultRoutes implements Routes {
                                 rowGroup -> issuer.flatMap(links -> rowGroups
                                         .flatMap(source -> source.findFile(rowGroup))
                                         .flatMap(part -> links.createLink(part, rowGroup))));
+    }
+
+    /** A request with a continuation gets no new one, which would prolong its JWT without limit. */
+    private void issueContinuation(HttpCall call) {
+        String authorization = call.getHeader("Authorization");
+        if (authorization != null && call.getParameters().getValue("CONTINUATION") == null) {
+            backend.findLinkSigner()
+                    .ifPresent(signer -> call.setHeader(TapHeaders.CONTINUATION, signer.signContinuation(call.getPath(), authorization)));
+        }
+    }
+
+    private boolean isContinuation(HttpCall call) {
+        String authorization = call.getHeader("Authorization");
+        String continuation = call.getParameters().getValue("CONTINUATION");
+        return authorization != null
+                && continuation != null
+                && backend.findLinkSigner()
+                        .filter(signer -> signer.isValidContinuation(continuation, call.getPath(), authorization))
+                        .isPresent();
     }
 
     /** The failed reads of a download may be what shows that this coordinator is cut off. */

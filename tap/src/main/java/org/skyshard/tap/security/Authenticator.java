@@ -1,5 +1,6 @@
 package org.skyshard.tap.security;
 
+import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -74,7 +75,8 @@ public final class Authenticator implements AutoCloseable {
         return List.of("Basic realm=\"Skyshard\", charset=\"UTF-8\"", "Bearer realm=\"Skyshard\"");
     }
 
-    public User authenticateUser(String clientAddress, @Nullable String header, boolean requiresCredentials) {
+    /** {@code acceptsExpiredToken} is called only for a JWT that has expired and is otherwise valid. */
+    public User authenticateUser(String clientAddress, @Nullable String header, boolean requiresCredentials, BooleanSupplier acceptsExpiredToken) {
         if (!hasCredentials() || (header == null && allowAnonymous && !requiresCredentials)) {
             return new User(User.ANONYMOUS_NAME, !hasCredentials());
         }
@@ -84,7 +86,7 @@ public final class Authenticator implements AutoCloseable {
         String cacheKey = Passwords.hashToken(header);
         Identity identity = verifiedIdentities.getIfPresent(cacheKey);
         if (identity == null || identity.expirationTime().isBefore(Instant.now())) {
-            identity = verifyHeader(clientAddress, header);
+            identity = verifyHeader(clientAddress, header, acceptsExpiredToken);
             verifiedIdentities.put(cacheKey, identity);
         }
         return identity.user();
@@ -98,23 +100,23 @@ public final class Authenticator implements AutoCloseable {
         }
     }
 
-    private Identity verifyHeader(String clientAddress, String header) {
+    private Identity verifyHeader(String clientAddress, String header, BooleanSupplier acceptsExpiredToken) {
         String[] words = header.strip().split(" +", 2);
         if (words.length == 2 && words[0].equalsIgnoreCase("Bearer")) {
             User user = usersByTokenHash.get(Passwords.hashToken(words[1]));
             if (user != null) {
                 return new Identity(user, Instant.MAX);
             } else if (jwtVerifier != null) {
-                return jwtVerifier.verifyToken(words[1]);
+                return jwtVerifier.verifyToken(words[1], acceptsExpiredToken);
             }
             throw createError("invalid bearer token");
         } else if (words.length == 2 && words[0].equalsIgnoreCase("Basic")) {
-            return verifyBasic(clientAddress, words[1]);
+            return verifyBasic(clientAddress, words[1], acceptsExpiredToken);
         }
         throw createError("unsupported Authorization header: use Bearer or Basic");
     }
 
-    private Identity verifyBasic(String clientAddress, String encoded) {
+    private Identity verifyBasic(String clientAddress, String encoded, BooleanSupplier acceptsExpiredToken) {
         String[] fields;
         try {
             byte[] bytes = Base64.getDecoder().decode(encoded);
@@ -129,7 +131,7 @@ public final class Authenticator implements AutoCloseable {
         if (tokenUser != null && tokenUser.name().equals(fields[0])) {
             return new Identity(tokenUser, Instant.MAX);
         } else if (jwtVerifier != null && fields[0].equals("oidc")) {
-            return jwtVerifier.verifyToken(password);
+            return jwtVerifier.verifyToken(password, acceptsExpiredToken);
         }
         boolean isCorrect = passwordChecker.checkPassword(clientAddress, fields[0], password);
         Account account = accountsByName.get(fields[0]);

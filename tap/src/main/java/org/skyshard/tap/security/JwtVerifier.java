@@ -1,5 +1,7 @@
 package org.skyshard.tap.security;
 
+import com.nimbusds.jwt.proc.ExpiredJWTException;
+import java.util.function.BooleanSupplier;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.nimbusds.jose.JOSEException;
@@ -54,6 +56,8 @@ final class JwtVerifier implements AutoCloseable {
     /** {@code expirationTime} is when the credentials must be verified again. */
     record Identity(User user, Instant expirationTime) {}
 
+    private record ExpiryContext(BooleanSupplier acceptsExpiredToken) implements SecurityContext {}
+
     private final OidcSettings settings;
     private final String userClaim;
     private final JWKSource<SecurityContext> keySource;
@@ -83,10 +87,20 @@ final class JwtVerifier implements AutoCloseable {
         processor.setJWSKeySelector(new JWSVerificationKeySelector<>(algorithms, keySource));
         processor.setJWSTypeVerifier(
                 new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-        processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
+        DefaultJWTClaimsVerifier<SecurityContext> claimsVerifier = new DefaultJWTClaimsVerifier<>(
                 settings.audience(),
                 new JWTClaimsSet.Builder().issuer(settings.issuer()).build(),
-                Set.of("exp", userClaim)));
+                Set.of("exp", userClaim));
+        processor.setJWTClaimsSetVerifier((claims, context) -> {
+            try {
+                claimsVerifier.verify(claims, context);
+            } catch (ExpiredJWTException e) {
+                // The library has verified the signature, the audience and the issuer by now.
+                if (!((ExpiryContext) context).acceptsExpiredToken().getAsBoolean()) {
+                    throw e;
+                }
+            }
+        });
     }
 
     /**
@@ -108,8 +122,13 @@ final class JwtVerifier implements AutoCloseable {
     }
 
     Identity verifyToken(String token) {
+        return verifyToken(token, () -> false);
+    }
+
+    /** The identity of an expired token has expired too, so a cache never serves it to another request. */
+    Identity verifyToken(String token, BooleanSupplier acceptsExpiredToken) {
         try {
-            JWTClaimsSet claims = processor.process(token, null);
+            JWTClaimsSet claims = processor.process(token, new ExpiryContext(acceptsExpiredToken));
             String name = claims.getStringClaim(userClaim);
             if (name == null || name.isEmpty() || claims.getExpirationTime() == null) {
                 throw new BadJOSEException("claim " + userClaim + " or exp is empty");

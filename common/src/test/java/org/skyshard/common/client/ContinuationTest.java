@@ -1,0 +1,49 @@
+package org.skyshard.common.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ContinuationTest {
+    @Test
+    void renewsLinksWithTheContinuationOfTheFirstResponse() throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        String url = "http://127.0.0.1:" + server.getAddress().getPort();
+        server.createContext("/tap", exchange -> sendSegments(exchange, url));
+        server.start();
+        try (TapClient client = new TapClient(url);
+                TapResult result = client.openResult("1", "parquet")) {
+            assertThat(result.body()).hasBinaryContent(new byte[] {7});
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    /** Sends a link that fails, and the file's byte only for the continuation. */
+    private static void sendSegments(HttpExchange exchange, String url) throws IOException {
+        exchange.getResponseHeaders().add("Content-Type", ResultSegment.MEDIA_TYPE);
+        exchange.getResponseHeaders().add(TapHeaders.ROW_COUNT, "1");
+        String query = exchange.getRequestURI().getQuery();
+        boolean isFirst = !query.contains("OFFSET=");
+        if (isFirst) {
+            exchange.getResponseHeaders().add(TapHeaders.CONTINUATION, "1.abc");
+        }
+        exchange.sendResponseHeaders(isFirst || query.endsWith("&CONTINUATION=1.abc") ? 200 : 401, 0);
+        try (DataOutputStream output = new DataOutputStream(exchange.getResponseBody())) {
+            if (isFirst) {
+                ResultSegment.writeLink(new ResultSegment.Link(1, 0, "/missing", List.of(url)), output);
+            } else {
+                ResultSegment.writeBytes(ByteBuffer.wrap(new byte[] {7}), output);
+            }
+            ResultSegment.writeEnd(output);
+        }
+    }
+}
