@@ -1,6 +1,5 @@
 package org.skyshard.tap;
 
-import org.skyshard.common.client.TapHeaders;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,6 +35,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.Credentials;
 import org.skyshard.common.client.TapClient;
+import org.skyshard.common.client.TapHeaders;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.tap.security.Passwords;
 
@@ -260,7 +260,9 @@ class AuthenticationTest extends ServerFixture {
                 path + query + "9" + continuation,
                 jobPath + "/results/parts/other.csv" + query + continuation,
                 jobPath + query + FakeBackend.SIGNER.signContinuation(jobPath, expired))) {
-            assertThat(sendGet(target, "Authorization", expired).statusCode()).as(target).isEqualTo(401);
+            assertThat(sendGet(target, "Authorization", expired).statusCode())
+                    .as(target)
+                    .isEqualTo(401);
         }
         assertThat(sendGet(path + query + continuation).statusCode()).isEqualTo(401);
         for (Credentials invalid : List.of(
@@ -268,7 +270,8 @@ class AuthenticationTest extends ServerFixture {
                 signToken(key, Map.of("exp", 1000, "aud", "other")),
                 signToken(new ECKeyGenerator(Curve.P_256).keyID("key").generate(), Map.of("exp", 1000)))) {
             String target = path + query + FakeBackend.SIGNER.signContinuation(path, invalid.authorization());
-            assertThat(sendGet(target, "Authorization", invalid.authorization()).statusCode()).isEqualTo(401);
+            assertThat(sendGet(target, "Authorization", invalid.authorization()).statusCode())
+                    .isEqualTo(401);
         }
     }
 

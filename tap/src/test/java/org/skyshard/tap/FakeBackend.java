@@ -1,9 +1,8 @@
 package org.skyshard.tap;
 
-import java.time.InstantSource;
-import org.skyshard.tap.link.LinkSigner;
 import static org.skyshard.common.schema.TableSchema.NO_COLUMN;
 
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +28,7 @@ import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.RedirectException;
 import org.skyshard.tap.backend.PublishedReleases;
 import org.skyshard.tap.backend.TapBackend;
+import org.skyshard.tap.link.LinkSigner;
 
 /** Answers the queries in {@link #results}, {@code upload} with the last upload, and {@code block} never. */
 final class FakeBackend implements TapBackend, QueryService {

@@ -230,7 +230,8 @@ public final class TapClient implements AutoCloseable {
         String suffix = continuation.isEmpty() ? "" : "&CONTINUATION=" + URLEncoder.encode(continuation, UTF_8);
         InputStream body = new SegmentInputStream(
                 response.body(),
-                (offset, allowsLinks) -> continueFile(prefix + allowsLinks + "&OFFSET=" + offset + suffix, fileTag, timeout),
+                (offset, allowsLinks) ->
+                        continueFile(prefix + allowsLinks + "&OFFSET=" + offset + suffix, fileTag, timeout),
                 link -> links.get().startFetch(link));
         return createResult(new Response(response.uri(), response.head(), body));
     }

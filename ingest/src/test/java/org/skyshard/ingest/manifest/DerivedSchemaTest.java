@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ReleaseSchema;
@@ -65,6 +66,26 @@ class DerivedSchemaTest {
         assertThat(resolveVersion(
                         base, "mode: append, skip_lines: 1, columns: [{name: flux, type: DOUBLE}]", "ra,dec,flux"))
                 .isEqualTo(base);
+    }
+
+    @Test
+    void appendsNumbersToAnEmptyColumnAsNumbers() throws IOException {
+        assertThat(findTypeAfterAppend("id,x\n1,\n")).isEqualTo(DataType.DOUBLE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "INPUT35", withExceptions = AssertionError.class)
+    void appendsNoNumbersAsTextToAColumnOfNullWords() throws IOException {
+        assertThat(findTypeAfterAppend("id,x\n1,None\n")).isNotEqualTo(DataType.VARCHAR);
+    }
+
+    private DataType findTypeAfterAppend(String baseText) throws IOException {
+        Version base = resolveVersion(null, "kind: replicated", baseText);
+        return resolveVersion(base, "mode: append", "id,x\n2,9\n")
+                .schema()
+                .columns()
+                .getLast()
+                .type();
     }
 
     @Test

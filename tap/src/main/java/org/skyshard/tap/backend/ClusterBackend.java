@@ -1,6 +1,5 @@
 package org.skyshard.tap.backend;
 
-import org.skyshard.tap.link.LinkSigner;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ImmutableList;
@@ -25,6 +24,7 @@ import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.tap.link.LinkIssuer;
+import org.skyshard.tap.link.LinkSigner;
 
 /** The backend of a running coordinator. Releases and nodes come from its caches, without metadata requests. */
 public final class ClusterBackend implements TapBackend {

@@ -1,12 +1,12 @@
 package org.skyshard.tap.backend;
 
-import org.skyshard.tap.link.LinkSigner;
 import java.util.List;
 import java.util.Optional;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.tap.link.LinkIssuer;
+import org.skyshard.tap.link.LinkSigner;
 
 /** What the HTTP layer needs from a coordinator. Thread-safe. */
 public interface TapBackend {

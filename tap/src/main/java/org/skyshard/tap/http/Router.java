@@ -1,6 +1,5 @@
 package org.skyshard.tap.http;
 
-import java.util.function.Predicate;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -37,7 +37,12 @@ public final class Router extends Handler.Abstract {
             new PreEncodedHttpField("X-Content-Type-Options", "nosniff"));
 
     private record Route(
-            String method, String[] segments, Access access, RouteHandler handler, boolean servesLookups, Predicate<HttpCall> acceptsExpiredToken) {}
+            String method,
+            String[] segments,
+            Access access,
+            RouteHandler handler,
+            boolean servesLookups,
+            Predicate<HttpCall> acceptsExpiredToken) {}
 
     private final List<Route> routes = new ArrayList<>();
     private final Authenticator authenticator;
@@ -146,7 +151,10 @@ public final class Router extends Handler.Abstract {
         }
         BrowserGuard.checkRequest(call, authenticator.hasCredentials());
         call.setUser(authenticator.authenticateUser(
-                call.getClientAddress(), call.getHeader("Authorization"), call.requiresCredentials(), () -> route.acceptsExpiredToken().test(call)));
+                call.getClientAddress(),
+                call.getHeader("Authorization"),
+                call.requiresCredentials(),
+                () -> route.acceptsExpiredToken().test(call)));
         if (access == Access.OPERATOR && !call.getUser().operator()) {
             throw new SkyshardException(
                     call.getUser().isAnonymous() ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN,

@@ -1,6 +1,5 @@
 package org.skyshard.tap.protocol;
 
-import org.skyshard.common.client.TapHeaders;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +14,7 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.ResultPartList;
+import org.skyshard.common.client.TapHeaders;
 import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.QueryResult;
@@ -126,14 +126,14 @@ public final class ResultRoutes implements Routes {
         }
         issueContinuation(call);
         return context.resultSender()
-                        .sendSegments(
-                                call,
-                                file,
-                                result,
-                                offset == null ? 0 : Long.parseLong(offset),
-                                rowGroup -> issuer.flatMap(links -> rowGroups
-                                        .flatMap(source -> source.findFile(rowGroup))
-                                        .flatMap(part -> links.createLink(part, rowGroup))));
+                .sendSegments(
+                        call,
+                        file,
+                        result,
+                        offset == null ? 0 : Long.parseLong(offset),
+                        rowGroup -> issuer.flatMap(links -> rowGroups
+                                .flatMap(source -> source.findFile(rowGroup))
+                                .flatMap(part -> links.createLink(part, rowGroup))));
     }
 
     /** A request with a continuation gets no new one, which would prolong its JWT without limit. */
@@ -141,7 +141,8 @@ public final class ResultRoutes implements Routes {
         String authorization = call.getHeader("Authorization");
         if (authorization != null && call.getParameters().getValue("CONTINUATION") == null) {
             backend.findLinkSigner()
-                    .ifPresent(signer -> call.setHeader(TapHeaders.CONTINUATION, signer.signContinuation(call.getPath(), authorization)));
+                    .ifPresent(signer -> call.setHeader(
+                            TapHeaders.CONTINUATION, signer.signContinuation(call.getPath(), authorization)));
         }
     }
 

@@ -1,6 +1,5 @@
 package org.skyshard.tap.security;
 
-import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,6 +12,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -76,7 +76,11 @@ public final class Authenticator implements AutoCloseable {
     }
 
     /** {@code acceptsExpiredToken} is called only for a JWT that has expired and is otherwise valid. */
-    public User authenticateUser(String clientAddress, @Nullable String header, boolean requiresCredentials, BooleanSupplier acceptsExpiredToken) {
+    public User authenticateUser(
+            String clientAddress,
+            @Nullable String header,
+            boolean requiresCredentials,
+            BooleanSupplier acceptsExpiredToken) {
         if (!hasCredentials() || (header == null && allowAnonymous && !requiresCredentials)) {
             return new User(User.ANONYMOUS_NAME, !hasCredentials());
         }

@@ -43,8 +43,10 @@ class LinkSignerTest {
     void acceptsAContinuationForOneDay() {
         String continuation = signer.signContinuation("/result", "Bearer token");
         time = time.plus(Duration.ofDays(1));
-        assertThat(signer.isValidContinuation(continuation, "/result", "Bearer token")).isTrue();
+        assertThat(signer.isValidContinuation(continuation, "/result", "Bearer token"))
+                .isTrue();
         time = time.plusSeconds(1);
-        assertThat(signer.isValidContinuation(continuation, "/result", "Bearer token")).isFalse();
+        assertThat(signer.isValidContinuation(continuation, "/result", "Bearer token"))
+                .isFalse();
     }
 }
