@@ -35,5 +35,18 @@
   With 128 blocked lookups, or 128 other tasks, it refuses all of that class. A blocked thread keeps its reservations, so the pools bound its memory. The gauge `blocked_tasks` counts them.
 - **Cost:** The refusal covers all chunks of a blocked lookup, since the hung one is unknown.
 - **Test:** `BlockedTaskTest.servesHealthyChunksBesideABoundedNumberOfBlockedLookups`.
-- **Open:** Shared scans have fixed numbers of threads, read slots and buffers, so they are bounded too, and resume when the read returns. But the reads of one hung chunk can take all slots of a disk, and the worker's other scans then move to other replicas.
-  A fix must replace those slots, buffers and threads, and avoid the chunk. `ScanScheduleTest.scansAHealthyChunkWhileTheReadsOfAnotherHang` is expected to fail.
+
+## One chunk takes all read slots
+
+- **Found by** reading. The reads of one hung chunk could take all read slots and buffers of a disk, and a blocked open a scan thread, so that the worker scanned nothing else.
+- **Fix:** `ScanSchedule` suspends a chunk read whose Open, Plan and Read steps have been blocked for `disk.timeout`. Its slots go to the others, `StepDispatcher` replaces its threads,
+  and one segment may always be loaded beside its buffers. Until a step returns, further reads of that chunk fail at once, and their owners use other replicas.
+  The chunk read is not aborted, since its scans may have no other replica.
+- **Cost:** Nothing is replaced beyond 128 blocked steps, or once the blocked buffers exceed the read-ahead. A thread that blocks while it executes a slice is not replaced, since it holds that thread's states.
+- **Tests:** `ScanScheduleTest.scansAHealthyChunkWhileTheReadsOfAnotherHang`, `StepDispatcherTest.replacesTheThreadsThatAreBlockedInHungFiles`. The refusal of the chunk has none.
+
+## Cancelled lookups in the queue
+
+- **Found by** reading. While all slots were blocked, a cancelled lookup stayed in the queue, with its plan, until a slot was free.
+- **Fix:** A cancellation withdraws the ticket and ends the task.
+- **Test:** `InteractiveSlotsTest.removesACancelledTaskFromTheQueueWhileAllSlotsAreBlocked`.

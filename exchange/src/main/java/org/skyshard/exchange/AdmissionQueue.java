@@ -81,6 +81,17 @@ public final class AdmissionQueue {
             return admission.getCount() == 0;
         }
 
+        /** Closes a ticket that still waits, and returns whether it did. */
+        public boolean tryWithdraw() {
+            synchronized (AdmissionQueue.this) {
+                boolean isWaiting = !closed && !isAdmitted();
+                if (isWaiting) {
+                    close();
+                }
+                return isWaiting;
+            }
+        }
+
         /** Returns true if another request waits in this ticket's queue. */
         public boolean isContended() {
             return getWaitingCount() > 0;

@@ -74,7 +74,11 @@ public final class WorkerNode implements AutoCloseable {
                         .findValue(NodeSettings.SCAN_IDLE_PRIORITY)
                         .orElse(configuration.isLocal() && configuration.coreCount() >= 4));
         ConvoyCounters counters = ConvoyCounters.create(runtime.getCounters()::getCounter);
-        this.convoys = new ConvoyScheduler(storage.getScanStore(), settings, counters);
+        this.convoys = new ConvoyScheduler(
+                storage.getScanStore(),
+                settings,
+                counters,
+                configuration.settings().getValue(NodeSettings.DISK_TIMEOUT));
         this.lookups = new LookupRunner(storage);
         this.executor = new TaskExecutor(
                 runtime.getConfiguration(),

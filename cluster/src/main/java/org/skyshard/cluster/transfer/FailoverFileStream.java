@@ -1,10 +1,12 @@
 package org.skyshard.cluster.transfer;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -17,7 +19,10 @@ import org.skyshard.cluster.rpc.RpcErrors;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 
-/** Streams a file or a range of it from its holders in turn, resuming at the same offset after a failure. Not thread-safe. */
+/**
+ * Streams a file or a range of it from its holders in turn, resuming at the same offset after a failure. {@link SilentHolders} come last.
+ * Not thread-safe.
+ */
 final class FailoverFileStream extends BulkInputStream {
     private final FileInfo file;
     private final ReadFileRequest request;
@@ -26,6 +31,8 @@ final class FailoverFileStream extends BulkInputStream {
     private final Set<NodeInfo> triedHolders = new HashSet<>();
     /** The holders whose connection has broken since the last progress. Each is tried once more, after the others. */
     private final Set<NodeInfo> disconnectedHolders = new HashSet<>();
+    /** The holders that were left for their silence. Each is tried once more, until it stalls. */
+    private final Set<NodeInfo> postponedHolders = new HashSet<>();
 
     private final GrpcRemoteFiles remoteFiles;
     private final Runnable damageListener;
@@ -34,6 +41,7 @@ final class FailoverFileStream extends BulkInputStream {
     private @Nullable BulkInputStream current;
     private @Nullable NodeInfo currentHolder;
     private long position;
+    private long readStartNanos;
 
     /** {@code currentHolders} is asked when {@code holders} have failed, since a slow reader can outlast restarts and repairs. */
     FailoverFileStream(
@@ -80,10 +88,28 @@ final class FailoverFileStream extends BulkInputStream {
                 .toList());
     }
 
+    private Optional<NodeInfo> findResponsiveHolder() {
+        return holders.stream()
+                .filter(holder -> !remoteFiles.silentHolders.isSilent(holder) && remoteFiles.isReachable(holder))
+                .findFirst();
+    }
+
+    /** If all holders are silent, the cluster or this node is overloaded, and another request would only add load. */
+    private void checkSilence(NodeInfo holder) {
+        Duration wait = Duration.ofNanos(System.nanoTime() - readStartNanos);
+        if (remoteFiles.silentHolders.recordWait(holder, file.sizeBytes(), wait.toNanos())
+                && findResponsiveHolder().isPresent()
+                && postponedHolders.add(holder)) {
+            holders.add(holder);
+            throw RemoteFileStream.createStallFailure(holder, wait);
+        }
+    }
+
     private int readWithFailover(byte[] buffer, int offset, int length) {
         while (current != null || !holders.isEmpty() || findOtherHolders()) {
             if (current == null) {
-                NodeInfo holder = holders.remove();
+                NodeInfo holder = findResponsiveHolder().orElseGet(holders::element);
+                holders.remove(holder);
                 triedHolders.add(holder);
                 currentHolder = holder;
                 current = remoteFiles.openVerified(
@@ -91,12 +117,15 @@ final class FailoverFileStream extends BulkInputStream {
                         request.toBuilder()
                                 .setOffset(request.getExpectedOffset() + position)
                                 .setLength(file.sizeBytes() - position)
-                                .build());
+                                .build(),
+                        () -> checkSilence(holder));
             }
             NodeInfo source = Objects.requireNonNull(currentHolder);
             try {
+                readStartNanos = System.nanoTime();
                 int count = current.readBytes(buffer, offset, length);
                 if (count > 0) {
+                    remoteFiles.silentHolders.recordData(source, System.nanoTime() - readStartNanos);
                     disconnectedHolders.clear();
                     return count;
                 }

@@ -47,6 +47,8 @@ public final class GrpcRemoteFiles implements RemoteFiles {
     /** A shorter read would not repay the handshake of a new socket. */
     private static final long MIN_SOCKET_READ_BYTES = 1 << 20;
 
+    final SilentHolders silentHolders = new SilentHolders();
+
     private final RpcChannels channels;
     private final Membership membership;
     private volatile Predicate<NodeInfo> reachabilityFilter = _ -> true;
@@ -64,31 +66,36 @@ public final class GrpcRemoteFiles implements RemoteFiles {
                 .setLength(length)
                 .setIoClass(ioClass.name())
                 .build();
+        Runnable pollAction = () -> checkAvailable(node);
         return ioClass == IoClass.RESULT
-                ? openStream(node, request, STALL_TIMEOUT)
-                : openCall(node, request, STALL_TIMEOUT);
+                ? openStream(node, request, STALL_TIMEOUT, pollAction)
+                : openCall(node, request, STALL_TIMEOUT, pollAction);
     }
 
-    /** Streams the bytes of a request with expected contents, which the holder verifies first. */
-    BulkInputStream openVerified(NodeInfo node, ReadFileRequest request) {
-        return openStream(node, request, computeTimeout(request.getExpected().getSizeBytes()));
+    /** Streams the bytes of a request with expected contents, which the holder verifies first. A read polls {@code pollAction} while it waits. */
+    BulkInputStream openVerified(NodeInfo node, ReadFileRequest request, Runnable pollAction) {
+        return openStream(node, request, computeTimeout(request.getExpected().getSizeBytes()), () -> {
+            checkAvailable(node);
+            pollAction.run();
+        });
     }
 
-    private BulkInputStream openStream(NodeInfo node, ReadFileRequest request, Duration firstBlockTimeout) {
+    private BulkInputStream openStream(
+            NodeInfo node, ReadFileRequest request, Duration firstBlockTimeout, Runnable pollAction) {
         return request.getLength() >= 0 && request.getLength() < MIN_SOCKET_READ_BYTES
-                ? openCall(node, request, firstBlockTimeout)
+                ? openCall(node, request, firstBlockTimeout, pollAction)
                 : new SocketFileStream(
                         channels,
                         node,
                         request,
-                        () -> checkAvailable(node),
+                        pollAction,
                         firstBlockTimeout,
-                        remainder -> openCall(node, remainder, firstBlockTimeout));
+                        remainder -> openCall(node, remainder, firstBlockTimeout, pollAction));
     }
 
-    private BulkInputStream openCall(NodeInfo node, ReadFileRequest request, Duration firstBlockTimeout) {
-        return new RemoteFileStream(
-                createStub(node).readFile(request), node, () -> checkAvailable(node), firstBlockTimeout);
+    private BulkInputStream openCall(
+            NodeInfo node, ReadFileRequest request, Duration firstBlockTimeout, Runnable pollAction) {
+        return new RemoteFileStream(createStub(node).readFile(request), node, pollAction, firstBlockTimeout);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.reflect.Reflection;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -15,9 +16,12 @@ import java.net.ConnectException;
 import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.skyshard.cluster.file.FileBlocks;
 import org.skyshard.cluster.file.FileInfo;
+import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.proto.ReadFileRequest;
@@ -48,14 +52,35 @@ class FailoverFileStreamTest {
         assertThat(calledIds).containsExactly("a", "b");
     }
 
+    @Test
+    void avoidsASilentHolderInLaterReads() throws IOException {
+        GrpcRemoteFiles remoteFiles = createRemoteFiles(id -> id.equals("a") ? null : Status.OK);
+        assertThat(readFile(remoteFiles)).isEqualTo(DATA);
+        assertThat(readFile(remoteFiles)).isEqualTo(DATA);
+        assertThat(calledIds).containsExactly("a", "b", "b");
+    }
+
+    @Test
+    void returnsToASilentHolderIfTheOthersFail() throws IOException {
+        GrpcRemoteFiles remoteFiles =
+                createRemoteFiles(id -> calledIds.size() == 1 ? null : id.equals("a") ? Status.OK : Status.UNAVAILABLE);
+        assertThat(readFile(remoteFiles)).isEqualTo(DATA);
+        assertThat(calledIds).containsExactly("a", "b", "a");
+    }
+
     /** The first {@code failureCount} calls fail with {@code cause}. */
     private byte[] readFile(IOException cause, int failureCount) throws IOException {
+        return readFile(createRemoteFiles(
+                _ -> calledIds.size() <= failureCount ? Status.UNAVAILABLE.withCause(cause) : Status.OK));
+    }
+
+    /** {@code statusById} returns null for a call that is never answered. */
+    private GrpcRemoteFiles createRemoteFiles(Function<String, Status> statusById) {
         RpcChannels channels = new RpcChannels() {
             @Override
             public Channel getChannel(NodeInfo node, PriorityClass priorityClass) {
                 calledIds.add(node.id());
-                return createChannel(
-                        calledIds.size() <= failureCount ? Status.UNAVAILABLE.withCause(cause) : Status.OK);
+                return createChannel(statusById.apply(node.id()));
             }
 
             @Override
@@ -63,12 +88,19 @@ class FailoverFileStreamTest {
                 throw new UnsupportedOperationException();
             }
         };
+        return new GrpcRemoteFiles(
+                channels,
+                Reflection.newProxy(
+                        Membership.class, (_, _, arguments) -> Optional.of(createHolder((String) arguments[0]))));
+    }
+
+    private static byte[] readFile(GrpcRemoteFiles remoteFiles) throws IOException {
         List<NodeInfo> holders = List.of(createHolder("a"), createHolder("b"));
         ReadFileRequest request = ReadFileRequest.newBuilder()
                 .setExpected(FileInfo.describeBytes("file", DATA).toMessage())
                 .build();
-        try (FailoverFileStream input = new FailoverFileStream(
-                request, holders, () -> holders, new GrpcRemoteFiles(channels, null), () -> {})) {
+        try (FailoverFileStream input =
+                new FailoverFileStream(request, holders, () -> holders, remoteFiles, () -> {})) {
             return input.readAllBytes();
         }
     }
@@ -85,6 +117,9 @@ class FailoverFileStreamTest {
                 return new ClientCall<>() {
                     @Override
                     public void start(Listener<R> listener, Metadata headers) {
+                        if (status == null) {
+                            return;
+                        }
                         options.getExecutor().execute(() -> {
                             if (status.isOk()) {
                                 listener.onMessage(method.parseResponse(FileBlocks.wrapBytes(DATA, 0, DATA.length)

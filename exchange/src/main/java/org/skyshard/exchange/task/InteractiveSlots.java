@@ -46,10 +46,13 @@ final class InteractiveSlots implements AutoCloseable {
         slots = new AdmissionQueue(() -> 4 * coreCount + 8, Integer.MAX_VALUE);
     }
 
-    /** Runs {@code work} on one of the priority class's threads, or {@code refusal} if it has waited for the queue timeout. */
-    void submitTask(String user, Runnable work, Consumer<SkyshardException> refusal) {
+    /**
+     * Runs {@code work} on one of the priority class's threads, or {@code refusal} if it has waited for the queue timeout.
+     * Returns an action that removes the task from the queue and runs {@code refusal}, unless the task has been admitted.
+     */
+    Runnable submitTask(String user, Runnable work, Consumer<SkyshardException> refusal) {
         long deadlineNanos = System.nanoTime() + queueTimeout.toNanos();
-        slots.enqueue(
+        AdmissionQueue.Ticket position = slots.enqueue(
                 user,
                 ticket -> ADMITTED_WORK.get().add(() -> {
                     boolean hasNormalPriority = false;
@@ -72,6 +75,12 @@ final class InteractiveSlots implements AutoCloseable {
                     }
                 }));
         submitAdmittedWork(false);
+        return () -> {
+            if (!position.isAdmitted() && position.tryWithdraw()) {
+                submitAdmittedWork(false);
+                refusal.accept(new SkyshardException(ErrorCode.CANCELLED, "the task was cancelled in the queue"));
+            }
+        };
     }
 
     /** @param isThreadFree true if the calling thread has finished its task, and may run another */

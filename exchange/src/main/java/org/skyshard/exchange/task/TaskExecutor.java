@@ -190,11 +190,16 @@ public final class TaskExecutor implements AutoCloseable {
         tasks.add(task);
         Runnable work = trimPoolAfter(request.hasMaintenance() ? () -> runMaintenance(task) : () -> runTask(task));
         if (request.getInteractive()) {
-            interactiveSlots.submitTask(request.getUser(), work, refusal -> {
+            Runnable withdrawal = interactiveSlots.submitTask(request.getUser(), work, refusal -> {
                 task.fail(refusal);
                 task.finish(false);
             });
-        } else if (task.getStage().getKind() == Stage.Kind.CHUNKS && !request.hasMaintenance()) {
+            return () -> {
+                task.cancel();
+                withdrawal.run();
+            };
+        }
+        if (task.getStage().getKind() == Stage.Kind.CHUNKS && !request.hasMaintenance()) {
             scanStarter.submitWork(request.getUser(), work, stageThreads);
         } else {
             stageThreads.execute(work);

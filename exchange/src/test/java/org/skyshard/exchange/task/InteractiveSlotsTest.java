@@ -38,6 +38,23 @@ class InteractiveSlotsTest {
     }
 
     @Test
+    void removesACancelledTaskFromTheQueueWhileAllSlotsAreBlocked() {
+        try (InteractiveSlots interactiveSlots = new InteractiveSlots(1, TIMEOUT)) {
+            for (int index = 0; index < USER_SLOT_COUNT; index++) {
+                interactiveSlots.submitTask("user", lookup::join, refusals::add).run();
+            }
+            assertThat(refusals).isEmpty();
+            Runnable withdrawal = interactiveSlots.submitTask("user", lookup::join, refusals::add);
+            withdrawal.run();
+            withdrawal.run();
+            assertThat(interactiveSlots.getWaitingCount()).isZero();
+            assertThat(refusals).hasSize(1);
+        } finally {
+            lookup.complete("stopped");
+        }
+    }
+
+    @Test
     void demotesATaskThatKeepsRunning() {
         try (InteractiveSlots interactiveSlots = new InteractiveSlots(1, TIMEOUT)) {
             Runnable costlyTask = () -> {

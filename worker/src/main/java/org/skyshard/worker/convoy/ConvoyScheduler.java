@@ -15,7 +15,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.exchange.Backlogs;
 import org.skyshard.exchange.UnitSets;
@@ -53,6 +55,7 @@ public final class ConvoyScheduler implements AutoCloseable {
     private final ConvoySettings settings;
     private final ConvoyCounters counters;
     private final StepDispatcher dispatcher;
+    private final BackgroundTask diskMonitor;
     private final WorkerBacklog backlog = new WorkerBacklog();
     private final TaskCompleter completer = new TaskCompleter(backlog);
 
@@ -70,7 +73,7 @@ public final class ConvoyScheduler implements AutoCloseable {
     private final List<ScanTask> drainedTasks = new ArrayList<>();
     private boolean draining;
 
-    public ConvoyScheduler(ScanStore store, ConvoySettings settings, ConvoyCounters counters) {
+    public ConvoyScheduler(ScanStore store, ConvoySettings settings, ConvoyCounters counters, Duration diskTimeout) {
         this.store = store;
         this.settings = settings;
         this.counters = counters;
@@ -78,6 +81,9 @@ public final class ConvoyScheduler implements AutoCloseable {
         schedule = new ScanSchedule(settings.limits(), ConvoyPolicy.DEFAULT, lock::getAcquisitionNanos);
         dispatcher = new StepDispatcher(schedule, lock, settings, this::createWork);
         dispatcher.startThreads();
+        diskMonitor = new BackgroundTask(
+                "scan-disk-monitor", Duration.ofMillis(500), () -> dispatcher.suspendBlockedChunkReads(diskTimeout));
+        diskMonitor.start();
     }
 
     /**
@@ -189,6 +195,7 @@ public final class ConvoyScheduler implements AutoCloseable {
 
     @Override
     public void close() {
+        diskMonitor.close();
         dispatcher.close();
     }
 
@@ -243,7 +250,12 @@ public final class ConvoyScheduler implements AutoCloseable {
             dispatcher.runAfterRelease(((TaskPart) attachedScan).task.running::reportPrioritized);
         }
         run.attachedScans.forEach(attachedScan -> detachIfFullyScheduled(attachedScan.getTask()));
+        boolean isBlocked = schedule.repeatsSuspendedRead(chunkRead);
         return _ -> performStep(chunkRead, run, () -> schedule.finishOpen(chunkRead, new long[0]), () -> {
+            if (isBlocked) {
+                throw new SkyshardException(
+                        ErrorCode.UNAVAILABLE, "an earlier read of the chunk has been blocked for disk.timeout");
+            }
             long[] segmentBytes = run.openScan();
             return () -> schedule.finishOpen(chunkRead, segmentBytes);
         });

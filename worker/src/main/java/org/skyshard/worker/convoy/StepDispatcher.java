@@ -2,14 +2,19 @@ package org.skyshard.worker.convoy;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -17,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.EssentialThreadError;
 import org.skyshard.exchange.task.ExecutionThreads;
 import org.skyshard.worker.schedule.ScanSchedule;
+import org.skyshard.worker.schedule.ScheduledChunkRead;
 import org.skyshard.worker.schedule.Step;
 
 /**
@@ -35,6 +41,7 @@ final class StepDispatcher implements AutoCloseable {
     private final ScanSchedule schedule;
     private final ConvoySettings settings;
     private final Function<Step, Work> workFactory;
+    private final int diskThreadCount;
     private final ThreadPoolExecutor diskThreads;
     private final ExecutorService scanThreads;
     private final SchedulerLock lock;
@@ -42,6 +49,9 @@ final class StepDispatcher implements AutoCloseable {
 
     /** The thread indexes of the running expensive steps, by user. Users share no convoy, so their indexes may be equal. */
     private final SetMultimap<String, Integer> expensiveThreadIndexes = HashMultimap.create();
+
+    /** For each Open or Plan step on a scan thread, the action that gives its index to another thread. Those steps use no state of the index. */
+    private final Map<ScheduledChunkRead, Runnable> threadReplacements = new HashMap<>();
 
     private final Queue<Runnable> urgentActions = new ArrayDeque<>();
     private boolean timerRunning;
@@ -52,7 +62,7 @@ final class StepDispatcher implements AutoCloseable {
         this.schedule = schedule;
         this.settings = settings;
         this.workFactory = workFactory;
-        int diskThreadCount = 2 * settings.limits().getReadCount() + 2;
+        diskThreadCount = 2 * settings.limits().getReadCount() + 2;
         diskThreads = new ThreadPoolExecutor(
                 diskThreadCount,
                 diskThreadCount,
@@ -79,9 +89,12 @@ final class StepDispatcher implements AutoCloseable {
         // A thread inherits the operating-system priority of its creator, so no scan thread may create these.
         diskThreads.prestartAllCoreThreads();
         for (int i = 0; i < settings.limits().threadCount(); i++) {
-            int index = i;
-            scanThreads.execute(() -> EssentialThreadError.runEssential(() -> runScanThread(index)));
+            startScanThread(i);
         }
+    }
+
+    private void startScanThread(int threadIndex) {
+        scanThreads.execute(() -> EssentialThreadError.runEssential(() -> runScanThread(threadIndex)));
     }
 
     /** Runs an action that changes the schedule, and starts the steps that follow from it. */
@@ -100,6 +113,24 @@ final class StepDispatcher implements AutoCloseable {
     /** Runs the actions on scan threads, before any further slice. Requires the lock. */
     void runUrgently(List<Runnable> actions) {
         urgentActions.addAll(actions);
+    }
+
+    /** As {@link ScanSchedule#suspendBlockedChunkReads}, and replaces their threads. The caller must have the normal priority. */
+    void suspendBlockedChunkReads(Duration timeout) {
+        runLocked(() -> {
+            schedule.suspendBlockedChunkReads(timeout);
+            for (ScheduledChunkRead chunkRead : List.copyOf(threadReplacements.keySet())) {
+                if (chunkRead.isSuspended()) {
+                    Objects.requireNonNull(threadReplacements.remove(chunkRead)).run();
+                }
+            }
+            int threadCount = diskThreadCount + schedule.countSuspendedSteps();
+            if (threadCount > diskThreads.getCorePoolSize()) {
+                diskThreads.setMaximumPoolSize(threadCount);
+                diskThreads.setCorePoolSize(threadCount);
+                diskThreads.prestartAllCoreThreads();
+            }
+        });
     }
 
     @Override
@@ -143,23 +174,53 @@ final class StepDispatcher implements AutoCloseable {
                     .findFirst()
                     .orElseThrow();
             expensiveThreadIndexes.put(user, threadIndex);
-            Work work = workFactory.apply(step);
+            AtomicBoolean isReplaced = new AtomicBoolean();
+            Work work = createScanWork(step, () -> {
+                isReplaced.set(true);
+                expensiveThreadIndexes.remove(user, threadIndex);
+            });
             lock.runAfterRelease(() -> scanThreads.execute(() -> EssentialThreadError.runEssential(() -> {
                 Runnable completion = work.performWork(threadIndex);
                 runLocked(() -> {
                     completion.run();
-                    expensiveThreadIndexes.remove(user, threadIndex);
+                    if (!isReplaced.get()) {
+                        expensiveThreadIndexes.remove(user, threadIndex);
+                    }
                 });
             })));
         }
     }
 
+    /** @param replacement runs under the lock if the step blocks, and its thread is to be replaced */
+    private Work createScanWork(Step step, Runnable replacement) {
+        Work work = workFactory.apply(step);
+        if (!(step instanceof Step.Open || step instanceof Step.Plan)) {
+            return work;
+        }
+        threadReplacements.put(step.getChunkRead(), replacement);
+        return threadIndex -> {
+            Runnable completion = work.performWork(threadIndex);
+            return () -> {
+                threadReplacements.remove(step.getChunkRead());
+                completion.run();
+            };
+        };
+    }
+
     private void runScanThread(int threadIndex) {
+        AtomicBoolean isReplaced = new AtomicBoolean();
+        Runnable replacement = () -> {
+            isReplaced.set(true);
+            lock.runAfterRelease(() -> startScanThread(threadIndex));
+        };
         try {
             Runnable completion = () -> {};
             long workNanos = 0;
             while (!Thread.interrupted()) {
-                Work work = exchangeWork(completion, workNanos);
+                Work work = exchangeWork(completion, workNanos, isReplaced, replacement);
+                if (work == null) {
+                    return;
+                }
                 long startNanos = System.nanoTime();
                 completion = work.performWork(threadIndex);
                 workNanos = System.nanoTime() - startNanos;
@@ -169,15 +230,17 @@ final class StepDispatcher implements AutoCloseable {
         }
     }
 
-    /** Finishes the previous work and waits for the next. */
-    private Work exchangeWork(Runnable completion, long workNanos) throws InterruptedException {
+    /** Finishes the previous work and waits for the next. Returns null if the calling thread has been replaced. */
+    private @Nullable Work exchangeWork(
+            Runnable completion, long workNanos, AtomicBoolean isReplaced, Runnable replacement)
+            throws InterruptedException {
         lock.acquire();
         try {
             completion.run();
             while (true) {
-                Work work = pollWork();
+                Work work = isReplaced.get() ? null : pollWork(replacement);
                 startSteps(workNanos);
-                if (work != null) {
+                if (work != null || isReplaced.get()) {
                     return work;
                 }
                 idleThreads.awaitWork();
@@ -187,7 +250,7 @@ final class StepDispatcher implements AutoCloseable {
         }
     }
 
-    private @Nullable Work pollWork() {
+    private @Nullable Work pollWork(Runnable replacement) {
         Runnable action = urgentActions.poll();
         if (action != null) {
             return _ -> {
@@ -196,6 +259,6 @@ final class StepDispatcher implements AutoCloseable {
             };
         }
         Step step = schedule.pollScanStep(false);
-        return step == null ? null : workFactory.apply(step);
+        return step == null ? null : createScanWork(step, replacement);
     }
 }

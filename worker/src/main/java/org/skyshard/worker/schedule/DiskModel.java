@@ -24,6 +24,11 @@ final class DiskModel {
         }
     }
 
+    /** Forgets running reads, which then say nothing about the throughput. */
+    void removeReads(int readCount) {
+        runningReadCount -= readCount;
+    }
+
     void finishRead(long readBytes, long nanos) {
         double decay = Math.exp((eventNanos - nanos) / AVERAGED_NANOS);
         busyNanos = busyNanos * decay + (nanos - eventNanos);

@@ -9,11 +9,13 @@ final class ReadAhead {
 
     private final ScheduleLimits limits;
     private final List<ScheduledChunkRead> chunkReads;
+    private final SuspendedChunkReads suspended;
     private long bufferBytes;
     private long expensiveBufferBytes;
 
     /** @param chunkReads a live view of the open chunk reads */
-    ReadAhead(ScheduleLimits limits, List<ScheduledChunkRead> chunkReads) {
+    ReadAhead(ScheduleLimits limits, List<ScheduledChunkRead> chunkReads, SuspendedChunkReads suspended) {
+        this.suspended = suspended;
         this.limits = limits;
         this.chunkReads = chunkReads;
     }
@@ -31,7 +33,7 @@ final class ReadAhead {
     /**
      * Returns whether the chunk read's next segment fits. The last eighth of the buffers is for small segments, so that a narrow
      * scan need not wait for a wide one. Expensive slices hold buffers for long, and get a quarter. Each set of scan
-     * threads, and each user of expensive scans, may always have one segment.
+     * threads, and each user of expensive scans, may always have one segment beside those of suspended chunk reads.
      */
     boolean hasBuffers(ScheduledChunkRead chunkRead) {
         long segmentBytes = chunkRead.segmentBytes[chunkRead.startedSegmentCount];
@@ -41,7 +43,7 @@ final class ReadAhead {
         return chunkRead.getKey().expensive()
                 ? !holdsExpensiveSegment(chunkRead.getKey().user())
                         || fits && expensiveBufferBytes + segmentBytes <= 2 * reservedBytes
-                : bufferBytes == expensiveBufferBytes || fits;
+                : fits || bufferBytes - expensiveBufferBytes == suspended.sumBufferBytes(key -> !key.expensive());
     }
 
     private boolean holdsExpensiveSegment(String user) {

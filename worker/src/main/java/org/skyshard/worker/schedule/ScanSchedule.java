@@ -1,5 +1,8 @@
 package org.skyshard.worker.schedule;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,9 +31,10 @@ public final class ScanSchedule {
     private final LongSupplier clock;
     private final DiskModel disk = new DiskModel();
     private final Convoys convoys;
-    /** The chunk reads whose Close step is not due yet, oldest first. */
+    /** The chunk reads whose Close step is not due yet, oldest first, except the suspended ones. */
     private final List<ScheduledChunkRead> chunkReads = new ArrayList<>();
 
+    private final SuspendedChunkReads suspended = new SuspendedChunkReads();
     private final ReadAhead readAhead;
     private final ReadOrder readOrder = new ReadOrder();
     private final Queue<Step> cleanupSteps = new ArrayDeque<>();
@@ -46,7 +50,7 @@ public final class ScanSchedule {
         this.policy = policy;
         this.clock = clock;
         convoys = new Convoys(limits.threadCount(), disk, clock);
-        readAhead = new ReadAhead(limits, chunkReads);
+        readAhead = new ReadAhead(limits, chunkReads, suspended);
         agingNanos = clock.getAsLong();
     }
 
@@ -62,7 +66,7 @@ public final class ScanSchedule {
     public void cancelRequest(ScanRequest request) {
         request.markCancelled();
         convoys.removeChunks(request, request.pendingChunks);
-        for (ScheduledChunkRead chunkRead : List.copyOf(chunkReads)) {
+        for (ScheduledChunkRead chunkRead : ImmutableList.copyOf(Iterables.concat(chunkReads, suspended.chunkReads))) {
             if (chunkRead.attachedScans.stream().allMatch(ScanRequest::isCancelled)) {
                 abortChunkRead(chunkRead);
             }
@@ -77,6 +81,34 @@ public final class ScanSchedule {
         chunkRead.convoy.readySegments.removeAll(chunkRead.unfinishedSegments);
         List.copyOf(chunkRead.unfinishedSegments).forEach(this::releaseIfFinished);
         closeIfFinished(chunkRead);
+    }
+
+    /**
+     * Gives the read slots of each chunk read whose Open, Plan and Read steps have been blocked for {@code timeout} to the others.
+     * It starts no further such step until one of them returns.
+     */
+    public void suspendBlockedChunkReads(Duration timeout) {
+        for (ScheduledChunkRead chunkRead : List.copyOf(chunkReads)) {
+            if (chunkRead.countDiskSteps() > 0
+                    && clock.getAsLong() - chunkRead.diskStepNanos > timeout.toNanos()
+                    && suspended.hasCapacity(limits)) {
+                chunkRead.suspended = true;
+                chunkReads.remove(chunkRead);
+                suspended.chunkReads.add(chunkRead);
+                preparingStepCount -= chunkRead.countPreparingSteps();
+                disk.removeReads(chunkRead.runningReadCount);
+            }
+        }
+    }
+
+    /** Returns the number of threads that suspended chunk reads hold. */
+    public int countSuspendedSteps() {
+        return suspended.countSteps();
+    }
+
+    /** Returns whether {@code chunkRead} would probably block like a suspended chunk read. */
+    public boolean repeatsSuspendedRead(ScheduledChunkRead chunkRead) {
+        return suspended.sharesFiles(chunkRead);
     }
 
     /** Returns the time until a convoy stops waiting for a burst of requests, or 0 if none waits. Poll again then. */
@@ -163,6 +195,7 @@ public final class ScanSchedule {
 
     /** @param segmentBytes the estimated size of each segment */
     public void finishOpen(ScheduledChunkRead chunkRead, long[] segmentBytes) {
+        finishDiskStep(chunkRead);
         preparingStepCount--;
         chunkRead.opened = true;
         chunkRead.segmentBytes = segmentBytes;
@@ -172,6 +205,7 @@ public final class ScanSchedule {
     /** @param sliceCount positive, unless the chunk read is aborted */
     public void finishPlan(Segment segment, long bufferBytes, long readBytes, int readCount, int sliceCount) {
         ScheduledChunkRead chunkRead = segment.chunkRead;
+        finishDiskStep(chunkRead);
         preparingStepCount--;
         readAhead.setBufferBytes(segment, bufferBytes);
         segment.planned = true;
@@ -185,6 +219,7 @@ public final class ScanSchedule {
     }
 
     public void finishRead(Segment segment, long byteCount) {
+        finishDiskStep(segment.chunkRead);
         segment.chunkRead.runningReadCount--;
         disk.finishRead(byteCount, clock.getAsLong());
         finishStep(segment);
@@ -229,6 +264,7 @@ public final class ScanSchedule {
         chunkRead.queuedReadCount--;
         chunkRead.runningReadCount++;
         segment.runningStepCount++;
+        chunkRead.diskStepNanos = nanos;
         disk.beginRead(nanos);
         return new Step.Read(segment, segment.startedReadCount++);
     }
@@ -320,6 +356,7 @@ public final class ScanSchedule {
         chunkReads.add(chunkRead);
         raiseEarlierPriorities(chunkRead);
         preparingStepCount++;
+        chunkRead.diskStepNanos = clock.getAsLong();
         return new Step.Open(chunkRead);
     }
 
@@ -346,7 +383,22 @@ public final class ScanSchedule {
         chunkRead.loadingSegments.add(segment);
         chunkRead.unfinishedSegments.add(segment);
         preparingStepCount++;
+        chunkRead.diskStepNanos = clock.getAsLong();
         return new Step.Plan(segment);
+    }
+
+    /** Resumes the chunk read if it is suspended. */
+    private void finishDiskStep(ScheduledChunkRead chunkRead) {
+        chunkRead.diskStepNanos = clock.getAsLong();
+        if (chunkRead.suspended) {
+            chunkRead.suspended = false;
+            suspended.chunkReads.remove(chunkRead);
+            chunkReads.addFirst(chunkRead);
+            preparingStepCount += chunkRead.countPreparingSteps();
+            for (int index = 0; index < chunkRead.runningReadCount; index++) {
+                disk.beginRead(chunkRead.diskStepNanos);
+            }
+        }
     }
 
     private void finishStep(Segment segment) {

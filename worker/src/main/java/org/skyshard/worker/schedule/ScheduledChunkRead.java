@@ -23,6 +23,10 @@ public final class ScheduledChunkRead {
     boolean opened;
     boolean planning;
     boolean aborted;
+    /** See {@link SuspendedChunkReads}. */
+    boolean suspended;
+    /** When an Open, Plan or Read step last began or ended. */
+    long diskStepNanos;
     /** The estimated size of each segment. */
     long[] segmentBytes = {};
 
@@ -54,6 +58,19 @@ public final class ScheduledChunkRead {
     /** Returns the leading attached scans that run ahead of the pass from this chunk read on. The other workers must follow. */
     public List<ScanRequest> getPrioritizedLeaders() {
         return prioritizedLeaders;
+    }
+
+    public boolean isSuspended() {
+        return suspended;
+    }
+
+    /** Returns the number of running Open, Plan and Read steps. */
+    int countDiskSteps() {
+        return countPreparingSteps() + runningReadCount;
+    }
+
+    int countPreparingSteps() {
+        return !opened || planning ? 1 : 0;
     }
 
     void recordReads(int readCount, long readBytes) {

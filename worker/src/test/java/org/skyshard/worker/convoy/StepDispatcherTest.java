@@ -8,8 +8,13 @@ import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.worker.schedule.ConvoyKey;
 import org.skyshard.worker.schedule.ConvoyPolicy;
@@ -44,10 +49,53 @@ class StepDispatcherTest {
         }
     }
 
+    /** A new convoy opens on disk threads, and a convoy that has read nothing from the disk on scan threads. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void replacesTheThreadsThatAreBlockedInHungFiles(boolean isCached, boolean isExpensive) {
+        ConvoyKey key = new ConvoyKey("", "object", false, false, isExpensive, "bob", 0, false);
+        int hungChunkCount = 3 * LIMITS.getReadCount();
+        CountDownLatch endOfHang = new CountDownLatch(1);
+        Set<Integer> closedChunks = ConcurrentHashMap.newKeySet();
+        Function<Step, StepDispatcher.Work> workFactory = step -> threadIndex -> {
+            int chunk = step.getChunkRead().chunk;
+            if (step instanceof Step.Open && chunk > 0 && chunk <= hungChunkCount) {
+                Uninterruptibles.awaitUninterruptibly(endOfHang);
+            } else if (step instanceof Step.Close) {
+                closedChunks.add(chunk);
+                if (chunk == 0) {
+                    // Keeps the cached convoy.
+                    return () -> {};
+                }
+            }
+            return createWork(step).performWork(threadIndex);
+        };
+        try (StepDispatcher dispatcher =
+                new StepDispatcher(schedule, lock, new ConvoySettings(LIMITS, true, false), workFactory)) {
+            dispatcher.startThreads();
+            if (isCached) {
+                dispatcher.runLocked(() -> addScan(key, RoaringBitmap.bitmapOf(0)));
+                await().atMost(TIMEOUT).until(() -> closedChunks.remove(0));
+            }
+            dispatcher.runLocked(() -> addScan(key, RoaringBitmap.bitmapOfRange(1, hungChunkCount + 2)));
+            await().pollInterval(Duration.ofMillis(10)).atMost(TIMEOUT).until(() -> {
+                dispatcher.suspendBlockedChunkReads(Duration.ZERO);
+                return closedChunks.contains(hungChunkCount + 1);
+            });
+            endOfHang.countDown();
+            await().atMost(TIMEOUT).untilAsserted(() -> assertThat(closedChunks).hasSize(hungChunkCount + 1));
+        } finally {
+            endOfHang.countDown();
+        }
+    }
+
     private void addScan(String user) {
-        ConvoyKey key = new ConvoyKey("", "object", false, false, true, user, 0, false);
+        addScan(new ConvoyKey("", "object", false, false, true, user, 0, false), RoaringBitmap.bitmapOf(0));
+    }
+
+    private void addScan(ConvoyKey key, RoaringBitmap chunks) {
         schedule.getConvoys()
-                .addChunks(new ScanRequest(key, List.of(), 1, false, System.nanoTime()), RoaringBitmap.bitmapOf(0));
+                .addChunks(new ScanRequest(key, List.of(), chunks.getCardinality(), false, System.nanoTime()), chunks);
     }
 
     private StepDispatcher.Work createWork(Step step) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.skyshard.worker.schedule.SimulatedWorker.LIMITS;
 import static org.skyshard.worker.schedule.SimulatedWorker.NANOS_PER_BYTE;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 import org.skyshard.worker.schedule.SimulatedWorker.Column;
 import org.skyshard.worker.schedule.SimulatedWorker.Request;
@@ -57,16 +57,20 @@ class ScanScheduleTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "HANG23", withExceptions = AssertionError.class)
-    void scansAHealthyChunkWhileTheReadsOfAnotherHang() {
+    /** The larger columns take all buffers too. */
+    @ParameterizedTest
+    @CsvSource({"1e5, true", "1e5, false", "1e8, true", "1e8, false"})
+    void scansAHealthyChunkWhileTheReadsOfAnotherHang(double columnBytes, boolean isCancelled) {
         SimulatedWorker worker = createWorker(simulation, 2);
-        List<Column> columns = createColumns(20, 1e5);
+        List<Column> columns = createColumns(20, columnBytes);
         worker.hungChunk = 0;
         Request blocked = worker.addRequest(KEY, columns, RoaringBitmap.bitmapOf(0), 1e3);
         List<Request> healthy = new ArrayList<>();
         simulation.runAfter(3600e9, () -> {
-            worker.schedule.cancelRequest(blocked);
+            worker.schedule.suspendBlockedChunkReads(Duration.ofMinutes(1));
+            if (isCancelled) {
+                worker.schedule.cancelRequest(blocked);
+            }
             healthy.add(worker.addRequest(KEY, columns, RoaringBitmap.bitmapOf(1), 1e3));
         });
         simulation.runUntilIdle();
