@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -68,6 +69,9 @@ class JobCommitTest {
 
     /** Runs once, before the next write barrier. */
     private static final AtomicReference<Runnable> BARRIER_HOOK = new AtomicReference<>(() -> {});
+
+    /** Is added to the index of the metadata session. */
+    private static final AtomicLong SIMULATED_EXPIRY_COUNT = new AtomicLong();
 
     @TempDir
     static Path directory;
@@ -127,6 +131,9 @@ class JobCommitTest {
         return Reflection.newProxy(MetadataStore.class, (_, method, arguments) -> {
             if (method.getName().equals("awaitWriteBarrier")) {
                 BARRIER_HOOK.getAndSet(() -> {}).run();
+            }
+            if (method.getName().equals("getSessionIndex")) {
+                return (long) method.invoke(store) + SIMULATED_EXPIRY_COUNT.get();
             }
             CommitFault fault = FAULT.get();
             if (fault != null && method.getName().equals("commit") && arguments[0] instanceof List<?> list) {
@@ -234,10 +241,6 @@ class JobCommitTest {
     /** The commit is applied, and its coordinator learns nothing until the job has run and its table is dropped. */
     @Test
     void doesNotCreateAJobAgainWhoseRecordIsGoneAfterAnUnknownOutcome() {
-        String user = coordinator
-                .getJobService()
-                .getJob(waitForJob(submitJob("SELECT 1")).id())
-                .user();
         AtomicReference<String> jobId = new AtomicReference<>();
         FAULT.set(new CommitFault(
                 record -> record.getPhase() == JobRecord.Phase.PENDING
@@ -252,19 +255,101 @@ class JobCommitTest {
                     throw new UnknownCommitOutcomeException("the session has expired", new IOException());
                 }));
 
-        var _ = coordinator
-                .getJobService()
-                .createJob(new JobSubmission(
-                        user,
-                        UserRole.USER,
-                        Map.of("QUERY", "CREATE TABLE mydb.created_once AS SELECT 1 AS x", "LANG", "ADQL"),
-                        List.of(),
-                        JobSubmission.Mode.PENDING,
-                        null,
-                        Duration.ZERO,
-                        ""));
+        String returnedId = createPendingJob("CREATE TABLE mydb.created_once AS SELECT 1 AS x");
 
+        assertThat(returnedId).isEqualTo(jobId.get());
         assertThat(hasRecord(jobId.get())).isFalse();
+    }
+
+    @Test
+    void doesNotRunAStatementAgainAfterAPauseThatOutlastsItsOutcomeRecord() {
+        JobStore store = new JobStore(runtime.getMetadataStore(), null, null);
+        AtomicReference<JobRecord> created = new AtomicReference<>();
+        FAULT.set(new CommitFault(record -> isFirstPendingJob(record, created), commit -> {
+            commit.run();
+            startOnPeer(created.get().getId());
+            waitForJob(created.get().getId()).checkCompleted();
+            peer.fetchRows("DROP TABLE mydb.long_pause");
+            String outcomeId = store.findCurrentKeyRecord(created.get().getKeyHash())
+                    .orElseThrow()
+                    .getId();
+            store.updateRecord(outcomeId, record -> record.setDestructionTime(1));
+            await().atMost(TIMEOUT)
+                    .until(() -> !hasRecord(outcomeId) && !hasRecord(created.get().getId()));
+            SIMULATED_EXPIRY_COUNT.incrementAndGet();
+            throw new UnknownCommitOutcomeException("the session has expired", null);
+        }));
+
+        assertThatThrownBy(() -> createPendingJob("CREATE TABLE mydb.long_pause AS SELECT 1 AS x"))
+                .isInstanceOf(UnknownCommitOutcomeException.class);
+
+        assertThat(store.findCurrentKeyRecord(created.get().getKeyHash())).isEmpty();
+    }
+
+    @Test
+    void doesNotRestoreAJobThatWasDeletedBeforeItsSubmitterLearnedTheOutcome() {
+        AtomicReference<JobRecord> created = new AtomicReference<>();
+        FAULT.set(new CommitFault(record -> isFirstPendingJob(record, created), commit -> {
+            commit.run();
+            peer.deleteJob(created.get().getId());
+            await().atMost(TIMEOUT).until(() -> !hasRecord(created.get().getId()));
+            throw new UnknownCommitOutcomeException("the reply was lost", null);
+        }));
+
+        String jobId = createPendingJob("SELECT 1");
+
+        assertThat(hasRecord(created.get().getId())).isFalse();
+        assertThat(peer.getJob(jobId).phase()).isEqualTo("PENDING");
+        peer.deleteJob(jobId);
+    }
+
+    @Test
+    void runsAJobOnceWhoseFirstCommitWasLost() {
+        for (String sql : List.of("SELECT 1", "CREATE TABLE mydb.lost_commit AS SELECT 1 AS x")) {
+            int jobCount = peer.listJobs(1000).size();
+            FAULT.set(new CommitFault(hasPhase(JobRecord.Phase.QUEUED), _ -> {
+                throw new UnknownCommitOutcomeException("the request was lost", null);
+            }));
+            waitForJob(submitJob(sql)).checkCompleted();
+            assertThat(peer.listJobs(1000)).hasSize(jobCount + 1);
+        }
+    }
+
+    @Test
+    void doesNotMeasureTheExecutionDurationFromTheStartTimeOfASlowClock() {
+        assertThat(runScan(record -> record.setStartTime(1).setExecutionDurationMillis(3_600_000))
+                        .phase())
+                .isEqualTo("COMPLETED");
+    }
+
+    @Test
+    void countsEarlierAttemptsTowardsTheExecutionDuration() {
+        assertThat(runScan(record ->
+                                record.setStartTime(1).setLatestStartTime(1).setExecutionDurationMillis(3_600_000))
+                        .error())
+                .hasMessageContaining("exceeded its execution duration");
+    }
+
+    @Test
+    void endsAJobAtItsExecutionDurationBesideAFastClock() {
+        assertThat(runScan(record ->
+                                record.setLatestStartTime(Long.MAX_VALUE / 2).setExecutionDurationMillis(-1))
+                        .error())
+                .hasMessageContaining("exceeded its execution duration");
+    }
+
+    private static JobSummary runScan(Consumer<JobRecord.Builder> change) {
+        String jobId = createPendingJob("SELECT COUNT(*) FROM object WHERE SIN(ra) < 2");
+        new JobStore(runtime.getMetadataStore(), null, null).updateRecord(jobId, change);
+        startOnPeer(jobId);
+        return waitForJob(jobId);
+    }
+
+    private static boolean isFirstPendingJob(JobRecord record, AtomicReference<JobRecord> firstRecord) {
+        return record.getPhase() == JobRecord.Phase.PENDING
+                && !record.getId().isEmpty()
+                && JobStore.isVisible(record)
+                && firstRecord.compareAndSet(null, record);
     }
 
     /** The times that the median clock gives are those of a slow clock if only two are sampled. */
@@ -283,6 +368,26 @@ class JobCommitTest {
         assertThat(store.findCurrentKeyRecord(keyHash))
                 .hasValueSatisfying(
                         outcome -> assertThat(outcome.getDestructionTime()).isGreaterThan(startMillis));
+    }
+
+    /** Creates a job of the user that {@code peer} acts as, and returns its ID. */
+    private static String createPendingJob(String sql) {
+        String user = coordinator
+                .getJobService()
+                .getJob(waitForJob(peer.submitJob(new TapQuery("SELECT 1", "csv"))).id())
+                .user();
+        return coordinator
+                .getJobService()
+                .createJob(new JobSubmission(
+                        user,
+                        UserRole.USER,
+                        Map.of("QUERY", sql, "LANG", "ADQL"),
+                        List.of(),
+                        JobSubmission.Mode.PENDING,
+                        null,
+                        Duration.ZERO,
+                        ""))
+                .id();
     }
 
     private static void startOnPeer(String jobId) {
