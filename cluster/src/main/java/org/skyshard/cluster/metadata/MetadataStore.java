@@ -51,6 +51,11 @@ public interface MetadataStore {
         return Set.of(0L);
     }
 
+    /** Returns a number that changes when this client replaces an expired session. Sends no request. */
+    default long getSessionIndex() {
+        return 0;
+    }
+
     /** Returns the store's identity, which a restore changes. */
     default long fetchStoreId() {
         return StoreIdentity.UNUSED;

@@ -124,6 +124,10 @@ final class ZooKeeperSession implements AutoCloseable {
         return !closed && !storeReplaced && curator.getZookeeperClient().isConnected();
     }
 
+    long getSessionIndex() {
+        return curator.getZookeeperClient().getInstanceIndex();
+    }
+
     /** Sends a request at most once. A {@link SkyshardException} of this method means that it was not sent. */
     <T> T sendOnce(Request<T> request) throws KeeperException, InterruptedException {
         awaitConnection();

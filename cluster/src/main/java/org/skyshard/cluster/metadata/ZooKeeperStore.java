@@ -174,6 +174,11 @@ public final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     }
 
     @Override
+    public long getSessionIndex() {
+        return session.getSessionIndex();
+    }
+
+    @Override
     public long fetchStoreId() {
         return session.sendIdempotent(client -> {
             Stat barrier = client.exists(BARRIER_PATH, false);

@@ -1,5 +1,6 @@
 package org.skyshard.coordinator.job;
 
+import com.google.common.base.Stopwatch;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -55,6 +56,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
 
     private final QueryMemory memory;
     private final SlotReservation reservation;
+    private final Stopwatch executionTimer = Stopwatch.createUnstarted();
     private JobRecord started = JobRecord.getDefaultInstance();
     private boolean resumptionRecorded;
 
@@ -124,7 +126,29 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
             }
             record.setPhase(JobRecord.Phase.EXECUTING)
                     .setStartTime(record.getStartTime() == 0 ? storage.clock().getMillis() : record.getStartTime());
+            // A clock that no other has confirmed may be slow.
+            if (record.getExecutionDurationMillis() != 0
+                    && record.getLatestStartTime() == 0
+                    && storage.clock().hasPassed(0)) {
+                record.setLatestStartTime(storage.clock().estimateLatestMillis());
+            }
         });
+        if (!executionTimer.isRunning()) {
+            executionTimer.start();
+        }
+        checkExecutionDuration();
+    }
+
+    /** The timer covers this attempt, whatever the clocks show. Only calendar time covers earlier attempts. */
+    private void checkExecutionDuration() {
+        long limitMillis = started.getExecutionDurationMillis();
+        long startMillis = started.getLatestStartTime();
+        if (limitMillis != 0
+                && (executionTimer.elapsed().toMillis() > limitMillis
+                        || (startMillis != 0 && storage.clock().hasPassed(startMillis + limitMillis)))) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED, "job " + lease.key().getId() + " exceeded its execution duration");
+        }
     }
 
     private void recordRelease(JobRecord.Builder record) {
@@ -152,11 +176,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
             var _ = CompletableFuture.runAsync(lease::recordResumption, Thread::startVirtualThread);
         }
         checkpointer.saveIfDue(query, execution, progress.acceptedUnitCount());
-        if (started.getExecutionDurationMillis() != 0
-                && storage.clock().hasPassed(started.getStartTime() + started.getExecutionDurationMillis())) {
-            throw new SkyshardException(
-                    ErrorCode.LIMIT_EXCEEDED, "job " + lease.key().getId() + " exceeded its execution duration");
-        }
+        checkExecutionDuration();
     }
 
     @Override

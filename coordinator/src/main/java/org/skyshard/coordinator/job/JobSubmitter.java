@@ -46,7 +46,7 @@ record JobSubmitter(
     JobRecord submitJob(JobSubmission submission) {
         JobRecord.Builder builder = JobRecord.newBuilder();
         Supplier<JobRecord> creator =
-                () -> policy.get().createJobWithinQuota(submission, () -> createJob(submission, builder.clone()));
+                () -> policy.get().createJobWithinQuota(submission, () -> createJobWithRetries(submission, builder));
         boolean changesTable = TableChanges.findChange(submission.getSql()).isPresent();
         boolean hasKey = !submission.idempotencyKey().isEmpty();
         if (!hasKey && !changesTable) {
@@ -103,6 +103,19 @@ record JobSubmitter(
         }
     }
 
+    /** Each attempt has a new ID, because the job of an earlier one may have been created and deleted. */
+    private JobRecord createJobWithRetries(JobSubmission submission, JobRecord.Builder builder) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return createJob(submission, builder.clone());
+            } catch (JobStore.MissingRecordException failure) {
+                if (attempt == JobStore.MAXIMUM_ATTEMPT_COUNT) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
     private JobRecord createJob(JobSubmission submission, JobRecord.Builder builder) {
         Map<String, String> parameters = submission.parameters();
         List<AttachedTable> uploads = submission.uploads();
@@ -135,7 +148,7 @@ record JobSubmitter(
                     .setLastWriteSequence(WriteSequences.SUBMISSION)
                     .build();
             fileGuard.checkHolders(request, record.getRequest(), workers);
-            Consumer<JobRecord> commit = needsFiles ? placeholder::replaceRecord : store::createRecord;
+            Consumer<JobRecord> commit = needsFiles ? placeholder::replaceRecord : store::createRecordOnce;
             commit = commit.andThen(_ -> fileGuard.checkHolders(request, record.getRequest(), workers));
             if (start) {
                 supervisor.createAndStartJob(record, commit);

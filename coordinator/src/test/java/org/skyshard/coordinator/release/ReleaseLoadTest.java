@@ -47,6 +47,11 @@ import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.registry.PlannedShutdowns;
+import org.skyshard.cluster.metadata.CommitConflictException;
+import org.skyshard.cluster.metadata.MetadataOperation;
+import org.skyshard.cluster.metadata.MetadataStore;
+import org.skyshard.cluster.metadata.VersionedValue;
+import org.skyshard.cluster.proto.CatalogRecord;
 import org.skyshard.cluster.registry.WatchedMembership;
 import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.common.ErrorCode;
@@ -543,6 +548,27 @@ class ReleaseLoadTest {
         rewriteKeepingModificationTime(file, "id,ra,dec\n3,30.5,0.5\n", Instant.now());
         assertThatThrownBy(() -> cluster.getReleases().startLoad(request))
                 .hasMessageContaining("the contents or attributes of a.csv have changed since");
+    }
+
+    @Test
+    void acceptsARepeatedLoadThatASlowClockHasStaged(@TempDir Path input) throws IOException {
+        Files.writeString(input.resolve("a.csv"), formatRows(0, 10));
+        LoadRequest request = createRequest(input, "slow_clock");
+        cluster.getReleases().startLoad(request);
+        MetadataStore metadata = cluster.getCoordinator().getMetadataStore();
+        await().ignoreException(CommitConflictException.class).untilAsserted(() -> {
+            VersionedValue stored = metadata.getValue("/releases/catalog").orElseThrow();
+            CatalogRecord.Builder changed = CatalogRecord.parseFrom(stored.data()).toBuilder();
+            changed.getReleasesBuilderList().stream()
+                    .filter(release -> release.getName().equals("slow_clock"))
+                    .forEach(release -> release.setStagedAtMillis(1));
+            metadata.commit(new MetadataOperation.Update(
+                    "/releases/catalog", changed.build().toByteArray(), stored.version()));
+        });
+        await().until(() -> cluster.getReleases().listReleases().stream()
+                .anyMatch(release -> Instant.ofEpochMilli(1).equals(release.stagedAt())));
+
+        assertThat(cluster.getReleases().startLoad(request).state()).isEqualTo(LoadStatus.State.STAGED);
     }
 
     @Test

@@ -330,6 +330,7 @@ class JobCommitTest {
                 .hasMessageContaining("exceeded its execution duration");
     }
 
+    /** A negative duration is exceeded at any machine speed. */
     @Test
     void endsAJobAtItsExecutionDurationBesideAFastClock() {
         assertThat(runScan(record ->

@@ -91,6 +91,12 @@ public final class IdempotencyKeys {
         return findEntry(keyHash).flatMap(KeyEntry::record);
     }
 
+    void checkKeyIsFree(String keyHash) {
+        if (findRecord(keyHash).isPresent()) {
+            throw new KeyConflictException();
+        }
+    }
+
     /**
      * Returns the operations that accompany a change of a record. A key is almost always new, so only {@code isRetry} reads its entry,
      * and throws KeyConflictException if it is the key of another record.

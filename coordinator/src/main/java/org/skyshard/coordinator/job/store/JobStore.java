@@ -38,7 +38,7 @@ public final class JobStore {
     public static final int TABLE_FORMAT_VERSION = 2;
 
     static final String OWNERS_ROOT = "/job-owners";
-    private static final int MAXIMUM_ATTEMPT_COUNT = 30;
+    public static final int MAXIMUM_ATTEMPT_COUNT = 30;
     private static final String FORMER_UNIT_COUNTER = "units";
 
     /**
@@ -47,6 +47,15 @@ public final class JobStore {
      */
     private static final Payload UNREADABLE_RESULT =
             Payload.newBuilder().setInline(ByteString.copyFrom(new byte[1])).build();
+
+    /** After a commit with an unknown outcome, a new record does not exist, and its key is free. */
+    public static final class MissingRecordException extends SkyshardException {
+        private static final long serialVersionUID = 1;
+
+        private MissingRecordException(UnknownCommitOutcomeException cause) {
+            super(ErrorCode.UNAVAILABLE, "the job could not be stored: " + cause.getMessage(), cause);
+        }
+    }
 
     record VersionedRecord(JobRecord record, int version) {}
 
@@ -120,6 +129,27 @@ public final class JobStore {
 
     /** Returns once a quorum has the record. Fails with LIMIT_EXCEEDED without a quota, unless the job drops a table. */
     public void createRecord(JobRecord record) {
+        createRecord(record, _ -> {});
+    }
+
+    /**
+     * Like {@link #createRecord(JobRecord)} for a record that others can act on. If it is missing after a commit with an unknown
+     * outcome, it may have been deleted, so it is not committed again.
+     *
+     * @throws MissingRecordException if the caller may create the job under a new ID
+     * @throws UnknownCommitOutcomeException if the session has expired, which may have been longer ago than a key lasts
+     */
+    public void createRecordOnce(JobRecord record) {
+        long sessionIndex = metadata.getSessionIndex();
+        createRecord(record, failure -> {
+            if (!record.getKeyHash().isEmpty()) {
+                keys.checkKeyIsFree(record.getKeyHash());
+            }
+            throw metadata.getSessionIndex() == sessionIndex ? new MissingRecordException(failure) : failure;
+        });
+    }
+
+    private void createRecord(JobRecord record, Consumer<UnknownCommitOutcomeException> missingRecordHandler) {
         if (!JobIds.isValid(record.getDroppedJobId())) {
             quotas.checkQuota(record.getUser());
         }
@@ -135,6 +165,9 @@ public final class JobStore {
                 metadata.awaitWriteBarrier();
                 if (findRecord(record.getId()).isPresent()) {
                     return;
+                }
+                if (e instanceof UnknownCommitOutcomeException unknownOutcome) {
+                    missingRecordHandler.accept(unknownOutcome);
                 }
                 if (attempt == MAXIMUM_ATTEMPT_COUNT) {
                     throw e;
