@@ -6,5 +6,8 @@
 - **Fix:** The commit leaves evidence that outlasts its effect. A `CREATE TABLE` or `DROP TABLE` without an `Idempotency-Key` gets a random one, whose outcome record stays for an hour.
   The catalog has the IDs of its last 32 switches; after more, the command reports an unknown outcome.
 - **Cost:** One small record for an hour after each such statement.
-- **Limit:** A pause of more than an hour outlasts the outcome record. Another query's job that its user has deleted during the pause can return, which changes no data.
-- **Tests:** `JobCommitTest.doesNotCreateAJobAgainWhoseRecordIsGoneAfterAnUnknownOutcome`, `ReleaseCatalogTest.doesNotRepeatAPublishThatOthersHaveCompletedAndReplacedDuringAPause`.
+- **Remainder, found by reading:** A pause of more than an hour outlasted the outcome record, and a query's job that its user had deleted returned.
+  A job's ID is now committed at most once. If the record is missing after an unknown outcome and its key is free, the submission starts again with a new ID, or fails with 503 if the metadata session has expired.
+  So a user who lists and deletes a job during a short disconnection of its submitter, before the reply, can see a second job for that request.
+- **Rejected:** Failing after every unknown outcome, which would refuse submissions at each change of the metadata leader. A time limit, since the monotonic clock stops in a suspended machine. A receipt in each commit, which would slow every submission.
+- **Tests:** `JobCommitTest.doesNotCreateAJobAgainWhoseRecordIsGoneAfterAnUnknownOutcome`, `doesNotRunAStatementAgainAfterAPauseThatOutlastsItsOutcomeRecord`, `doesNotRestoreAJobThatWasDeletedBeforeItsSubmitterLearnedTheOutcome` and `runsAJobOnceWhoseFirstCommitWasLost`; `ReleaseCatalogTest.doesNotRepeatAPublishThatOthersHaveCompletedAndReplacedDuringAPause`.

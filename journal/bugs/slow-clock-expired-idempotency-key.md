@@ -5,3 +5,11 @@
 - **Cause:** Of two clocks, the cluster's time is the earlier. The key's hour started from that time, and had passed when the third clock returned.
 - **Fix:** The hour starts from the later clock, like a job's lifetime. So do the periods after a metadata recovery. A fast clock keeps the key longer.
 - **Test:** `JobCommitTest.keepsTheKeyOfAStatementWhoseEndTimeIsFromASlowClock`.
+
+## The execution duration
+
+Reading found the same mistake in a job's start time: when the third clock returned, a job with `EXECUTIONDURATION` failed at once.
+An attempt is now timed with the monotonic clock, and all attempts together from the later clock's start time. That time alone would have suspended the limit beside one fast clock of two.
+
+- **Cost:** A job that an earlier version started gets its whole duration again, once.
+- **Tests:** `JobCommitTest.doesNotMeasureTheExecutionDurationFromTheStartTimeOfASlowClock`, `countsEarlierAttemptsTowardsTheExecutionDuration` and `endsAJobAtItsExecutionDurationBesideAFastClock`.

@@ -45,14 +45,15 @@ import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.NodeInfo;
-import org.skyshard.cluster.metadata.ZooKeeperStore;
-import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.VersionedValue;
+import org.skyshard.cluster.metadata.ZooKeeperStore;
 import org.skyshard.cluster.proto.CatalogRecord;
+import org.skyshard.cluster.registry.PlannedShutdowns;
 import org.skyshard.cluster.registry.WatchedMembership;
+import org.skyshard.cluster.release.CatalogStore;
 import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -555,15 +556,16 @@ class ReleaseLoadTest {
         Files.writeString(input.resolve("a.csv"), formatRows(0, 10));
         LoadRequest request = createRequest(input, "slow_clock");
         cluster.getReleases().startLoad(request);
+        cluster.readRelease("slow_clock").assertReplicasIntact();
         MetadataStore metadata = cluster.getCoordinator().getMetadataStore();
         await().ignoreException(CommitConflictException.class).untilAsserted(() -> {
-            VersionedValue stored = metadata.getValue("/releases/catalog").orElseThrow();
+            VersionedValue stored = metadata.getValue(CatalogStore.CATALOG_PATH).orElseThrow();
             CatalogRecord.Builder changed = CatalogRecord.parseFrom(stored.data()).toBuilder();
             changed.getReleasesBuilderList().stream()
                     .filter(release -> release.getName().equals("slow_clock"))
                     .forEach(release -> release.setStagedAtMillis(1));
             metadata.commit(new MetadataOperation.Update(
-                    "/releases/catalog", changed.build().toByteArray(), stored.version()));
+                    CatalogStore.CATALOG_PATH, changed.build().toByteArray(), stored.version()));
         });
         await().until(() -> cluster.getReleases().listReleases().stream()
                 .anyMatch(release -> Instant.ofEpochMilli(1).equals(release.stagedAt())));

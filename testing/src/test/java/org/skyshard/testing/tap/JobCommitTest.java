@@ -275,7 +275,8 @@ class JobCommitTest {
                     .getId();
             store.updateRecord(outcomeId, record -> record.setDestructionTime(1));
             await().atMost(TIMEOUT)
-                    .until(() -> !hasRecord(outcomeId) && !hasRecord(created.get().getId()));
+                    .until(() ->
+                            !hasRecord(outcomeId) && !hasRecord(created.get().getId()));
             SIMULATED_EXPIRY_COUNT.incrementAndGet();
             throw new UnknownCommitOutcomeException("the session has expired", null);
         }));
@@ -375,7 +376,8 @@ class JobCommitTest {
     private static String createPendingJob(String sql) {
         String user = coordinator
                 .getJobService()
-                .getJob(waitForJob(peer.submitJob(new TapQuery("SELECT 1", "csv"))).id())
+                .getJob(waitForJob(peer.submitJob(new TapQuery("SELECT 1", "csv")))
+                        .id())
                 .user();
         return coordinator
                 .getJobService()
