@@ -2,6 +2,7 @@ package org.skyshard.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import org.skyshard.cluster.replica.StoredDamage;
 import com.google.common.net.HostAndPort;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.GarbageCollectorMXBean;
@@ -140,7 +141,7 @@ public class ClusterRuntime implements AutoCloseable {
                     return renames;
                 });
                 var _ = retryUntilAvailable(() -> files.getUnmarkedDamage()
-                        .loadNames(metadata, configuration.id(), name -> hasFailedDisk() || files.containsFile(name)));
+                        .loadNames(new StoredDamage(metadata, configuration.id()), name -> hasFailedDisk() || files.containsFile(name)));
                 BackgroundTask deletions =
                         new BackgroundTask("pending-deletions", DELETION_INTERVAL, fileService::repeatDeletions);
                 resources.push(deletions);

@@ -1,5 +1,6 @@
 package org.skyshard.planner.binding;
 
+import org.skyshard.planner.syntax.OrderItem;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

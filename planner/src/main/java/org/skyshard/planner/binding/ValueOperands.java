@@ -1,5 +1,6 @@
 package org.skyshard.planner.binding;
 
+import org.skyshard.planner.syntax.OrderItem;
 import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Objects;
