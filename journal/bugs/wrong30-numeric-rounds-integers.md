@@ -17,7 +17,8 @@
 - **Found by:** an independent model-run test of the fix for `DECIMAL(p, s)`.
 - **Symptom:** `CAST('6.02e23' AS DECIMAL(30, 2))` and `CAST(SUM(x) AS DECIMAL(38, 4)) / COUNT(*)` failed from 2^53. 0.4.0 answered both.
 - **Cause:** The check tested the magnitude, not the rounding.
-- **Fix:** It fails only if the `DOUBLE` is another integer or, for text, has other digits. A factor in a division has no check, since the quotient is rounded as much. A difference keeps it.
+- **Fix:** A text fails only if the `DOUBLE` has other digits. A factor in a division has no check, since the quotient is rounded as much. A difference keeps it.
+- **Regression:** At first an integer that a `DOUBLE` holds exactly passed too. A second model-run test showed that `ROUND` changed 187 of 1,000 such IDs, and that `+ 1` left the others unchanged. These fail again.
 - **Limit:** Such an integer still fails if a subquery returns the cast, or an aggregate reads it.
 - **Cost:** Two casts for each value from 2^53; not measured.
 - **Tests:** `BoundaryValueTest`.

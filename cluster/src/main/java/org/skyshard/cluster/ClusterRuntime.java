@@ -2,7 +2,6 @@ package org.skyshard.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import org.skyshard.cluster.replica.StoredDamage;
 import com.google.common.net.HostAndPort;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.GarbageCollectorMXBean;
@@ -37,6 +36,7 @@ import org.skyshard.cluster.release.LeasedReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseCatalog;
 import org.skyshard.cluster.release.ReleaseServices;
 import org.skyshard.cluster.replica.ReconcilerSupervisor;
+import org.skyshard.cluster.replica.StoredDamage;
 import org.skyshard.cluster.replica.WorkerReleases;
 import org.skyshard.cluster.rpc.CounterService;
 import org.skyshard.cluster.rpc.GrpcChannels;
@@ -141,7 +141,9 @@ public class ClusterRuntime implements AutoCloseable {
                     return renames;
                 });
                 var _ = retryUntilAvailable(() -> files.getUnmarkedDamage()
-                        .loadNames(new StoredDamage(metadata, configuration.id()), name -> hasFailedDisk() || files.containsFile(name)));
+                        .loadNames(
+                                new StoredDamage(metadata, configuration.id()),
+                                name -> hasFailedDisk() || files.containsFile(name)));
                 BackgroundTask deletions =
                         new BackgroundTask("pending-deletions", DELETION_INTERVAL, fileService::repeatDeletions);
                 resources.push(deletions);

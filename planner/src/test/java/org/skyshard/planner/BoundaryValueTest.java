@@ -82,7 +82,6 @@ class BoundaryValueTest {
             CAST('6.02e23' AS DECIMAL(30, 2)) | 6.02e23
             MAX(CAST(CONCAT(n, '.086e16') AS DECIMAL(38, 2))) | 10.086e16
             CAST('-6.02e23' AS NUMERIC) | -6.02e23
-            CAST(1700000000000000000 AS DECIMAL(25, 2)) | 1.7e18
             CAST(1700000000123456789 AS DECIMAL(25, 2)) / 1e9 | 1700000000.123456789
             CAST(SUM(n * 1000000007 * 1000003) AS DECIMAL(38, 4)) / COUNT(*) | 5500016538500115.5
             -100 * CAST(SUM(n * 1000000007 * 1000003) AS DECIMAL(38, 4)) / COUNT(*) | -550001653850011550
@@ -100,6 +99,7 @@ class BoundaryValueTest {
             strings = {
                 "CAST('9007199254740993' AS DECIMAL(25, 2))",
                 "CAST(9007199254740992 + n AS DECIMAL(25, 2))",
+                "CAST(4295806720000000000 + 1024 * n AS DECIMAL(30, 2)) + 1",
                 "CAST(9007199254740992 + n AS DECIMAL(25, 2)) * 3",
                 "(CAST(9007199254740992 + n AS DECIMAL(25, 2)) - 9007199254740992) / 2"
             })

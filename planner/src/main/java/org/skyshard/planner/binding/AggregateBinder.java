@@ -1,6 +1,5 @@
 package org.skyshard.planner.binding;
 
-import org.skyshard.planner.syntax.OrderItem;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -29,6 +28,7 @@ import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.syntax.OrderItem;
 import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.InvalidCallException;
 

@@ -1,6 +1,5 @@
 package org.skyshard.planner.binding;
 
-import org.skyshard.planner.syntax.OrderItem;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,6 +22,7 @@ import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
+import org.skyshard.planner.syntax.OrderItem;
 import org.skyshard.planner.syntax.ParsedStatement;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.Coercions;

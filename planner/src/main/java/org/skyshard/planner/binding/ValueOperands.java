@@ -1,6 +1,5 @@
 package org.skyshard.planner.binding;
 
-import org.skyshard.planner.syntax.OrderItem;
 import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +19,7 @@ import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.ArraySyntax;
+import org.skyshard.planner.syntax.OrderItem;
 import org.skyshard.planner.typing.ValueOrigin;
 
 /** Finds the operands whose values a call selects or averages, and whose unit and coordinate system it therefore has. */

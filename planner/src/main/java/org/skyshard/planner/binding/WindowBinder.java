@@ -1,6 +1,5 @@
 package org.skyshard.planner.binding;
 
-import org.skyshard.planner.syntax.OrderItem;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -28,6 +27,7 @@ import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.syntax.OrderItem;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.Intervals;

@@ -11,14 +11,21 @@ public final class ExactDoubles {
 
     private ExactDoubles() {}
 
-    /** Returns {@code number}, which is the integer or text {@code value} as a DOUBLE, or fails if it has other digits. */
+    /**
+     * Returns {@code number}, which is the integer or text {@code value} as a DOUBLE. It fails for every integer from 2^53, since rounding and
+     * arithmetic change even one that a DOUBLE holds exactly, and for such a text if the DOUBLE has other digits.
+     */
     public static Scalar addCheck(Scalar value, Scalar number) {
-        // The DOUBLE of the text 6.02e23 is another integer, but has the same text.
-        Scalar converted = value.type() == ValueType.VARCHAR ? Scalars.cast(number, ValueType.VARCHAR) : number;
         Scalar isLarge = Scalars.createPredicate(
                 Function.GREATER_OR_EQUAL, Scalars.apply(Function.ABS, number), Constant.of(0x1p53));
+        if (value.type() != ValueType.VARCHAR) {
+            return Scalars.createFailure(isLarge, MESSAGE, number);
+        }
+        // The DOUBLE of the text 6.02e23 is another integer, but has the same text.
         Scalar isRounded = Scalars.createPredicate(
-                Function.NOT_EQUAL, Scalars.cast(converted, ValueType.DECIMAL), Scalars.cast(value, ValueType.DECIMAL));
+                Function.NOT_EQUAL,
+                Scalars.cast(Scalars.cast(number, ValueType.VARCHAR), ValueType.DECIMAL),
+                Scalars.cast(value, ValueType.DECIMAL));
         return Scalars.createFailure(Scalars.createCase(isLarge, isRounded, Constant.FALSE), MESSAGE, number);
     }
 
