@@ -52,6 +52,15 @@
 - **Cost:** Such tasks queue, and a refused one repeats its unsealed work. Twelve of those queries take 6 to 7 s, against 1 s for one.
 - **Tests:** `BlockedTaskTest.stopsATaskWhoseWideRowDoesNotFitAndRepeatsItAfterwards`, `LargeValueTest.declaresTheArraysOfARowBeforeItComputesThem`.
 
+## Lookups that waited in `wide_rows`
+
+- **Found by** an independent model-run test of the preceding fix. Four averages of 100 elements of an array of 1.2 MB took 21 s beside eight scans, against 0.15 s before.
+- **Causes:** Each slice was declared with the size of its source. A scan could take the whole pool, so the lookup was demoted and queued behind the scans.
+- **Fix:** `SliceBounds` limits a slice whose bounds are constants or differ by a constant. An array that is reduced to a number counts a quarter, since it exists once and not four times.
+  Interactive tasks have an allowance of half the pool's maximum in addition. Headroom inside the pool would not do, because one scan may need all of it.
+- **Cost:** The allowance can overcommit the shared memory by 12.5% of the heap. Lookups beyond it still become scans; with a heap of 1 GB, that is 32 MB of rows at once.
+- **Tests:** `ArrayRowBytesTest`, `BlockedTaskTest.computesTheWideRowsOfLookupsWhileAScanHoldsThePool`.
+
 ## DISTINCT of short strings in one group
 
 - **Found by** reading. Up to twelve such aggregates at once exhausted no heap of 1 GB, but twelve windows with `COUNT(DISTINCT)` of 400,000 strings of 250 bytes exhausted a coordinator's.

@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
@@ -29,15 +31,21 @@ final class WideRows {
 
     private static final int SLOT_BYTES = 1 << 20;
 
+    private final MemoryPool pool;
     private final long poolBytes;
     private final AdmissionQueue memory;
+    /** Half of the pool's maximum in addition, which only interactive tasks take, since one scan may need the whole pool. */
+    private final Semaphore interactiveSlots;
+
     private final Cache<StageKey, Long> refusedRowBytes =
             Caffeine.newBuilder().expireAfterAccess(Duration.ofHours(1)).build();
 
     private record StageKey(String queryId, int stageId) {}
 
     WideRows(MemoryPool pool) {
+        this.pool = pool;
         poolBytes = pool.getMaximumBytes();
+        interactiveSlots = new Semaphore(Math.toIntExact(poolBytes / 2 / SLOT_BYTES));
         memory = AdmissionQueue.createForMemory(pool, SLOT_BYTES);
     }
 
@@ -49,6 +57,7 @@ final class WideRows {
         /** Makes the task's threads take turns if the pool cannot hold a row for each. */
         private final Object rowLock = new Object();
 
+        private final AtomicInteger interactiveSlotCount = new AtomicInteger();
         private volatile long reservedRowBytes;
         private volatile AdmissionQueue.@Nullable Ticket ticket;
 
@@ -96,6 +105,11 @@ final class WideRows {
             if (current != null) {
                 current.close();
             }
+            int slotCount = interactiveSlotCount.getAndSet(0);
+            if (slotCount > 0) {
+                pool.releaseBytes((long) slotCount * SLOT_BYTES);
+                interactiveSlots.release(slotCount);
+            }
         }
 
         private synchronized void reserveRow(long rowBytes, boolean waits) {
@@ -106,9 +120,14 @@ final class WideRows {
             long requestedBytes = Math.max(rowBytes, 2 * reservedRowBytes);
             if (computeBytes(reservedRowBytes) < poolBytes) {
                 releaseMemory();
-                AdmissionQueue.Ticket next = memory.enqueueWeighted(
-                        request.getUser(),
-                        Math.toIntExact(Math.min(poolBytes, computeBytes(requestedBytes)) / SLOT_BYTES));
+                int slotCount = Math.toIntExact(Math.min(poolBytes, computeBytes(requestedBytes)) / SLOT_BYTES);
+                if (request.getInteractive() && interactiveSlots.tryAcquire(slotCount)) {
+                    pool.forceReserve((long) slotCount * SLOT_BYTES);
+                    interactiveSlotCount.set(slotCount);
+                    reservedRowBytes = requestedBytes;
+                    return;
+                }
+                AdmissionQueue.Ticket next = memory.enqueueWeighted(request.getUser(), slotCount);
                 ticket = next;
                 if (waits) {
                     var _ = TaskPermits.awaitAdmission(next, events);

@@ -217,6 +217,32 @@ class BlockedTaskTest {
                 .isEqualTo(memory.wideRows().getMaximumBytes());
     }
 
+    @Test
+    void computesTheWideRowsOfLookupsWhileAScanHoldsThePool() {
+        long poolBytes = memory.wideRows().getMaximumBytes();
+        TaskRequest request = REQUEST.toBuilder().setInteractive(true).build();
+        List<TaskEvent> events = new ArrayList<>();
+        new RunningTask(executor, REQUEST.toBuilder().setCoalescesUnits(true).build(), _ -> {})
+                .runWithWideRow(ArrayEncoder.MAXIMUM_COLUMN_BYTES, () -> {});
+
+        // Two rows, with four copies each, fill the lookups' allowance. The second round needs it to be released.
+        for (int round = 0; round < 2; round++) {
+            List<RunningTask> lookups = Stream.generate(() -> new RunningTask(executor, request, events::add))
+                    .limit(3)
+                    .toList();
+            long rowBytes = poolBytes / 16;
+            lookups.get(0).runWithWideRow(rowBytes, () -> {});
+            lookups.get(1).runWithWideRow(rowBytes, () -> {});
+
+            assertThat(memory.wideRows().getReservedBytes()).isGreaterThan(poolBytes + 7 * rowBytes);
+            assertThatThrownBy(() -> lookups.get(2).runWithWideRow(rowBytes, () -> {}))
+                    .hasMessageContaining("stopped to wait");
+            lookups.forEach(lookup -> lookup.finish(false));
+            assertThat(memory.wideRows().getReservedBytes()).isLessThanOrEqualTo(poolBytes);
+        }
+        assertThat(events).filteredOn(TaskEvent::getDemoted).hasSize(2);
+    }
+
     private void blockLookup(int chunk) throws InterruptedException {
         Runnable cancellation = executor.startTask(createLookup(chunk), _ -> {});
         assertThat(blockedReads.tryAcquire(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
