@@ -9,3 +9,10 @@
 - **Cost:** If a frame outgrows the memory and a call returns texts or arrays, `PartitionBlocks.divideBlocks` still reads all rows in blocks of the densest size,
   because the results of short rows may be the longest values. Those blocks are slices in memory, not frames of the file.
 - **Tests:** `UnevenWindowTest` counts the spilled frames and bytes; without the fix it counted 7,573 frames against a limit of 164.
+
+## RANGE frames
+
+- **Found by:** an independent model-run test of the fix. A wide `RANGE` frame beside `LAG` of a text did not finish 2 million rows in 60 s, against 8.5 s in 0.4.0.
+- **Cause:** `SpilledFrames` did a binary search for each divided block. Its probes exceeded `BlockCache.CAPACITY`, so each decoded a stored block.
+- **Fix:** The search continues from the bound of the preceding block. It costs one cursor for each bound.
+- **Test:** `UnevenWindowTest.readsARangeFrameBesideLongTextsAboutAsOftenAsARowsFrame`.

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
+import org.skyshard.common.io.IoClass;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.executor.api.MemoryBudget;
 import org.skyshard.executor.api.MemorySource;
@@ -37,6 +38,25 @@ class UnevenWindowTest {
 
         // At worst, the sort and the window each write one frame for each of the 60 long texts.
         assertThat(unevenFrameCount.get()).isPositive().isLessThan(2 * shortFrameCount.get() + 120);
+    }
+
+    @Test
+    void readsARangeFrameBesideLongTextsAboutAsOftenAsARowsFrame() {
+        assertThat(countSpillFileOpens("RANGE")).isPositive().isLessThan(2 * countSpillFileOpens("ROWS"));
+    }
+
+    private static long countSpillFileOpens(String frameUnit) {
+        String sql = "SELECT SUM(v), SUM(CHAR_LENGTH(p)) FROM (SELECT LAG(t) OVER (ORDER BY id) AS p,"
+                + " SUM(m) OVER (ORDER BY id %s 20000 PRECEDING) AS v FROM item) AS q".formatted(frameUnit);
+        AtomicLong openCount = new AtomicLong();
+        var _ = new PlanRunner(UNEVEN_TEXTS, planQuery(UNEVEN_TEXTS, sql), 1, MEMORY_BYTES / 8) {
+            @Override
+            public IoClass getSpillIoClass() {
+                openCount.incrementAndGet();
+                return IoClass.TEMPORARY;
+            }
+        }.executePlan();
+        return openCount.get();
     }
 
     @Test

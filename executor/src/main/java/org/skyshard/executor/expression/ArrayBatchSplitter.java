@@ -67,7 +67,10 @@ public final class ArrayBatchSplitter {
         int count = batch.getSelection().getCount();
         int[] rows = Arrays.copyOf(batch.getSelection().getRows(), count);
         long[] rowBytes = count == 0 ? new long[0] : computeRowBytes(batch, rows);
-        long maximumRowBytes = Arrays.stream(rows).mapToLong(row -> estimateResultBytes(batch, row)).max().orElse(0);
+        long maximumRowBytes = Arrays.stream(rows)
+                .mapToLong(row -> estimateResultBytes(batch, row))
+                .max()
+                .orElse(0);
         List<Integer> ends = count <= 1 ? List.of(count) : findPartEnds(batch, rows, rowBytes);
         if (ends.size() == 1) {
             var _ = visitor.visitPart(batch, maximumRowBytes);
@@ -149,7 +152,8 @@ public final class ArrayBatchSplitter {
                 argumentCalls = Stream.concat(Stream.of(call), calls.stream()).toList();
             }
             for (Expression argument : expression.getCall().getArgumentsList()) {
-                addExpression(argument, argumentCalls, isOutput && getType(expression).isBytes());
+                addExpression(
+                        argument, argumentCalls, isOutput && getType(expression).isBytes());
             }
         } else if (!expression.hasColumn()) {
             literalBytes += callCount == 0 ? 0 : (long) callCount * expression.getSerializedSize();

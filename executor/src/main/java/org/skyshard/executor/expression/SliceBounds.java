@@ -42,7 +42,8 @@ final class SliceBounds {
         }
         Function function = expression.getCall().getFunction();
         List<Expression> arguments = expression.getCall().getArgumentsList();
-        if ((function == Function.ADD || function == Function.SUBTRACT) && arguments.getLast().hasLiteral()) {
+        if ((function == Function.ADD || function == Function.SUBTRACT)
+                && arguments.getLast().hasLiteral()) {
             long offset = arguments.getLast().getLiteral().getLongValue();
             return new Bound(arguments.getFirst(), function == Function.ADD ? offset : -offset);
         }

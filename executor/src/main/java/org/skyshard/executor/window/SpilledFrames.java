@@ -2,7 +2,9 @@ package org.skyshard.executor.window;
 
 import com.google.common.base.Suppliers;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntBinaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -19,6 +21,12 @@ final class SpilledFrames {
     private final List<SortKey> orderKeys;
     private final int rowCount;
     private final Supplier<MarkedRows> peerStarts;
+    private final Map<CursorKey, RangeCursor> rangeCursors = new HashMap<>();
+
+    private record CursorKey(WindowCall.Bound bound, int side) {}
+
+    /** The bound of the last row of {@code block} is in {@code boundBlock}. */
+    private record RangeCursor(int block, int boundBlock) {}
 
     SpilledFrames(PartitionBlocks blocks, List<SortKey> orderKeys) {
         this.blocks = blocks;
@@ -69,14 +77,18 @@ final class SpilledFrames {
                 : findGroupStarts(block, shift);
     }
 
-    /** A binary search finds the block of the first row's bound, from which the later bounds only advance. */
+    /** Bounds only advance, so only a block that does not follow the previous one needs a binary search, which evicts cached blocks. */
     private int[] computeRangeBounds(WindowCall.Bound bound, int side, int block) {
         int[] bounds = new int[blocks.getBlock(block).rowCount()];
-        int other = MarkedRows.findFirst(
-                blocks.getBlockCount(),
-                candidate -> createComparator(bound, block, candidate)
-                                .applyAsInt(blocks.getBlock(candidate).rowCount() - 1, 0)
-                        >= side);
+        CursorKey key = new CursorKey(bound, side);
+        RangeCursor cursor = rangeCursors.get(key);
+        int other = cursor != null && cursor.block() == block - 1
+                ? cursor.boundBlock()
+                : MarkedRows.findFirst(
+                        blocks.getBlockCount(),
+                        candidate -> createComparator(bound, block, candidate)
+                                        .applyAsInt(blocks.getBlock(candidate).rowCount() - 1, 0)
+                                >= side);
         int row = 0;
         for (; other < blocks.getBlockCount() && row < bounds.length; other++) {
             IntBinaryOperator comparator = createComparator(bound, block, other);
@@ -88,6 +100,7 @@ final class SpilledFrames {
             }
         }
         Arrays.fill(bounds, row, bounds.length, rowCount);
+        rangeCursors.put(key, new RangeCursor(block, blocks.findBlock(bounds[bounds.length - 1])));
         return bounds;
     }
 
