@@ -35,7 +35,6 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.Credentials;
 import org.skyshard.common.client.TapClient;
-import org.skyshard.common.client.TapHeaders;
 import org.skyshard.common.client.TapQuery;
 import org.skyshard.tap.security.Passwords;
 
@@ -231,47 +230,6 @@ class AuthenticationTest extends ServerFixture {
                 signToken(new ECKeyGenerator(Curve.P_256).keyID("key").generate(), Map.of()),
                 Credentials.createBearer(new PlainJWT(createClaims(Map.of())).serialize()))) {
             assertFailure(ErrorCode.UNAUTHENTICATED, () -> createClient(invalid).fetchRows("one"));
-        }
-    }
-
-    @Test
-    void acceptsAnExpiredJwtOnlyToContinueItsOwnDownload() throws Exception {
-        ECKey key = new ECKeyGenerator(Curve.P_256).keyID("key").generate();
-        Path keySet = Files.writeString(directory.resolve("keys.json"), new JWKSet(key).toString());
-        startServer("oidc: {issuer: provider, audience: skyshard, jwks_url: '" + keySet.toUri() + "'}");
-        Credentials valid = signToken(key, Map.of());
-        String jobPath = "/tap/async/" + createClient(valid).submitJob(new TapQuery("one", "csv"));
-        String path = jobPath + "/results/result";
-        HttpResponse<String> first = sendGet(path + "?OFFSET=0", "Authorization", valid.authorization());
-        String issued = first.headers().firstValue(TapHeaders.CONTINUATION).orElseThrow();
-        assertThat(FakeBackend.SIGNER.isValidContinuation(issued, path, valid.authorization()))
-                .isTrue();
-
-        String expired = signToken(key, Map.of("exp", 1000)).authorization();
-        String query = "?OFFSET=0&CONTINUATION=";
-        String continuation = FakeBackend.SIGNER.signContinuation(path, expired);
-        HttpResponse<String> continued = sendGet(path + query + continuation, "Authorization", expired);
-        assertThat(continued.body()).isEqualTo(first.body());
-        assertThat(continued.headers().firstValue(TapHeaders.CONTINUATION)).isEmpty();
-
-        for (String target : List.of(
-                path,
-                path + query + issued,
-                path + query + "9" + continuation,
-                jobPath + "/results/parts/other.csv" + query + continuation,
-                jobPath + query + FakeBackend.SIGNER.signContinuation(jobPath, expired))) {
-            assertThat(sendGet(target, "Authorization", expired).statusCode())
-                    .as(target)
-                    .isEqualTo(401);
-        }
-        assertThat(sendGet(path + query + continuation).statusCode()).isEqualTo(401);
-        for (Credentials invalid : List.of(
-                signToken(key, Map.of("exp", 1000, "iss", "other")),
-                signToken(key, Map.of("exp", 1000, "aud", "other")),
-                signToken(new ECKeyGenerator(Curve.P_256).keyID("key").generate(), Map.of("exp", 1000)))) {
-            String target = path + query + FakeBackend.SIGNER.signContinuation(path, invalid.authorization());
-            assertThat(sendGet(target, "Authorization", invalid.authorization()).statusCode())
-                    .isEqualTo(401);
         }
     }
 

@@ -2,7 +2,6 @@ package org.skyshard.tap;
 
 import static org.skyshard.common.schema.TableSchema.NO_COLUMN;
 
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,11 +27,9 @@ import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.coordinator.api.RedirectException;
 import org.skyshard.tap.backend.PublishedReleases;
 import org.skyshard.tap.backend.TapBackend;
-import org.skyshard.tap.link.LinkSigner;
 
 /** Answers the queries in {@link #results}, {@code upload} with the last upload, and {@code block} never. */
 final class FakeBackend implements TapBackend, QueryService {
-    static final LinkSigner SIGNER = new LinkSigner(() -> new byte[] {1}, InstantSource.system());
     static final ReleaseSchema RELEASE = new ReleaseSchema(
             "dr1",
             "hash",
@@ -144,11 +141,6 @@ final class FakeBackend implements TapBackend, QueryService {
     @Override
     public Map<String, Map<String, Long>> getNodeCounters() {
         return Map.of("worker-0", Map.of("scan_bytes_read", 42L));
-    }
-
-    @Override
-    public Optional<LinkSigner> findLinkSigner() {
-        return Optional.of(SIGNER);
     }
 
     @Override

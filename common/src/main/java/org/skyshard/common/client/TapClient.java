@@ -226,12 +226,9 @@ public final class TapClient implements AutoCloseable {
             return createResult(response);
         }
         String fileTag = response.getHeader(TapHeaders.FILE_TAG);
-        String continuation = response.getHeader(TapHeaders.CONTINUATION);
-        String suffix = continuation.isEmpty() ? "" : "&CONTINUATION=" + URLEncoder.encode(continuation, UTF_8);
         InputStream body = new SegmentInputStream(
                 response.body(),
-                (offset, allowsLinks) ->
-                        continueFile(prefix + allowsLinks + "&OFFSET=" + offset + suffix, fileTag, timeout),
+                (offset, allowsLinks) -> continueFile(prefix + allowsLinks + "&OFFSET=" + offset, fileTag, timeout),
                 link -> links.get().startFetch(link));
         return createResult(new Response(response.uri(), response.head(), body));
     }

@@ -16,8 +16,5 @@ public final class TapHeaders {
     /** In a response of {@link ResultSegment}s: the ETag of the file that they stand for. */
     public static final String FILE_TAG = "Skyshard-File-Tag";
 
-    /** In a response of {@link ResultSegment}s: the parameter CONTINUATION of further requests for the file, which may outlast a JWT. */
-    public static final String CONTINUATION = "Skyshard-Continuation";
-
     private TapHeaders() {}
 }

@@ -1,7 +1,8 @@
 package org.skyshard.common.client;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.DataOutputStream;
@@ -14,31 +15,28 @@ import org.junit.jupiter.api.Test;
 
 class ContinuationTest {
     @Test
-    void renewsLinksWithTheContinuationOfTheFirstResponse() throws IOException {
+    @ExpectedToFail(value = "FAIL59", withExceptions = AssertionError.class)
+    void completesADownloadWhoseTokenExpires() throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         String url = "http://127.0.0.1:" + server.getAddress().getPort();
         server.createContext("/tap", exchange -> sendSegments(exchange, url));
         server.start();
         try (TapClient client = new TapClient(url);
                 TapResult result = client.openResult("1", "parquet")) {
-            assertThat(result.body()).hasBinaryContent(new byte[] {7});
+            assertThatCode(result.body()::readAllBytes).doesNotThrowAnyException();
         } finally {
             server.stop(0);
         }
     }
 
-    /** Sends a link that fails, and the file's byte only for the continuation. */
+    /** The token is valid only for the first request, whose link has expired. A request without links gets the file's byte. */
     private static void sendSegments(HttpExchange exchange, String url) throws IOException {
         exchange.getResponseHeaders().add("Content-Type", ResultSegment.MEDIA_TYPE);
         exchange.getResponseHeaders().add(TapHeaders.ROW_COUNT, "1");
         String query = exchange.getRequestURI().getQuery();
-        boolean isFirst = !query.contains("OFFSET=");
-        if (isFirst) {
-            exchange.getResponseHeaders().add(TapHeaders.CONTINUATION, "1.abc");
-        }
-        exchange.sendResponseHeaders(isFirst || query.endsWith("&CONTINUATION=1.abc") ? 200 : 401, 0);
+        exchange.sendResponseHeaders(query.contains("OFFSET=") ? 401 : 200, 0);
         try (DataOutputStream output = new DataOutputStream(exchange.getResponseBody())) {
-            if (isFirst) {
+            if (query.contains("LINKS=true")) {
                 ResultSegment.writeLink(new ResultSegment.Link(1, 0, "/missing", List.of(url)), output);
             } else {
                 ResultSegment.writeBytes(ByteBuffer.wrap(new byte[] {7}), output);

@@ -24,7 +24,6 @@ import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.storage.proto.ChunkEntry;
 import org.skyshard.storage.release.ReleaseManifest;
 import org.skyshard.tap.link.LinkIssuer;
-import org.skyshard.tap.link.LinkSigner;
 
 /** The backend of a running coordinator. Releases and nodes come from its caches, without metadata requests. */
 public final class ClusterBackend implements TapBackend {
@@ -65,11 +64,6 @@ public final class ClusterBackend implements TapBackend {
     @Override
     public Optional<LinkIssuer> findLinkIssuer() {
         return Optional.of(links).filter(LinkIssuer::hasServers);
-    }
-
-    @Override
-    public Optional<LinkSigner> findLinkSigner() {
-        return links.membership().isConnected() ? Optional.of(links.signer()) : Optional.empty();
     }
 
     @Override

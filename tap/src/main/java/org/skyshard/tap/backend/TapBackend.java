@@ -6,7 +6,6 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.coordinator.api.JobService;
 import org.skyshard.coordinator.api.QueryService;
 import org.skyshard.tap.link.LinkIssuer;
-import org.skyshard.tap.link.LinkSigner;
 
 /** What the HTTP layer needs from a coordinator. Thread-safe. */
 public interface TapBackend {
@@ -24,11 +23,6 @@ public interface TapBackend {
 
     /** Returns nothing unless some worker serves links. */
     default Optional<LinkIssuer> findLinkIssuer() {
-        return Optional.empty();
-    }
-
-    /** Returns nothing while the signing key may be unreadable. */
-    default Optional<LinkSigner> findLinkSigner() {
         return Optional.empty();
     }
 

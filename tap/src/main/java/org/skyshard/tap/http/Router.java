@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -37,12 +36,7 @@ public final class Router extends Handler.Abstract {
             new PreEncodedHttpField("X-Content-Type-Options", "nosniff"));
 
     private record Route(
-            String method,
-            String[] segments,
-            Access access,
-            RouteHandler handler,
-            boolean servesLookups,
-            Predicate<HttpCall> acceptsExpiredToken) {}
+            String method, String[] segments, Access access, RouteHandler handler, boolean servesLookups) {}
 
     private final List<Route> routes = new ArrayList<>();
     private final Authenticator authenticator;
@@ -63,17 +57,12 @@ public final class Router extends Handler.Abstract {
 
     /** Adds a route for a pattern such as {@code /admin/releases/{name}/publish}. A GET route also answers HEAD. */
     public void addRoute(String method, String pattern, Access access, RouteHandler handler) {
-        routes.add(new Route(method, pattern.split("/"), access, handler, false, _ -> false));
-    }
-
-    /** Adds a GET route for users. {@code isContinuation} tells whether a call continues a download that began before its JWT expired. */
-    public void addDownloadRoute(String pattern, Predicate<HttpCall> isContinuation, RouteHandler handler) {
-        routes.add(new Route("GET", pattern.split("/"), Access.USER, handler, false, isContinuation));
+        routes.add(new Route(method, pattern.split("/"), access, handler, false));
     }
 
     /** Adds a route for users whose handler stays on the {@link PollingScheduler}, which it must leave before any long work. */
     public void addLookupRoute(String method, String pattern, RouteHandler handler) {
-        routes.addFirst(new Route(method, pattern.split("/"), Access.USER, handler, true, _ -> false));
+        routes.addFirst(new Route(method, pattern.split("/"), Access.USER, handler, true));
     }
 
     @Override
@@ -113,7 +102,7 @@ public final class Router extends Handler.Abstract {
                     PollingScheduler.moveToDefaultScheduler();
                 }
                 call.setPathParameters(pathParameters);
-                checkAccess(call, route);
+                checkAccess(call, route.access());
                 route.handler().handleCall(call);
                 return;
             } else if (pathParameters != null) {
@@ -144,17 +133,13 @@ public final class Router extends Handler.Abstract {
         return parameters;
     }
 
-    private void checkAccess(HttpCall call, Route route) {
-        Access access = route.access();
+    private void checkAccess(HttpCall call, Access access) {
         if (access == Access.PUBLIC && !call.requiresCredentials()) {
             return;
         }
         BrowserGuard.checkRequest(call, authenticator.hasCredentials());
         call.setUser(authenticator.authenticateUser(
-                call.getClientAddress(),
-                call.getHeader("Authorization"),
-                call.requiresCredentials(),
-                () -> route.acceptsExpiredToken().test(call)));
+                call.getClientAddress(), call.getHeader("Authorization"), call.requiresCredentials()));
         if (access == Access.OPERATOR && !call.getUser().operator()) {
             throw new SkyshardException(
                     call.getUser().isAnonymous() ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN,

@@ -3,7 +3,6 @@ package org.skyshard.tap.link;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Longs;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -23,7 +22,6 @@ import org.skyshard.common.SkyshardException;
 /** Signs and verifies the request targets of links. Each grants one byte range of one file until it expires. Thread-safe. */
 public final class LinkSigner {
     static final Duration LIFETIME = Duration.ofMinutes(2);
-    private static final Duration CONTINUATION_LIFETIME = Duration.ofDays(1);
     private static final String KEY_PATH = "/cluster/link-key";
     private static final int KEY_BYTES = 32;
     /** A metadata restore can replace the key. While the metadata store is unavailable, the cached key stays in use. */
@@ -35,7 +33,7 @@ public final class LinkSigner {
     private final Supplier<byte[]> key;
     private final InstantSource clock;
 
-    public LinkSigner(Supplier<byte[]> key, InstantSource clock) {
+    LinkSigner(Supplier<byte[]> key, InstantSource clock) {
         this.key = key;
         this.clock = clock;
     }
@@ -89,26 +87,6 @@ public final class LinkSigner {
                 Long.parseLong(matcher.group(3)),
                 Long.parseLong(matcher.group(4)),
                 Integer.parseInt(matcher.group(5)));
-    }
-
-    /** Returns the proof that a download of {@code path} began while the header {@code authorization} was valid. */
-    public String signContinuation(String path, String authorization) {
-        return formatContinuation(clock.instant().plus(CONTINUATION_LIFETIME).getEpochSecond(), path, authorization);
-    }
-
-    /** Returns whether {@code continuation} is an unexpired result of {@link #signContinuation} for the same arguments. */
-    public boolean isValidContinuation(String continuation, String path, String authorization) {
-        Long expirySeconds = Longs.tryParse(continuation.substring(0, Math.max(0, continuation.indexOf('.'))));
-        return expirySeconds != null
-                && clock.instant().getEpochSecond() <= expirySeconds
-                && MessageDigest.isEqual(
-                        formatContinuation(expirySeconds, path, authorization).getBytes(StandardCharsets.UTF_8),
-                        continuation.getBytes(StandardCharsets.UTF_8));
-    }
-
-    /** The signed text of a link begins with a slash, and a header has no line break, so the text is unambiguous. */
-    private String formatContinuation(long expirySeconds, String path, String authorization) {
-        return expirySeconds + "." + computeSignature(expirySeconds + "\n" + authorization + "\n" + path);
     }
 
     private String computeSignature(String text) {

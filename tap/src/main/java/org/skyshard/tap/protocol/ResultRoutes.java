@@ -14,7 +14,6 @@ import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.ResultPartList;
-import org.skyshard.common.client.TapHeaders;
 import org.skyshard.coordinator.api.JobPhase;
 import org.skyshard.coordinator.api.JobStatus;
 import org.skyshard.coordinator.api.QueryResult;
@@ -50,15 +49,17 @@ public final class ResultRoutes implements Routes {
 
     @Override
     public void addRoutes(Router router) {
-        router.addDownloadRoute(
+        router.addRoute(
+                "GET",
                 RESULTS_PATTERN + "/result",
-                this::isContinuation,
+                Access.USER,
                 call -> context.recorder()
                         .recordEvent(QueryEvent.Kind.DOWNLOAD, call, event -> sendResult(call, event)));
         router.addRoute("GET", RESULTS_PATTERN + "/parts", Access.USER, this::sendPartList);
-        router.addDownloadRoute(
+        router.addRoute(
+                "GET",
                 RESULTS_PATTERN + "/parts/{name}",
-                this::isContinuation,
+                Access.USER,
                 call -> context.recorder().recordEvent(QueryEvent.Kind.DOWNLOAD, call, event -> sendPart(call, event)));
     }
 
@@ -121,39 +122,17 @@ public final class ResultRoutes implements Routes {
                         && rowGroups.isPresent()
                 ? backend.findLinkIssuer()
                 : Optional.empty();
-        if (call.getMethod().equals("HEAD") || (issuer.isEmpty() && offset == null)) {
-            return context.resultSender().sendFile(call, file, result);
-        }
-        issueContinuation(call);
-        return context.resultSender()
-                .sendSegments(
-                        call,
-                        file,
-                        result,
-                        offset == null ? 0 : Long.parseLong(offset),
-                        rowGroup -> issuer.flatMap(links -> rowGroups
-                                .flatMap(source -> source.findFile(rowGroup))
-                                .flatMap(part -> links.createLink(part, rowGroup))));
-    }
-
-    /** A request with a continuation gets no new one, which would prolong its JWT without limit. */
-    private void issueContinuation(HttpCall call) {
-        String authorization = call.getHeader("Authorization");
-        if (authorization != null && call.getParameters().getValue("CONTINUATION") == null) {
-            backend.findLinkSigner()
-                    .ifPresent(signer -> call.setHeader(
-                            TapHeaders.CONTINUATION, signer.signContinuation(call.getPath(), authorization)));
-        }
-    }
-
-    private boolean isContinuation(HttpCall call) {
-        String authorization = call.getHeader("Authorization");
-        String continuation = call.getParameters().getValue("CONTINUATION");
-        return authorization != null
-                && continuation != null
-                && backend.findLinkSigner()
-                        .filter(signer -> signer.isValidContinuation(continuation, call.getPath(), authorization))
-                        .isPresent();
+        return call.getMethod().equals("HEAD") || (issuer.isEmpty() && offset == null)
+                ? context.resultSender().sendFile(call, file, result)
+                : context.resultSender()
+                        .sendSegments(
+                                call,
+                                file,
+                                result,
+                                offset == null ? 0 : Long.parseLong(offset),
+                                rowGroup -> issuer.flatMap(links -> rowGroups
+                                        .flatMap(source -> source.findFile(rowGroup))
+                                        .flatMap(part -> links.createLink(part, rowGroup))));
     }
 
     /** The failed reads of a download may be what shows that this coordinator is cut off. */

@@ -12,7 +12,6 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -75,12 +74,7 @@ public final class Authenticator implements AutoCloseable {
         return List.of("Basic realm=\"Skyshard\", charset=\"UTF-8\"", "Bearer realm=\"Skyshard\"");
     }
 
-    /** {@code acceptsExpiredToken} is called only for a JWT that has expired and is otherwise valid. */
-    public User authenticateUser(
-            String clientAddress,
-            @Nullable String header,
-            boolean requiresCredentials,
-            BooleanSupplier acceptsExpiredToken) {
+    public User authenticateUser(String clientAddress, @Nullable String header, boolean requiresCredentials) {
         if (!hasCredentials() || (header == null && allowAnonymous && !requiresCredentials)) {
             return new User(User.ANONYMOUS_NAME, !hasCredentials());
         }
@@ -90,7 +84,7 @@ public final class Authenticator implements AutoCloseable {
         String cacheKey = Passwords.hashToken(header);
         Identity identity = verifiedIdentities.getIfPresent(cacheKey);
         if (identity == null || identity.expirationTime().isBefore(Instant.now())) {
-            identity = verifyHeader(clientAddress, header, acceptsExpiredToken);
+            identity = verifyHeader(clientAddress, header);
             verifiedIdentities.put(cacheKey, identity);
         }
         return identity.user();
@@ -104,23 +98,23 @@ public final class Authenticator implements AutoCloseable {
         }
     }
 
-    private Identity verifyHeader(String clientAddress, String header, BooleanSupplier acceptsExpiredToken) {
+    private Identity verifyHeader(String clientAddress, String header) {
         String[] words = header.strip().split(" +", 2);
         if (words.length == 2 && words[0].equalsIgnoreCase("Bearer")) {
             User user = usersByTokenHash.get(Passwords.hashToken(words[1]));
             if (user != null) {
                 return new Identity(user, Instant.MAX);
             } else if (jwtVerifier != null) {
-                return jwtVerifier.verifyToken(words[1], acceptsExpiredToken);
+                return jwtVerifier.verifyToken(words[1]);
             }
             throw createError("invalid bearer token");
         } else if (words.length == 2 && words[0].equalsIgnoreCase("Basic")) {
-            return verifyBasic(clientAddress, words[1], acceptsExpiredToken);
+            return verifyBasic(clientAddress, words[1]);
         }
         throw createError("unsupported Authorization header: use Bearer or Basic");
     }
 
-    private Identity verifyBasic(String clientAddress, String encoded, BooleanSupplier acceptsExpiredToken) {
+    private Identity verifyBasic(String clientAddress, String encoded) {
         String[] fields;
         try {
             byte[] bytes = Base64.getDecoder().decode(encoded);
@@ -135,7 +129,7 @@ public final class Authenticator implements AutoCloseable {
         if (tokenUser != null && tokenUser.name().equals(fields[0])) {
             return new Identity(tokenUser, Instant.MAX);
         } else if (jwtVerifier != null && fields[0].equals("oidc")) {
-            return jwtVerifier.verifyToken(password, acceptsExpiredToken);
+            return jwtVerifier.verifyToken(password);
         }
         boolean isCorrect = passwordChecker.checkPassword(clientAddress, fields[0], password);
         Account account = accountsByName.get(fields[0]);

@@ -18,7 +18,6 @@ import com.nimbusds.jose.util.Resource;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
-import com.nimbusds.jwt.proc.ExpiredJWTException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.MalformedURLException;
@@ -33,7 +32,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -55,8 +53,6 @@ final class JwtVerifier implements AutoCloseable {
 
     /** {@code expirationTime} is when the credentials must be verified again. */
     record Identity(User user, Instant expirationTime) {}
-
-    private record ExpiryContext(BooleanSupplier acceptsExpiredToken) implements SecurityContext {}
 
     private final OidcSettings settings;
     private final String userClaim;
@@ -87,20 +83,10 @@ final class JwtVerifier implements AutoCloseable {
         processor.setJWSKeySelector(new JWSVerificationKeySelector<>(algorithms, keySource));
         processor.setJWSTypeVerifier(
                 new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-        DefaultJWTClaimsVerifier<SecurityContext> claimsVerifier = new DefaultJWTClaimsVerifier<>(
+        processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
                 settings.audience(),
                 new JWTClaimsSet.Builder().issuer(settings.issuer()).build(),
-                Set.of("exp", userClaim));
-        processor.setJWTClaimsSetVerifier((claims, context) -> {
-            try {
-                claimsVerifier.verify(claims, context);
-            } catch (ExpiredJWTException e) {
-                // The library has verified the signature, the audience and the issuer by now.
-                if (!((ExpiryContext) context).acceptsExpiredToken().getAsBoolean()) {
-                    throw e;
-                }
-            }
-        });
+                Set.of("exp", userClaim)));
     }
 
     /**
@@ -122,13 +108,8 @@ final class JwtVerifier implements AutoCloseable {
     }
 
     Identity verifyToken(String token) {
-        return verifyToken(token, () -> false);
-    }
-
-    /** The identity of an expired token has expired too, so a cache never serves it to another request. */
-    Identity verifyToken(String token, BooleanSupplier acceptsExpiredToken) {
         try {
-            JWTClaimsSet claims = processor.process(token, new ExpiryContext(acceptsExpiredToken));
+            JWTClaimsSet claims = processor.process(token, null);
             String name = claims.getStringClaim(userClaim);
             if (name == null || name.isEmpty() || claims.getExpirationTime() == null) {
                 throw new BadJOSEException("claim " + userClaim + " or exp is empty");

@@ -3,7 +3,6 @@ package org.skyshard.tap.link;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
@@ -37,16 +36,5 @@ class LinkSignerTest {
     void refusesALinkOfAnotherCluster() {
         String target = new LinkSigner(() -> new byte[] {4}, () -> time).signRange(RANGE);
         assertThatThrownBy(() -> signer.verifyTarget(target)).hasMessageContaining("no valid signature");
-    }
-
-    @Test
-    void acceptsAContinuationForOneDay() {
-        String continuation = signer.signContinuation("/result", "Bearer token");
-        time = time.plus(Duration.ofDays(1));
-        assertThat(signer.isValidContinuation(continuation, "/result", "Bearer token"))
-                .isTrue();
-        time = time.plusSeconds(1);
-        assertThat(signer.isValidContinuation(continuation, "/result", "Bearer token"))
-                .isFalse();
     }
 }
