@@ -2,7 +2,6 @@ package org.skyshard.common.client;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.DataOutputStream;
@@ -12,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ContinuationTest {
     @Test
