@@ -66,7 +66,7 @@ class LargeValueTest {
     @Test
     @Tag("process")
     void staysWithinASmallHeap() throws IOException, InterruptedException {
-        assertStaysWithinASmallHeap();
+        assertStaysWithinHeap(160);
     }
 
     /** Each of the five rows has 19 arrays of 3.2 MB, which is within the limit of one row. */
@@ -74,7 +74,18 @@ class LargeValueTest {
     @Tag("process")
     @ExpectedToFail(value = "CRASH24", withExceptions = AssertionError.class)
     void sortsRowsNearTheLimitWithinASmallHeap() throws IOException, InterruptedException {
-        assertStaysWithinASmallHeap(
+        assertSortsWideRowsWithinHeap(160);
+    }
+
+    @Test
+    @Tag("process")
+    void sortsRowsNearTheLimitWithinTheMemoryOfFiveRows() throws IOException, InterruptedException {
+        assertSortsWideRowsWithinHeap(300);
+    }
+
+    private static void assertSortsWideRowsWithinHeap(int heapMebibytes) throws IOException, InterruptedException {
+        assertStaysWithinHeap(
+                heapMebibytes,
                 "SELECT %s FROM (SELECT %s FROM (SELECT ARRAY_AGG(a.n * 100 + b.n + 0.5) AS numbers FROM measurement AS a, measurement AS b WHERE b.n < 50) AS t, measurement WHERE n < 5 ORDER BY x LIMIT 4) AS wide"
                         .formatted(
                                 IntStream.range(1, 20)
@@ -100,11 +111,12 @@ class LargeValueTest {
         assertThat(declaredBytes).singleElement().matches(bytes -> bytes / LargeValueQueries.VALUE_BYTES == 2);
     }
 
-    private static void assertStaysWithinASmallHeap(String... queries) throws IOException, InterruptedException {
+    private static void assertStaysWithinHeap(int heapMebibytes, String... queries)
+            throws IOException, InterruptedException {
         ProcessBuilder builder = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--add-modules=jdk.incubator.vector",
-                "-Xmx160m",
+                "-Xmx" + heapMebibytes + "m",
                 "-XX:+UseSerialGC",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-cp",

@@ -36,7 +36,9 @@ public final class ExternalSorter implements AutoCloseable {
     private final ExecutionContext context;
     private final MemoryReservation memory;
     private final @Nullable TopNFilter filter;
+    private final @Nullable DetachedArrays detachedArrays;
     private final List<SpillFile> runs = new ArrayList<>();
+    private long largestFrameBytes;
     private BatchBuilder buffer;
     private @Nullable BatchSource output;
 
@@ -51,13 +53,14 @@ public final class ExternalSorter implements AutoCloseable {
             long rowLimit,
             @Nullable SharedTopNBound sharedBound,
             ExecutionContext context) {
-        this.types = types;
+        detachedArrays = DetachedArrays.createIfUseful(types, keys, context);
+        this.types = detachedArrays == null ? types : detachedArrays.getSortedTypes();
         this.keys = keys;
         this.rowLimit = rowLimit;
         this.context = context;
         memory = new MemoryReservation(context.getMemory());
         filter = rowLimit == Long.MAX_VALUE || keys.isEmpty() ? null : new TopNFilter(keys, rowLimit, sharedBound);
-        buffer = new BatchBuilder(types);
+        buffer = new BatchBuilder(this.types);
     }
 
     /** Returns true if a buffer of {@code bytes} with {@code columnCount} columns must reserve its growth in advance. */
@@ -71,7 +74,11 @@ public final class ExternalSorter implements AutoCloseable {
         if (rows.getCount() == 0) {
             return;
         }
-        RowCopier.appendSubset(batch, rows, buffer);
+        if (detachedArrays == null) {
+            RowCopier.appendSubset(batch, rows, buffer);
+        } else {
+            detachedArrays.appendSubset(batch, rows, buffer);
+        }
         if (buffer.getRowCount() - rowLimit >= Math.max(rowLimit, MINIMUM_TRUNCATED_ROW_COUNT)) {
             truncateBuffer();
         }
@@ -85,13 +92,22 @@ public final class ExternalSorter implements AutoCloseable {
 
     /** Ends the input and returns the sorted rows. The source is valid until {@link #reset}, which closes it. */
     public BatchSource finish() {
-        if (runs.isEmpty()) {
-            output = new SortedBatchSource(buffer.build(), keys, rowLimit);
-            return output;
-        }
+        BatchSource sorted = runs.isEmpty() ? new SortedBatchSource(buffer.build(), keys, rowLimit) : mergeRuns();
+        output = detachedArrays == null ? sorted : detachedArrays.restoreRows(sorted);
+        return output;
+    }
+
+    /** Returns the size of the arrays of the largest row that is too large to be sorted in memory, or 0. */
+    long getWideRowBytes() {
+        return detachedArrays == null ? 0 : detachedArrays.getLargestRowBytes();
+    }
+
+    private BatchSource mergeRuns() {
         spillBuffer();
+        // A run's current batch exists as a frame and as vectors.
+        long runBytes = Math.max(MERGE_BYTES_PER_RUN, 2 * largestFrameBytes);
         int width = Math.min(MAXIMUM_MERGE_WIDTH, runs.size());
-        while (width > 4 && !memory.tryResize(width * MERGE_BYTES_PER_RUN)) {
+        while (width > 4 && !memory.tryResize(width * runBytes)) {
             width /= 2;
         }
         // A merged run replaces its inputs at their index, which keeps the runs in input order.
@@ -104,9 +120,7 @@ public final class ExternalSorter implements AutoCloseable {
             runs.removeAll(inputs);
             runs.add(start, runs.removeLast());
         }
-
-        output = new RunMerger(types, keys, runs);
-        return output;
+        return new RunMerger(types, keys, runs);
     }
 
     /** Discards all rows, and releases the memory and the spill files. */
@@ -124,6 +138,10 @@ public final class ExternalSorter implements AutoCloseable {
         memory.close();
         runs.forEach(SpillFile::close);
         runs.clear();
+        largestFrameBytes = 0;
+        if (detachedArrays != null) {
+            detachedArrays.close();
+        }
     }
 
     @Override
@@ -152,7 +170,9 @@ public final class ExternalSorter implements AutoCloseable {
             for (Batch batch = source.readBatch();
                     batch != null && run.getRowCount() < rowLimit;
                     batch = source.readBatch()) {
+                long offset = run.getByteCount();
                 run.append(batch);
+                largestFrameBytes = Math.max(largestFrameBytes, run.getByteCount() - offset);
             }
         }
         run.finishWriting();

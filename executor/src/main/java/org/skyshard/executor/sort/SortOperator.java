@@ -6,6 +6,7 @@ import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.api.ExecutionContext;
+import org.skyshard.executor.api.FragmentContext;
 import org.skyshard.executor.operator.Operator;
 import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.operator.RowBatch;
@@ -69,7 +70,16 @@ public final class SortOperator implements Operator {
         sorter.close();
     }
 
+    /** The threads of a task emit their rows at the same time. */
     private void emitRows() {
+        if (context instanceof FragmentContext fragment && sorter.getWideRowBytes() > 0) {
+            fragment.runWithWideRow(sorter.getWideRowBytes(), this::emitSortedRows);
+        } else {
+            emitSortedRows();
+        }
+    }
+
+    private void emitSortedRows() {
         BatchSource sorted = sorter.finish();
         long position = 0;
         while (position < endRow && !downstream.isSatisfied()) {

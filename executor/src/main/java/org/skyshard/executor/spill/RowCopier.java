@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.executor.operator.RowBatch;
 import org.skyshard.executor.operator.Selection;
@@ -19,16 +20,24 @@ public final class RowCopier {
 
     /** Appends a subset of the selected rows, and computes the columns only for it. */
     public static void appendSubset(RowBatch batch, Selection rows, BatchBuilder builder) {
-        int count = rows.getCount();
         for (int index = 0; index < builder.getColumnCount(); index++) {
-            ColumnVector column = rows == batch.getSelection() ? batch.getColumn(index) : batch.getColumn(index, rows);
-            if (count == batch.getRowCount()) {
-                builder.getColumn(index).appendRange(column, 0, count);
-            } else {
-                builder.getColumn(index).appendRows(column, rows.getRows(), 0, count);
-            }
+            appendColumn(computeColumn(batch, index, rows), batch.getRowCount(), rows, builder.getColumn(index));
         }
-        builder.commitRows(count);
+        builder.commitRows(rows.getCount());
+    }
+
+    /** Returns a column that is defined at {@code rows}, a subset of the selected rows. */
+    public static ColumnVector computeColumn(RowBatch batch, int index, Selection rows) {
+        return rows == batch.getSelection() ? batch.getColumn(index) : batch.getColumn(index, rows);
+    }
+
+    /** Appends {@code rows} of a column that has {@code rowCount} rows. */
+    public static void appendColumn(ColumnVector column, int rowCount, Selection rows, ColumnBuilder builder) {
+        if (rows.getCount() == rowCount) {
+            builder.appendRange(column, 0, rowCount);
+        } else {
+            builder.appendRows(column, rows.getRows(), 0, rows.getCount());
+        }
     }
 
     /** Returns the first {@code columnCount} columns without copying. They are defined only at the selected rows. */

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.chunk.Slice;
@@ -523,16 +524,7 @@ class SharedScanTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 300, 1300, 1 << 20})
     void joinsAReplicatedTableWithinTheLimitOfTheDimensionCache(long limitBytes) {
-        // The first chunk whose replicated table has unique keys.
-        RandomChunk chunk = IntStream.iterate(0, seed -> seed + 1)
-                .mapToObj(seed -> new RandomChunk(new Random(seed), 100))
-                .filter(candidate -> candidate.rows.get(DIMENSION).stream()
-                                .map(row -> row.get(1))
-                                .distinct()
-                                .count()
-                        == 25)
-                .findFirst()
-                .orElseThrow();
+        RandomChunk chunk = createChunkWithUniqueDimensionKeys();
         MemoryBudget memory = new MemoryBudget(limitBytes, null);
         chunk.dimensionCache = new DimensionCache(memory, limitBytes);
         PlanNode join = createJoin(createScan(CHILD), createScan(DIMENSION), createKeys(JoinType.LEFT, 1, 1));
@@ -547,6 +539,30 @@ class SharedScanTest {
         queries.forEach(query -> query.verifyOutput(new ReferenceExecutor(chunk).execute(join)));
         queries.forEach(Query::close);
         assertThat(memory.getReservedBytes()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "FAIL58", withExceptions = AssertionError.class)
+    void readsAReplicatedTableAboveTheLimitOfTheDimensionCacheOnceForConcurrentJoins() {
+        RandomChunk chunk = createChunkWithUniqueDimensionKeys();
+        chunk.dimensionCache = new DimensionCache(new MemoryBudget(300, null), 300);
+        PlanNode join = createJoin(createScan(CHILD), createScan(DIMENSION), createKeys(JoinType.LEFT, 1, 1));
+
+        runQueries(chunk, join, join, join, join).forEach(Query::close);
+
+        assertThat(chunk.readCounts).containsEntry("dimension." + (RandomChunk.TYPES.size() - 1), 25);
+    }
+
+    private static RandomChunk createChunkWithUniqueDimensionKeys() {
+        return IntStream.iterate(0, seed -> seed + 1)
+                .mapToObj(seed -> new RandomChunk(new Random(seed), 100))
+                .filter(candidate -> candidate.rows.get(DIMENSION).stream()
+                                .map(row -> row.get(1))
+                                .distinct()
+                                .count()
+                        == 25)
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.skyshard.executor.spill.TestRows.ALL_TYPES;
 
 import com.google.common.collect.Lists;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,9 +14,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.executor.operator.Operator;
+import org.skyshard.executor.operator.PlainRowBatch;
 import org.skyshard.executor.spill.SpillTestContext;
 import org.skyshard.executor.spill.TestRows;
 import org.skyshard.plan.Limit;
@@ -87,6 +91,39 @@ class SortOperatorTest {
                         .filter(row -> !actual.get(row).equals(expected.get(row)))
                         .count())
                 .isZero();
+    }
+
+    /** The sort does not interpret an array, so each is a text here. */
+    @ParameterizedTest
+    @ValueSource(longs = {1000, 1 << 30})
+    void restoresTheArraysOfVeryLargeRowsAmongSmallOnes(long memoryBytes) {
+        List<DataType> types =
+                List.of(DataType.DOUBLE_ARRAY, DataType.INTEGER, DataType.DOUBLE_ARRAY, DataType.DOUBLE_ARRAY);
+        String half = "x".repeat((int) DetachedArrays.MAXIMUM_ROW_BYTES / 2);
+        List<List<List<Object>>> batches = List.of(
+                List.of(List.of("a", 4, "b", "c"), List.of("d", 1, "e", "f"), List.of("g", 2, "h", "i")),
+                List.of(Arrays.asList(half + 1, 2, half + 2, null)),
+                List.of(List.of("j", 2, "k", "l")),
+                List.of(List.of(half + half + 3, 0, "m", "n")),
+                List.of(Arrays.asList(null, 5, half + 4, half + 5)));
+        Sort sort = Sort.newBuilder().addKeys(SortKey.newBuilder().setColumn(1)).build();
+        List<List<Object>> expected = batches.stream()
+                .flatMap(List::stream)
+                .sorted(TestRows.createComparator(sort.getKeysList()))
+                .toList();
+        SpillTestContext context = new SpillTestContext(directory, memoryBytes);
+        TestRows.Collector collector = new TestRows.Collector(types);
+        try (Operator operator =
+                SortOperator.create(TestRows.createNode(types).setSort(sort).build(), context, collector)) {
+            for (int unit = 0; unit < 2; unit++) {
+                batches.forEach(rows -> operator.consume(new PlainRowBatch(Batches.fromRows(types, rows))));
+                assertThat(context.spillFiles).isNotEmpty();
+                operator.finishUnit();
+                assertThat(Lists.transform(collector.takeRows(), List::hashCode))
+                        .isEqualTo(Lists.transform(expected, List::hashCode));
+            }
+        }
+        context.verifyResourcesReleased();
     }
 
     @Test
