@@ -13,3 +13,11 @@ An attempt is now timed with the monotonic clock, and all attempts together from
 
 - **Cost:** A job that an earlier version started gets its whole duration again, once.
 - **Tests:** `JobCommitTest.doesNotMeasureTheExecutionDurationFromTheStartTimeOfASlowClock`, `countsEarlierAttemptsTowardsTheExecutionDuration` and `endsAJobAtItsExecutionDurationBesideAFastClock`.
+
+## Regression: a fast clock postponed every expiry
+
+An independent model-run test restarted all nodes with one of two clocks 30 days ahead. The period after the restart started at that time, so every earlier job counted as overdue and stayed for 31 days.
+Each sweep now shortens a period that starts after the later clock's time, which it can once a third clock answers. Returning to the earlier clock would have let a slow one end the period early.
+
+- **Cost:** One read per sweep. A job that falls due before the third clock answers is still postponed, and its user can delete it.
+- **Test:** `RecoveryPeriodTest`.

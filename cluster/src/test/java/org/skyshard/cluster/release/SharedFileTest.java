@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cluster.ClusterAdministration;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.InProcessCluster;
@@ -232,6 +233,35 @@ class SharedFileTest {
                 .skip(1)
                 .forEach(unit ->
                         assertThat(getFirstFilePath("worker-0", base, unit)).exists());
+    }
+
+    /** After the workers have been emptied in turn, only copies of the forgotten release's manifest are left. */
+    @Test
+    @ExpectedToFail(value = "FAIL71", withExceptions = AssertionError.class)
+    void deletesADroppedBaseOnceTheReleaseOfNewerMetadataHasNoFiles() throws IOException {
+        startCluster(2, 2, Map.of());
+        deriveVersion("v1", versions.getFirst(), unit -> unit == 0);
+        ReleaseManifest base = versions.getLast();
+        MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
+        byte[] olderCatalog =
+                metadata.getValue(CatalogStore.CATALOG_PATH).orElseThrow().data();
+        deriveVersion("v2", base, unit -> unit == 1);
+        metadata.commit(
+                new MetadataOperation.Update(CatalogStore.CATALOG_PATH, olderCatalog, MetadataOperation.ANY_VERSION));
+        ReleaseManifest forgotten = versions.removeLast();
+        dropVersion(0);
+        for (StoredFile file : forgotten.streamFiles().toList()) {
+            if (forgotten.isOwnFile(file.name())) {
+                Files.deleteIfExists(directory.resolve("worker-0/files").resolve(file.name()));
+                Files.deleteIfExists(directory.resolve("worker-1/files").resolve(file.name()));
+            }
+        }
+
+        dropVersion(0);
+
+        await().atMost(TIMEOUT).until(() -> Files.notExists(getFirstFilePath("worker-0", base, 1)));
+        cluster.stopNode("worker-0");
+        assertThat(getFirstFilePath("worker-0", base, 2)).doesNotExist();
     }
 
     @Test

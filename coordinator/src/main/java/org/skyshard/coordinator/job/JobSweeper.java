@@ -146,6 +146,7 @@ final class JobSweeper {
         // A clock that no other has confirmed must not start the period.
         if (storage.clock().hasPassed(0)) {
             var _ = fetchUndoEndTime();
+            storage.store().getGeneration().limitPeriods(storage.clock().estimateLatestMillis());
         }
         int previousDeferredCount = Integer.MAX_VALUE;
         while (true) {

@@ -34,6 +34,9 @@ public final class StoreGeneration {
     /** How long after a recovery the files of earlier jobs are deleted only at their users' request. */
     private static final Duration UNDO_PERIOD = Duration.ofDays(1);
 
+    /** Records refer to a period by its end time, which an ordinary difference between two coordinators must not change. */
+    private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
+
     /** {@code version} is null if the entry does not exist. */
     private record VersionedState(
             GenerationState state, @Nullable Integer version) {
@@ -174,6 +177,30 @@ public final class StoreGeneration {
             }
         }
         throw createUpdateFailure(STATE_PATH);
+    }
+
+    /** Shortens the periods that a fast clock has started after {@code latestMillis}, which must not be before the true time. */
+    public void limitPeriods(long latestMillis) {
+        VersionedState stored = readState();
+        GenerationState.Builder updated = stored.state().toBuilder()
+                .clearUndoEndTimes()
+                .addAllUndoEndTimes(limitEndTimes(stored.state().getUndoEndTimesList(), latestMillis))
+                .clearRestartEndTimes()
+                .addAllRestartEndTimes(limitEndTimes(stored.state().getRestartEndTimesList(), latestMillis));
+        if (!updated.build().equals(stored.state())) {
+            try {
+                metadata.commit(stored.createWrite(updated));
+            } catch (UnknownCommitOutcomeException | CommitConflictException _) {
+                // The next sweep repeats it.
+            }
+        }
+    }
+
+    private static List<Long> limitEndTimes(List<Long> endTimes, long latestMillis) {
+        long limitMillis = latestMillis + UNDO_PERIOD.toMillis();
+        return endTimes.stream()
+                .map(millis -> millis > limitMillis + CLOCK_TOLERANCE.toMillis() ? limitMillis : millis)
+                .toList();
     }
 
     private static long findLatest(List<Long> times) {
