@@ -92,6 +92,23 @@ No file that 0.4.0 read correctly is refused or misread. One of the 29, a table 
 | `u v w/1 2 3/# p q s/4 5 6` | astropy's basic format, then NumPy's | astropy's basic format with a comment |
 | `# id ra dec/# x y z/1 2 3` | an empty table, then another | a header with a comment under it |
 
-The last two forms are not in the corpus. The first of them was refused before the fix of FAIL53.
+The last two forms are not in the corpus. The first of them is refused again since the third fix.
 
 **The reader grew to about 4,100 lines.** Four more rules were disabled in turn. Three failed tests, and without `isOnlyLastLine` four of 100,000 correctly read files were refused. None was deleted.
+
+## Third fix
+An independent model-run test of 11,926 generated files found regressions of the second fix, and two older misreads.
+
+| file | fault | now |
+| --- | --- | --- |
+| `# name Vega` above `# filter m` | A band was never a header, so the columns were `name` and `Vega`. | The rule is deleted. `# Filter V` beside `# id mag` is ambiguous again. |
+| `# mjd flux sigma` among the rows of `mjd mag err`, or `# new old ratio` under a commented header | Two tables loaded as one. | Where spaces separate the columns, only a remark is a comment, and `new` is no sign of one. `# cloudy sky` under `mjd mag` is refused again (FAIL53). |
+| Aligned rows with trimmed lines, blank cells or dates; a header as long as the title above it | One table was refused as two. | Such rows are no header, and a title needs a row under it or a border of its length to be a table. |
+| Concatenated `pprint` tables of one narrow column | The second `---` became a NULL. | A rule of any length is skipped directly under a repeated header. |
+| `# name   sptype` above fixed-width rows of words | The first row became the header. | It is refused as ambiguous. |
+
+Against the reader before the second fix, no file of that corpus is newly misread, and 15 that it read correctly are refused.
+Ten have two adjacent rows of words that were edited to another length, and five are rows of words under an aligned comment.
+
+**Still open (INPUT31).** Before and after these fixes, about 200 of the files load with other names or row counts than their generator's. Many have a title that is taken for the header of one column,
+as in `ConcatenatedTextTest.refusesATitleAsTheHeaderOfOneColumn`, or a first value `-` that is taken for a rule. They were not sorted by whether another table has the same bytes.

@@ -15,6 +15,12 @@ class AmbiguousTextTest {
     @ParameterizedTest
     @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
             t.txt => `# name Vega~# mjd flux~1.5 2.5` => is ambiguous
+            t.txt => `# name Vega~# filter m~g 0.5~r 0.7` => is ambiguous
+            t.txt => `# id list~# band z~g 0.5~r 0.7` => is ambiguous
+            t.txt => `# Filter V~# source_id Vmag~7 12.5~14 13.5` => is ambiguous
+            t.txt => `# mjd ra~# Filter V~7 12.5~14 13.5` => is ambiguous
+            t.txt => `# name       sptype~  Mira       K2~  Deneb      A0V~  3C 273     K2~  NGC 224    M7IIIe~  Vega       K2~  η Car      K2~  η Car      A0V~  Deneb      M7IIIe~  Alpha Cen  M7IIIe~  η Car      M7IIIe~  Deneb      K2` => is ambiguous
+            t.txt => `# star   note~  Vega   bad seeing~  Rigel  ok~  Mira   ok` => is ambiguous
             t.txt => `# mjd flux~# name Vega~1.5 2.5` => is ambiguous
             t.txt => `# 0 good~# 1 saturated~  survey~0      r~1      g~2    A0V` => is ambiguous
             t.txt => `# Filter V~"star" "survey"~"M31" "A0V"` => is ambiguous

@@ -9,11 +9,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.ingest.reader.input.TableFile;
 
 /** In each text, a tilde is a line break. */
 class ConcatenatedTextTest {
+    @Test
+    @ExpectedToFail(value = "INPUT31", withExceptions = AssertionError.class)
+    void refusesATitleAsTheHeaderOfOneColumn() {
+        String text = "# photometry~# name     note        mag    star~  NGC 224  ok          16.33  Vega~"
+                + "  Deneb    bad seeing  13.75  Vega~  M31                  12.73  Deneb~  M31      ok          21.64  Mira";
+        assertThatThrownBy(() -> countRows(text)).isInstanceOf(SkyshardException.class);
+    }
+
     @Test
     void refusesToNameTheIndexOfRealignedTables() {
         String text = "       g mag  survey~" + "0  -2.339000  galaxy~".repeat(30) + "        g mag survey~"
@@ -97,6 +106,9 @@ class ConcatenatedTextTest {
                 "# survey,otype~galaxy,qso~# nobs,mjd~48701,-64.486599~",
                 "# source_id ccd mjd type~26623 82753 -40.42068 A0V~# teff~348.6~352.738332~-65.946~",
                 "# Object count mjd otype~\"Alpha Cen\" 43111 32.7 galaxy~# survey name~qso \"3C 273\"~qso Mira~r Mira~",
+                "mjd mag err~1.5 2.5 0.1~# mjd flux sigma~3.5 4500 1~",
+                "mjd mag~1.5 2.5~# time flux~3.5 4500~",
+                "# mjd mag err~1.5 2.5 0.1~# new old ratio~3.5 4.5 1~",
                 "id ra dec~1 10.5 -2.5~# id dec ra~2 -3.5 20.5~",
                 "# id ra dec~1 10.5 -2.5~# dec ra below~2 -3.5 20.5~",
                 "period\tg mag~1\t33.5\t239.2~2\t85.8\t147.4~period\tg mag~1\t228.4\t-18.5~2\t-13.2\t-39.2~3\t9.5\t26.5~"
@@ -116,14 +128,19 @@ class ConcatenatedTextTest {
             `id ra dec mag~# id ra dec magnitude~1 1.5 2.5 3.5~` => 1
             `star,mag~galaxy,1.5~star,2.5~` => 2
             `otype,star,class~star,Vega,star~qso,M31,agn~` => 2
-            `mjd mag~1.5 2.5~# cloudy sky~3.5 4.5~` => 2
+            `mjd mag~1.5 2.5~# second night~3.5 4.5~` => 2
+            `====================~Observed targets~====================~   date     star~---------- -----~2021-03-01  Mira~2021-03-02 Deneb~` => 2
+            ` id~---~  1~  2~  3~ id~---~  1~  2~  3~` => 6
+            ` id~---~  1~  2~  3~ id~---~ --~  2~  3~` => 6
+            `note  name     date        star~ok    NGC_224  2021-03-01  Vega~      M31      2021-03-02  Rigel~      M33      2021-03-03  Deneb~` => 3
+            `==== =========~band      note~==== =========~   z saturated~   u~   g~==== =========~` => 3
+            `  name          ra         dec  type~  Vega 18:36:56.34 +38:47:01.3  star~   M31 00:42:44.33 +41:16:07.5  galaxy~M33    01:33:50.89 +30:39:36.6  galaxy~` => 3
+            `====================~Observed targets~====================~source_id,mjd,id~49,59000.5,1~36,59001.5,2~79,59002.5,3~` => 3
             `A B C~x y z~# bad B value~u v w~` => 2
             `id ra dec mag~1 1.5 2.5 3.5~# high dec targets below~2 4.5 85.5 6.5~` => 2
             `# id ra dec mag~1 1.5 2.5 3.5~# high dec targets below~2 4.5 85.5 6.5~` => 2
             `# id,ra,dec,mag~1,1.5,2.5,3.5~# high dec targets below~2,4.5,85.5,6.5~` => 2
             `# mjd mag~1.5 2.5~# second night~3.5 4.5~# Dome closed.~5.5 6.5~` => 3
-            `# Filter V~# source_id Vmag~7 12.5~14 13.5~` => 2
-            `# mjd ra~# Filter V~7 12.5~14 13.5~` => 2
             `name   type~Vega   star~Mira   qso~M31    agn~` => 3
             `| name |~| Vega |~| Deneb |~| Spica |~` => 3
             `"id","kind"~"123","star"~"Vega","qso"~` => 2

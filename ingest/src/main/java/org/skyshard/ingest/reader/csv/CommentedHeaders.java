@@ -74,7 +74,6 @@ final class CommentedHeaders {
             return other.lineNumber() > names.lineNumber() && HeaderRows.hasOnlyUnits(other);
         }
         return HeaderRows.countKnownNames(names) > 1
-                || HeaderRows.statesBand(other)
                 || HeaderRows.hasOnlyUnits(other)
                 || 2 * HeaderRows.countUnits(other) > other.fields().size()
                 || isAbove

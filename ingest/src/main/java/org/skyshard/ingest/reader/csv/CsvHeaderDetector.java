@@ -84,6 +84,12 @@ public final class CsvHeaderDetector {
                     "a second table starts at line " + reading.names().lineNumber()
                             + "; save each table in its own file, or set skip_lines if the lines above it are no table");
         }
+        if (options.header() == null && OtherTables.hasPaddedCommentAbove(text, reading)) {
+            throw file.createError(
+                    "the file is ambiguous: line " + reading.names().lineNumber()
+                            + " may be the header, or a row under a commented header; delete the comment above it if it is"
+                            + " the header, or replace that comment's # with a space and set format=fixed_width and header=true");
+        }
         long commentLineNumber = options.header() == null ? OtherTables.findSecondCommentedHeader(text, reading) : 0;
         if (commentLineNumber > 0) {
             throw OtherTables.createError(file, commentLineNumber);

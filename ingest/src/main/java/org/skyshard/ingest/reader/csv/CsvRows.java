@@ -42,6 +42,9 @@ public final class CsvRows implements AutoCloseable {
     /** The line of a comment, or of words above a rule, that may hold other names, or 0. It is -1 if the header was repeated instead. */
     private long otherNamesLineNumber;
 
+    /** The line under the last repetition of the header, where a rule of any length is no row, or 0. */
+    private long repeatedRuleLineNumber;
+
     private @Nullable CsvRow previousRow;
 
     public CsvRows(TableFile file, CsvHeader header, FileSplit split) throws IOException {
@@ -165,9 +168,15 @@ public final class CsvRows implements AutoCloseable {
         if (header.skippedRows() == SkippedRows.NONE && isComplete && fields.size() > 1) {
             return false;
         }
-        return header.hasRule() && HeaderRows.isLongRule(row, names.size())
-                || isEmpty(row)
-                || (fields.size() > 1 || header.typedColumns().get(0)) && OtherTables.repeatsHeader(header, row);
+        if ((fields.size() > 1 || header.typedColumns().get(0)) && OtherTables.repeatsHeader(header, row)) {
+            repeatedRuleLineNumber = getLineNumber(row) + 1;
+            return true;
+        }
+        return isEmpty(row)
+                || header.hasRule()
+                        && (getLineNumber(row) == repeatedRuleLineNumber
+                                ? HeaderRows.isRule(row, names.size())
+                                : HeaderRows.isLongRule(row, names.size()));
     }
 
     private void findOtherHeader(CsvRow previous, CsvRow row) {

@@ -26,7 +26,7 @@ public final class OtherTables {
 
     /** Words and punctuation of a remark that column names do not have. */
     private static final Predicate<String> REMARK = Pattern.compile(
-                    "(?i)^(after|second|third|fourth|next|new|more|another|bad) |\\p{L}{5}[.!?]$|(?<!\\S)(below|above|here|there|follows?|following"
+                    "(?i)^(after|second|third|fourth|next|more|another|bad) |\\p{L}{5}[.!?]$|(?<!\\S)(below|above|here|there|follows?|following"
                             + "|these|those|this|that|was|were|has|have|been|not|but|only|until|during|again|now|then|onwards?"
                             + "|(start|begin|end|resume|continue)s|continued|resumed|removed|omitted|skipped|added|changed)(?!\\S)")
             .asPredicate();
@@ -55,13 +55,18 @@ public final class OtherTables {
             boolean hasIndex = false;
             int ruleCount = 0;
             int rowCount = 0;
-            boolean hasTopBorder = false;
+            int topBorderLength = 0;
             BitSet indents = new BitSet();
+            String previousLine = "";
             String line;
             for (long number = 1; header.form() == Reading.Form.ROW && (line = reader.readLine()) != null; number++) {
                 // Under a top border, a first table of words may have been taken for titles.
-                hasTopBorder |= number == file.options().skipLines() + 1 && line.startsWith("=");
-                if (number < header.names().lineNumber() && !hasTopBorder || line.isBlank() || line.startsWith("#")) {
+                if (number == file.options().skipLines() + 1 && line.startsWith("=")) {
+                    topBorderLength = line.length();
+                }
+                if (number < header.names().lineNumber() && topBorderLength == 0
+                        || line.isBlank()
+                        || line.startsWith("#")) {
                     continue;
                 }
                 if (RULE_LINE.test(line)) {
@@ -84,7 +89,9 @@ public final class OtherTables {
                         indents.set(getIndent(next));
                         boolean isHeader = ruleCount > 1
                                 || next.length() == line.length()
-                                        && (indents.cardinality() > 1 || RULE_LINE.test(next));
+                                        && (RULE_LINE.test(next)
+                                                || indents.cardinality() > 1
+                                                        && !mayBeUnpaddedRow(names, previousLine, words, next));
                         return isHeader && rowCount > 0 && !words.hasNumber() ? number : 0;
                     }
                     if (hasIndex && header.delimiter().kind() == Delimiter.Kind.WHITESPACE) {
@@ -92,7 +99,8 @@ public final class OtherTables {
                     }
                     names = words;
                     namesLine = line;
-                } else if (number == header.names().lineNumber()) {
+                } else if (number == header.names().lineNumber()
+                        && (rowCount > 0 || line.length() == topBorderLength)) {
                     return number;
                 } else {
                     rowCount++;
@@ -100,9 +108,17 @@ public final class OtherTables {
                     hasIndex = !line.startsWith(" ") && line.indexOf(' ') < getIndent(namesLine) - 1;
                 }
                 ruleCount = 0;
+                previousLine = line;
             }
             return 0;
         }
+    }
+
+    /** Returns whether {@code words} have a date or a coordinate, or may have blank cells between two rows without numbers. */
+    private static boolean mayBeUnpaddedRow(CsvRow names, String previousLine, CsvRow words, String nextLine) {
+        return words.hasUnquotedField("[-+]?\\d+[-:/]\\d.*")
+                || words.getWidth() < names.getWidth()
+                        && !splitWords(previousLine + " " + nextLine).hasNumber();
     }
 
     static SkyshardException createError(TableFile file, long lineNumber) {
@@ -137,6 +153,21 @@ public final class OtherTables {
                 .mapToLong(Line::number)
                 .findFirst()
                 .orElse(0);
+    }
+
+    /** Returns whether the row of names of a fixed-width reading may be data under a comment that is padded like it. */
+    static boolean hasPaddedCommentAbove(TextSample text, Reading reading) {
+        CsvRow names = reading.names();
+        return reading.form() == Reading.Form.ROW
+                && reading.getDelimiter().kind() == Delimiter.Kind.FIXED_WIDTH
+                && !reading.isUnderlined()
+                && !HeaderRows.hasKnownName(names)
+                && text.getLine(names.lineNumber()).startsWith(" ")
+                && text.comments().stream()
+                        .filter(comment -> comment.number() + 1 == names.lineNumber())
+                        .filter(comment -> comment.text().contains("  "))
+                        .map(comment -> splitWords(comment.text()))
+                        .anyMatch(words -> words.getWidth() == names.getWidth() && mayBeNames(words));
     }
 
     /** Returns whether the lines above {@code names} have a possible header and a row under it, or a row of numbers. */
@@ -234,15 +265,15 @@ public final class OtherTables {
             return hasNames && !HeaderRows.parseUnits(other).equals(header.units());
         }
         long sharedCount = countSharedNames(names, other);
-        // Under a row of names, a comment needs their delimiter, other than spaces. "# faint, too" in a column of text
-        // is prose.
+        // Under a row of names, a comment needs their delimiter. "# faint, too" in a column of text is prose.
         boolean isDelimited = !header.delimiter().isSpace()
                 && names.size() > 1
                 && comment.fields().size() == names.size()
                 && (sharedCount > 0 || header.typedColumns().get(0));
+        boolean isSpaced = header.delimiter().isSpace() && names.size() > 1;
         return sharedCount > 1
                 || hasNames && (isDelimited || HeaderRows.countKnownNames(other) > 1)
-                || (header.form() == Reading.Form.COMMENT || hasNames && followsHeader)
+                || (header.form() == Reading.Form.COMMENT || hasNames && (followsHeader || isSpaced))
                         && !REMARK.test(getText(comment));
     }
 
