@@ -12,3 +12,12 @@ A default load of 6 million parents of three columns took 15.7, 16.1 and 17.6 s,
 - **Measured:** A worker of 256 MB loaded 15 million parents with text IDs and 5 million children as one chunk in 133 s, and an append to it in 37 s.
 - **Still in the heap:** about 150 bytes for each row group, and 4 for each page of one column. During an append, a stored chunk's unknown parent IDs, and 8 bytes for each run of new child rows.
 - **Tests:** `LargePageLoadTest.loadsAChunkOfARequestedSizeOnASmallWorker`, `PageMetadataMemoryTest`, `IdTableTest`.
+
+## Second fix
+- **Found by:** an independent model-run test of the first fix, which was incomplete.
+- **Symptom:** 3 million parents with VARCHAR IDs in one chunk failed to load on a worker of 300 MB, whose heap is 150 MB. The sizes above are those of the heap.
+- **Cause:** The parents kept 34 MB beside a row group whose buffers do not shrink with the heap. The allocation that failed was the growth of that row group's dictionary.
+- **Fix:** Below the 192 MB for which a unit is sized, `UnitMemory.getParentBytes` subtracts the difference from the parents' share, down to a sixteenth of the sort memory. The bytes of files are unchanged.
+- **Cost:** On such heaps, parents spill earlier. The effect on speed was not measured.
+- **Limit:** The row group is still outside every budget, so much longer strings or a still smaller heap may fail a load. That was not measured.
+- **Test:** `LargePageLoadTest.loadsAChunkWithVarcharIdsBelowTheMinimumUnitHeap`.

@@ -17,9 +17,13 @@ public final class UnitMemory {
         return Math.clamp(memoryBytes / MINIMUM_UNIT_BYTES, 1, coreCount);
     }
 
-    /** Returns the heap for a chunk's parent rows, beyond which they spill. Sorts have 30% of the heap, so this is within its share. */
+    /**
+     * Returns the heap for a chunk's parent rows, beyond which they spill. Sorts have 30% of the heap, so this is within its share.
+     * A row group does not shrink with the heap, so the parents give up what a unit lacks of {@link #MINIMUM_UNIT_BYTES}.
+     */
     public static long getParentBytes(long sortBytes) {
-        return sortBytes / 4 * 3;
+        long missingBytes = Math.max(0, MINIMUM_UNIT_BYTES - Math.min(sortBytes, MINIMUM_UNIT_BYTES) * 10 / 3);
+        return Math.max(sortBytes / 16, sortBytes / 4 * 3 - missingBytes);
     }
 
     /**

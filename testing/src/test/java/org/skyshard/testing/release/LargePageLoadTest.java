@@ -58,6 +58,25 @@ class LargePageLoadTest {
                 "--grid-order=0");
     }
 
+    /** A worker with 300 MB of memory has a heap of 150 MB, of which a row group with VARCHAR IDs takes about half. */
+    @Test
+    void loadsAChunkWithVarcharIdsBelowTheMinimumUnitHeap(@TempDir Path directory) throws Exception {
+        executeInDuckDb("""
+                COPY (SELECT 'Gaia DR3 ' || i * 7919 AS id, 40 + hash(i) %% 100000 / 10000 AS ra, 32 + hash(i, 1) %% 100000 / 10000 AS dec, i AS v
+                FROM range(3000000) AS t(i)) TO '%s'""".formatted(directory.resolve("t.parquet")));
+        Files.writeString(directory.resolve("c.csv"), "id,flux\nGaia DR3 7919,1.5\n");
+        runLoadWithHeap(
+                150,
+                directory,
+                PARENT_TABLE + ", {name: c, kind: child, parent: t, files: [c.csv], parent_id_column: id}",
+                (load, client) -> {
+                    assertThat(load.exitStatus()).as(load.errorOutput()).isZero();
+                    assertThat(client.fetchRows("SELECT COUNT(*), SUM(flux) FROM dr1.t LEFT JOIN dr1.c USING (id)"))
+                            .containsExactly(List.of("3000000", "1.5"));
+                },
+                "--grid-order=0");
+    }
+
     /** Version 2 has the delta and byte-stream-split encodings. */
     @ParameterizedTest
     @ValueSource(strings = {"v1", "v2"})
@@ -107,6 +126,16 @@ class LargePageLoadTest {
             BiConsumer<ProcessCluster.CommandResult, TapClient> checkResult,
             String... options)
             throws Exception {
+        runLoadWithHeap(256, directory, tables, checkResult, options);
+    }
+
+    private static void runLoadWithHeap(
+            int heapMegabytes,
+            Path directory,
+            String tables,
+            BiConsumer<ProcessCluster.CommandResult, TapClient> checkResult,
+            String... options)
+            throws Exception {
         Path manifest = Files.writeString(directory.resolve("release.yaml"), "release: dr1\ntables: [" + tables + "]");
         try (ProcessCluster cluster = ProcessCluster.startCluster(
                         directory.resolve("cluster"),
@@ -114,7 +143,7 @@ class LargePageLoadTest {
                         1,
                         1,
                         Map.of(),
-                        "-Xmx256m",
+                        "-Xmx" + heapMegabytes + "m",
                         "-XX:InitialHeapSize=64m",
                         "-XX:NewSize=32m");
                 TapClient client = new TapClient(cluster.getUrl(0))) {
