@@ -71,6 +71,4 @@
 
 ## Open
 
-One query can still exhaust a heap by itself if it sorts several rows near the limit, since a merge holds a frame and a decoded row for each run.
-On nodes of 1 GB, sorts of five rows of 80 MB failed in four of nine attempts, and a CSV download of one such row got 503. No node exited in those runs.
-Frames and result formats would have to divide a row by columns. `LargeValueTest.sortsRowsNearTheLimitWithinASmallHeap` is expected to fail.
+See [sorted wide rows](crash24-sorted-wide-rows.md).
