@@ -41,7 +41,9 @@
 - **Found by** reading. The reads of one hung chunk could take all read slots and buffers of a disk, and a blocked open a scan thread, so that the worker scanned nothing else.
 - **Fix:** `ScanSchedule` suspends a chunk read whose Open, Plan and Read steps have been blocked for `disk.timeout`. Its slots go to the others, `StepDispatcher` replaces its threads,
   and one segment may always be loaded beside its buffers. Until a step returns, further reads of that chunk fail at once, and their owners use other replicas.
-  The chunk read is not aborted, since its scans may have no other replica.
+- **Without another replica:** An independent model-run test paused a chunk's only file for 30 s, with timeouts of 8 s. Its jobs failed with an error that named the chunk, where 0.4.0 waited and completed them.
+  With the defaults, by the code, that takes a pause of about 75 s. It is the promised outcome for a chunk without a reachable replica, so it stays.
+- **With really hung files:** With 15 of a worker's chunk files on a paused FUSE mount for 40 s, no query failed. In one run the worker kept executing other chunks; in an earlier one it executed none, for an unknown reason.
 - **Cost:** Nothing is replaced beyond 128 blocked steps, or once the blocked buffers exceed the read-ahead. A thread that blocks while it executes a slice is not replaced, since it holds that thread's states.
 - **Tests:** `ScanScheduleTest.scansAHealthyChunkWhileTheReadsOfAnotherHang`, `StepDispatcherTest.replacesTheThreadsThatAreBlockedInHungFiles`. The refusal of the chunk has none.
 

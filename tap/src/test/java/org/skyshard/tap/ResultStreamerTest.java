@@ -3,6 +3,7 @@ package org.skyshard.tap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -138,6 +139,22 @@ class ResultStreamerTest {
         try (ResultStreamer streamer = createStreamer(downloads);
                 var _ = streamer.reserveMemory("alice", createWideResult(), format)) {
             assertThat(downloads.getReservedBytes()).isLessThanOrEqualTo(48 << 20);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "HANG32", withExceptions = AssertionError.class)
+    void admitsANarrowResultWhileASecondWideOneIsQueued() throws Exception {
+        BufferBudget budget = new BufferBudget(MemoryPool.createStandalone(72 << 20));
+        try (ResultStreamer streamer =
+                        new ResultStreamer(1, budget, MemoryPool.createStandalone(192 << 20), Duration.ofDays(1));
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+                var _ = streamer.reserveMemory("alice", createWideResult(), ResultFormat.VOTABLE);
+                var quarter = budget.reserveBytes("bob", 12 << 20)) {
+            var _ = executor.submit(() -> streamer.reserveMemory("carol", createWideResult(), ResultFormat.VOTABLE));
+            await().atMost(TIMEOUT).until(quarter::isContended);
+            quarter.close();
+            assertThat(budget.tryReserveBytes("bob", 12 << 20, Duration.ZERO)).isNotNull();
         }
     }
 
