@@ -304,3 +304,13 @@ of their coordinator, which would have excused both errors below.
 
 In seed 703, two lookups took 3.0 and 3.5 s, and one 2.1 s, all on coordinator-1. That was within 15 s after its pause of 18 s, while the other coordinator was restarted, a release was
 published and a worker's disk became read-only, at a load average of about 50. The cause was [found later](bugs/fail55-dropped-release-marks-workers-unreachable.md) from this record.
+
+## The survey day after an upgrade, and directly after a load
+Both ran once on dcb85d77, with four workers and two coordinators of 1 GB, at a load average of 58 to 77 on 32 cores.
+
+| cluster | failed queries | checked by DuckDB |
+| --- | --- | --- |
+| 400,000 objects that 2c5af1cb had generated, after a rolling upgrade | 0 | 240 scans and 1,000 interactive answers, none wrong |
+| new, directly after a load of 20 million deep detections (N19) | 0 | not completed: the data was deleted by mistake during the check |
+
+Seed 801 of the fault test, with `--load-files --table-clients 1 --omit-keys`, had no violation in 70 faults on ed773562, the latency rule included.
