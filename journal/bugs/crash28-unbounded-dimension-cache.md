@@ -17,6 +17,15 @@
 - **Measured** on one worker of 1 GB and four cores, on a busy machine: 16 joins of a million rows with 240 MB of columns took 17 and 33 s, against 0.3 s on 0.4.0, which had all columns on the heap.
 - **Cause:** Thread dumps showed half of the time in each query's partitioning of the table. In the other half, each thread of each partial result hashed the whole table for a small share of the left rows.
 - **Fix:** `KeyFilter` keeps only the right rows whose keys the left rows of a partition may have. 16 joins then took 15 s, and 32 took 28 s, in one run each.
-- **Remaining cost (FAIL58, open):** Each query still partitions the table. Shared columns in a mapped file would avoid that, but would have no checksum, and would read the disk for each row once the page cache is too small.
+- **Remaining cost (FAIL58):** Each query still partitions a table that the next section does not cover. Shared columns in a mapped file would avoid that, but would have no checksum, and would read the disk for each row once the page cache is too small.
   Against 0.4.0, a light curve with six columns of 3 million visits takes 14 ms instead of 12, and 200 light curves take 40 ms instead of 18, since they read their rows through the index.
 - **Tests:** `JoinBuildTest.hashesOnlyTheSpilledRowsThatMayMatch`. `SharedScanTest.readsAReplicatedTableAboveTheLimitOfTheDimensionCacheOnceForConcurrentJoins` counts the rows that four joins read, and is expected to fail.
+
+## One shared copy in the operators' memory
+
+- **Cause:** Columns above a fifth of the heap were refused, although the hash joins that replaced them filled `scan_operators`, which has two fifths.
+- **Fix:** `OverflowMemory` reserves the excess from `scan_operators`, once for all queries, up to half of that pool. On a worker of 1 GB (a heap of 640 MiB), 16 joins with 240 MB of columns
+  took 0.3 s, against 21 and 28 s, on a busy machine. Four such joins with a large `GROUP BY`, beside four other large aggregations, took 2.5 s against 7.1 s.
+- **Cost:** While such columns are in use, the operators of other scans have less memory, and spill earlier.
+- **Open (FAIL58):** Above two fifths of the heap, for all running joins together, each further join still partitions the table: 16 joins with 288 MB took 26 s.
+- **Test:** `TaskMemoryTest`.

@@ -29,9 +29,11 @@ public record TaskMemory(
 
     /** Call it once for each node. */
     public DimensionCache createDimensionCache() {
-        // A join that is refused these bytes builds a hash table, which needs more.
+        // A join that is refused these bytes builds its own hash table in scanOperators, which needs more.
+        // The shared columns may therefore also have half of that pool, unless the node joins no replicated tables.
+        long overflowBytes = dimensionTables.getMaximumBytes() == 0 ? 0 : scanOperators.getMaximumBytes() / 2;
         DimensionCache cache = new DimensionCache(
-                dimensionTables.createBudget(dimensionTables.getMaximumBytes(), MemoryPriority.HIGH),
+                OverflowMemory.combineBudgets(dimensionTables.createBudget(dimensionTables.getMaximumBytes(), MemoryPriority.HIGH), scanOperators.createBudget(overflowBytes, MemoryPriority.HIGH)),
                 dimensionCache.getMaximumBytes());
         dimensionCache.addCache(cache.getIdleEntries());
         return cache;
