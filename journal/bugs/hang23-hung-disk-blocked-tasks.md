@@ -52,3 +52,17 @@
 - **Found by** reading. While all slots were blocked, a cancelled lookup stayed in the queue, with its plan, until a slot was free.
 - **Fix:** A cancellation withdraws the ticket and ends the task.
 - **Test:** `InteractiveSlotsTest.removesACancelledTaskFromTheQueueWhileAllSlotsAreBlocked`.
+
+## Reads of a hung result file
+
+- **Found by** reading the fix of [HANG31](hang31-hung-result-files.md). Each read that another node abandoned left a thread blocked on the holder, without a bound. So did verifications, and reads of partial results.
+- **Fix:** `BlockedReads` applies the rule of `BlockedTasks` to files. While a read has made no progress for `disk.timeout`, further reads of its file fail at once with UNAVAILABLE, and mark no damage.
+  With 128 such files, all reads fail. A read no longer counts once a disk is marked as hung, since its file may have been copied to another disk.
+  With named pipes in place of both replicas of a result, the holders kept 4 and 8 blocked threads through 16 further downloads, which got 503 in 0.1 s. Another result was served throughout.
+- **Cost:** A set entry for each block; not measured. The reads that arrive within the first `disk.timeout` still block. A download whose replicas all hang fails at once, where it waited 30 s for each.
+- **Tests:** `FileServiceTest`, `BlockedReadsTest`, `PartialDirectoriesTest.refusesFurtherReadsOfAHungPartial`.
+
+## A warning for each refused task
+
+- **Found by** reading. Each task that `BlockedTasks` refused logged a warning, at the rate of lookups.
+- **Fix:** The worker logs one when the count of blocked tasks grows. It has no test.

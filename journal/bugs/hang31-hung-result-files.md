@@ -6,5 +6,5 @@
 - **Fix:** `FailoverFileStream` leaves a holder after 2 s of silence, plus 1 s for each 10 MB that it has to verify, and returns to it if the others fail.
   `SilentHolders` makes the node's reads try it last for a minute. If all holders are silent, a read waits as before, so overload is not multiplied.
   The first download then took 3.2 s, and the later ones 0.5 s.
-- **Cost:** A read from a slow holder can be repeated on another. The reads that rediscover a hung file each minute leave their threads blocked on its worker, without a bound, until it responds.
+- **Cost:** A read from a slow holder can be repeated on another. [HANG23](hang23-hung-disk-blocked-tasks.md) bounds the threads that stay blocked on the holder.
 - **Tests:** `FailoverFileStreamTest.avoidsASilentHolderInLaterReads` and `returnsToASilentHolderIfTheOthersFail`.

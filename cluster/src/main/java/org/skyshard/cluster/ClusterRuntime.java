@@ -124,6 +124,7 @@ public class ClusterRuntime implements AutoCloseable {
                     files,
                     services.fetcher(),
                     settings.getValue(NodeSettings.REPAIR_DELETION_DELAY),
+                    settings.getValue(NodeSettings.DISK_TIMEOUT),
                     this::hasFailedDisk,
                     this::recordReadFailure);
             server.addDiskBoundService(fileService);

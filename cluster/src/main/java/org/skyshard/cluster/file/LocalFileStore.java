@@ -318,8 +318,13 @@ public final class LocalFileStore implements FileStore {
 
     @Override
     public FileInfo computeFileInfo(String name) {
+        return computeFileInfo(name, _ -> {});
+    }
+
+    /** {@code progressListener} receives each read's size. */
+    public FileInfo computeFileInfo(String name, IntConsumer progressListener) {
         try {
-            return readFileInfo(name, findPath(name), IoClass.RESULT, _ -> {});
+            return readFileInfo(name, findPath(name), IoClass.RESULT, progressListener);
         } catch (IOException failure) {
             throw convertFailure(name, failure);
         }

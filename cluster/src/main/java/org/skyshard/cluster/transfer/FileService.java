@@ -18,8 +18,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.file.BlockedReads;
 import org.skyshard.cluster.file.FileBlocks;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.file.LocalFileStore;
@@ -50,6 +52,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
     private final FileFetcher fetcher;
     private final DamageMarkers markers;
     private final PendingDeletions deletions;
+    private final BlockedReads blockedReads;
     private final Duration deletionDelay;
     private final BooleanSupplier hasFailedDisk;
     private final Consumer<String> readFailureListener;
@@ -59,6 +62,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
             LocalFileStore store,
             FileFetcher fetcher,
             Duration deletionDelay,
+            Duration diskTimeout,
             BooleanSupplier hasFailedDisk,
             Consumer<String> readFailureListener) {
         this.readFailureListener = readFailureListener;
@@ -66,6 +70,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
         this.deletionDelay = deletionDelay;
         this.store = store;
         this.fetcher = fetcher;
+        this.blockedReads = new BlockedReads(diskTimeout, store::listDataDirectories);
         this.markers = new DamageMarkers(store);
         this.deletions = new PendingDeletions(store, hasFailedDisk);
     }
@@ -113,7 +118,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
     }
 
     private FileChannel openChannel(ReadFileRequest request) throws IOException {
-        try {
+        try (var _ = blockedReads.beginRead(request.getName())) {
             return DiskFiles.openChannel(
                     store.resolvePath(request.getName()), parseIoClass(request.getIoClass()), StandardOpenOption.READ);
         } catch (IOException failure) {
@@ -136,7 +141,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
     private int readBlock(ReadFileRequest request, FileChannel channel, ByteBuffer block, long offset)
             throws IOException {
         int count;
-        try {
+        try (var _ = blockedReads.beginRead(request.getName())) {
             count = channel.read(block, offset);
         } catch (IOException failure) {
             throw reportReadFailure(request, failure);
@@ -150,19 +155,22 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
     }
 
     private void checkExpectedContent(ReadFileRequest request) throws IOException {
-        try {
+        // A refusal must not mark the file as damaged.
+        BlockedReads.Read read = blockedReads.beginRead(request.getName());
+        IntConsumer progressListener = _ -> read.recordProgress();
+        try (read) {
             FileInfo.fromMessage(request.getExpected())
                     .checkContent(
                             request.hasExpectedOffset()
-                                    ? computeRangeInfo(request)
-                                    : store.computeFileInfo(request.getName()));
+                                    ? computeRangeInfo(request, progressListener)
+                                    : store.computeFileInfo(request.getName(), progressListener));
         } catch (IOException | SkyshardException failure) {
             markers.recordCheck(request.getName(), false);
             throw failure;
         }
     }
 
-    private FileInfo computeRangeInfo(ReadFileRequest request) throws IOException {
+    private FileInfo computeRangeInfo(ReadFileRequest request, IntConsumer progressListener) throws IOException {
         long expectedBytes = request.getExpected().getSizeBytes();
         ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(expectedBytes, 1, FileBlocks.BLOCK_BYTES));
         CRC32C checksum = new CRC32C();
@@ -175,10 +183,23 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
                     break;
                 }
                 byteCount += buffer.position();
+                progressListener.accept(buffer.position());
                 checksum.update(buffer.flip());
             }
         }
         return new FileInfo(request.getName(), byteCount, (int) checksum.getValue());
+    }
+
+    private boolean isIntact(FileInfo file, IoClass ioClass) {
+        try (BlockedReads.Read read = blockedReads.beginRead(file.name())) {
+            return store.isIntact(file, ioClass, _ -> read.recordProgress());
+        }
+    }
+
+    private boolean appearsIntact(FileInfo file) {
+        try (var _ = blockedReads.beginRead(file.name())) {
+            return store.hasExpectedSize(file) && !markers.isMarked(file.name());
+        }
     }
 
     private static IoClass parseIoClass(String name) {
@@ -229,7 +250,7 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
         RpcErrors.sendResponse(observer, () -> {
             FileInfo file = FileInfo.fromMessage(request.getFile());
             IoClass ioClass = parseIoClass(request.getIoClass());
-            if (store.isIntact(file, ioClass, _ -> {})) {
+            if (isIntact(file, ioClass)) {
                 store.syncFiles(List.of(file));
             } else {
                 checkSpace(
@@ -256,8 +277,8 @@ public final class FileService extends FileServiceGrpc.FileServiceImplBase imple
             // Read before and after the check, during which a disk can fail or return.
             boolean hadFailedDisk = hasFailedDisk.getAsBoolean();
             boolean intact = request.getVerifyChecksum()
-                    ? store.isIntact(file, parseIoClass(request.getIoClass()), _ -> {})
-                    : store.hasExpectedSize(file) && !markers.isMarked(file.name());
+                    ? isIntact(file, parseIoClass(request.getIoClass()))
+                    : appearsIntact(file);
             // It may be the last replica, and a repair reads only from holders that report theirs as intact.
             boolean isRestored = !intact && store.restoreFromReadOnlyDisk(file, IoClass.REPAIR);
             intact |= isRestored;

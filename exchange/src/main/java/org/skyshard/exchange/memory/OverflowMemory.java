@@ -15,7 +15,8 @@ final class OverflowMemory implements MemorySource {
 
     /** Returns a budget with the sum of both limits. */
     static MemoryBudget combineBudgets(MemoryBudget primary, MemoryBudget overflow) {
-        return new MemoryBudget(primary.getLimitBytes() + overflow.getLimitBytes(), new OverflowMemory(primary, overflow));
+        return new MemoryBudget(
+                primary.getLimitBytes() + overflow.getLimitBytes(), new OverflowMemory(primary, overflow));
     }
 
     @Override

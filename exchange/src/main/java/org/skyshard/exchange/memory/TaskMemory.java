@@ -33,7 +33,9 @@ public record TaskMemory(
         // The shared columns may therefore also have half of that pool, unless the node joins no replicated tables.
         long overflowBytes = dimensionTables.getMaximumBytes() == 0 ? 0 : scanOperators.getMaximumBytes() / 2;
         DimensionCache cache = new DimensionCache(
-                OverflowMemory.combineBudgets(dimensionTables.createBudget(dimensionTables.getMaximumBytes(), MemoryPriority.HIGH), scanOperators.createBudget(overflowBytes, MemoryPriority.HIGH)),
+                OverflowMemory.combineBudgets(
+                        dimensionTables.createBudget(dimensionTables.getMaximumBytes(), MemoryPriority.HIGH),
+                        scanOperators.createBudget(overflowBytes, MemoryPriority.HIGH)),
                 dimensionCache.getMaximumBytes());
         dimensionCache.addCache(cache.getIdleEntries());
         return cache;

@@ -17,7 +17,7 @@ public final class PartialCopier {
     static Iterator<Frames> readFiles(QueryScopes scopes, ReadPartialsRequest request) {
         return Iterators.concat(Iterators.transform(
                 Partials.listFileNames(request.getPartials(0)).iterator(),
-                name -> scopes.getFile(request.getQueryId(), name).readExtents()));
+                name -> scopes.readFile(request.getQueryId(), name, PartialFile::readExtents)));
     }
 
     /** Returns the new replica. */

@@ -237,7 +237,7 @@ public final class PartialFetcher {
     private Iterator<ByteString> readLocalFiles(String queryId, Partial partial, List<Integer> partitions) {
         return Iterators.concat(Iterators.transform(
                 Partials.listFileNames(partial).iterator(),
-                name -> scopes.getFile(queryId, name).readPartitions(partitions)));
+                name -> scopes.readFile(queryId, name, file -> file.readPartitions(partitions))));
     }
 
     /** Joins small extents, since each result becomes one message. */

@@ -2,17 +2,24 @@ package org.skyshard.exchange.partial;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.AbstractIterator;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.file.BlockedReads;
 import org.skyshard.cluster.file.FileStore;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
@@ -50,6 +57,7 @@ public final class QueryScopes {
     final FileStore fileStore;
     final long diskQuotaBytes;
     final Cache<Path, PartialFile> openFiles;
+    private final BlockedReads blockedReads;
     private final Duration leaseDuration;
     private final MemoryPool scanMemory;
     private final MemoryPool interactiveMemory;
@@ -74,6 +82,8 @@ public final class QueryScopes {
         this.nodeId = configuration.id();
         this.leaseDuration = configuration.settings().getValue(NodeSettings.QUERY_PARTIAL_LEASE);
         this.fileStore = fileStore;
+        this.blockedReads = new BlockedReads(
+                configuration.settings().getValue(NodeSettings.DISK_TIMEOUT), fileStore::listDataDirectories);
         this.diskQuotaBytes = configuration.settings().getValue(NodeSettings.QUERY_DISK_QUOTA);
         this.scanMemory = memory.scanOperators();
         this.interactiveMemory = memory.interactiveOperators();
@@ -261,6 +271,19 @@ public final class QueryScopes {
             throw new SkyshardException(ErrorCode.CORRUPT_DATA, nodeId + " does not hold partial result " + name);
         }
         return scope.getFile(name);
+    }
+
+    /** Returns the elements that {@code reader} reads from a file, lazily. Fails with UNAVAILABLE while another read of the file is blocked. */
+    <T> Iterator<T> readFile(String queryId, String name, Function<PartialFile, Iterator<T>> reader) {
+        Supplier<Iterator<T>> elements = Suppliers.memoize(() -> reader.apply(getFile(queryId, name)));
+        return new AbstractIterator<>() {
+            @Override
+            protected @Nullable T computeNext() {
+                try (var _ = blockedReads.beginRead(name)) {
+                    return elements.get().hasNext() ? elements.get().next() : endOfData();
+                }
+            }
+        };
     }
 
     public synchronized int getScopeCount() {

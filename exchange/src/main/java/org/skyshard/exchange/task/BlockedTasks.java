@@ -10,6 +10,8 @@ import org.skyshard.common.SkyshardException;
 import org.skyshard.plan.Scan;
 import org.skyshard.plan.Stage;
 import org.skyshard.plan.Stages;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Bounds the threads that stay blocked, as in the read of a hung file, after their tasks have been stopped. Until such a thread returns,
@@ -18,6 +20,8 @@ import org.skyshard.plan.Stages;
 final class BlockedTasks {
     /** For interactive tasks, and again for the others. */
     static final int MAXIMUM_COUNT = 128;
+
+    private static final Logger LOG = LoggerFactory.getLogger(BlockedTasks.class);
 
     private volatile List<TaskReads> blockedReads = List.of();
 
@@ -48,6 +52,11 @@ final class BlockedTasks {
     }
 
     void setTasks(List<RunningTask> tasks) {
+        if (tasks.size() > blockedReads.size()) {
+            LOG.warn(
+                    "{} stopped tasks have been blocked for disk.timeout; tasks that read the same data are refused",
+                    tasks.size());
+        }
         blockedReads = tasks.stream().map(TaskReads::describeTask).toList();
     }
 

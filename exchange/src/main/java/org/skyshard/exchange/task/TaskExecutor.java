@@ -183,7 +183,8 @@ public final class TaskExecutor implements AutoCloseable {
         }
         SkyshardException blockage = blockedTasks.findRefusal(task);
         if (blockage != null) {
-            task.fail(blockage);
+            // BlockedTasks has logged the cause once, and refusals arrive at the rate of lookups.
+            task.events.stop(TaskEvent.newBuilder().setFailure(Failures.toMessage(blockage)));
             task.finish(false);
             return () -> {};
         }

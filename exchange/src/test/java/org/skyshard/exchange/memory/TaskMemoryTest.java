@@ -31,7 +31,9 @@ class TaskMemoryTest {
             }
 
             assertThat(loadCount).isEqualTo(13);
-            assertThat(acquireColumn(first, 13)).as("a column beyond both limits").isNull();
+            assertThat(acquireColumn(first, 13))
+                    .as("a column beyond both limits")
+                    .isNull();
             assertThat(memory.dimensionTables().getReservedBytes()).isEqualTo(200_000_000);
             assertThat(memory.scanOperators().getReservedBytes()).isEqualTo(190_000_000);
         }

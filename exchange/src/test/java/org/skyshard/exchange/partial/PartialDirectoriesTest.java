@@ -6,24 +6,33 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.DataDirectory;
 import org.skyshard.cluster.file.LocalFileStore;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.cluster.node.Counters;
 import org.skyshard.cluster.node.NodeConfiguration;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.cluster.setting.Settings;
 import org.skyshard.exchange.memory.WorkerMemory;
+import org.skyshard.exchange.protocol.Frames;
 import org.skyshard.exchange.protocol.Partial;
 import org.skyshard.exchange.protocol.QueryKey;
+import org.skyshard.exchange.protocol.ReadPartialsRequest;
 
 class PartialDirectoriesTest {
     private static final QueryKey JOB =
@@ -99,13 +108,62 @@ class PartialDirectoriesTest {
         }
     }
 
+    /** The opening of a named pipe blocks until it has a writer. */
+    @Test
+    void refusesFurtherReadsOfAHungPartial(@TempDir Path directory) throws Exception {
+        QueryScopes scopes = openScopes(List.of(directory), 1, NodeRole.WORKER, 0, Map.of("disk.timeout", "1ms"));
+        ReadPartialsRequest.Builder request =
+                ReadPartialsRequest.newBuilder().setQueryId(JOB.getId()).addPartitions(0);
+        try (PartialWriter writer = new PartialWriter(scopes.addTask(JOB, false, () -> {}), 1, false)) {
+            writer.writeFrames(0, ByteString.copyFromUtf8("rows"), 1, 0);
+            request.addPartials(writer.seal(Partial.newBuilder(), 0));
+        }
+        Path pipe =
+                scopes.getFile(JOB.getId(), request.getPartials(0).getName()).path();
+        Files.delete(pipe);
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        PartialFetcher fetcher = new PartialFetcher(
+                NodeConfiguration.createLocal("node-0", NodeRole.WORKER, directory, "", new Settings(Map.of())),
+                new Counters(),
+                null,
+                null,
+                null,
+                scopes);
+        Callable<Frames> read = () -> fetcher.serveRequest(request.build()).next();
+        Thread blockedThread = Thread.ofPlatform().daemon().start(new FutureTask<>(read));
+        try {
+            assertThat(Concurrency.waitUntil(
+                            () -> Arrays.stream(blockedThread.getStackTrace())
+                                    .anyMatch(frame -> frame.getMethodName().equals("openChannel")),
+                            Duration.ofSeconds(30)))
+                    .isTrue();
+            Concurrency.sleepFor(Duration.ofMillis(2));
+
+            FutureTask<Frames> repeatedRead = new FutureTask<>(read);
+            Thread.ofPlatform().daemon().start(repeatedRead);
+
+            assertThat(repeatedRead).succeedsWithin(Duration.ofSeconds(30));
+            assertThat(repeatedRead.get().getFailure().getCode()).isEqualTo("UNAVAILABLE");
+        } finally {
+            while (!blockedThread.join(Duration.ofMillis(10))) {
+                new RandomAccessFile(pipe.toFile(), "rw").close();
+            }
+        }
+    }
+
     static QueryScopes openScopes(List<Path> disks, long incarnation) {
         return openScopes(disks, incarnation, NodeRole.WORKER, 0);
     }
 
     private static QueryScopes openScopes(List<Path> disks, long incarnation, NodeRole role, long reservedBytes) {
+        return openScopes(disks, incarnation, role, reservedBytes, Map.of());
+    }
+
+    private static QueryScopes openScopes(
+            List<Path> disks, long incarnation, NodeRole role, long reservedBytes, Map<String, String> settings) {
         NodeConfiguration configuration =
-                NodeConfiguration.createLocal("node-0", role, disks.getFirst(), "", new Settings(Map.of()));
+                NodeConfiguration.createLocal("node-0", role, disks.getFirst(), "", new Settings(settings));
         return new QueryScopes(
                 configuration,
                 new WorkerMemory(configuration).tasks,
