@@ -282,7 +282,7 @@ final class FileSource implements LoadSource {
     private List<InspectedTable> inspectFiles(PhaseRunner runner, LoadSettings settings) {
         long unitBytes = InputPlan.getUnitBytes(
                 (double) files.stream().mapToLong(InputSplit::getFileSize).sum(), settings);
-        PhaseContext.Builder context = PhaseContext.newBuilder();
+        PhaseContext.Builder context = PhaseContext.newBuilder().setParentHash(base == null ? "" : base.getHash());
         List<InspectedTable> tables = new ArrayList<>();
         List<UnitRequest> units = new ArrayList<>();
         int firstFile = 0;
@@ -302,6 +302,12 @@ final class FileSource implements LoadSource {
                 context.build(),
                 units,
                 (unit, result) -> tables.get(units.get(unit).getTable()).addResult(unit, units.get(unit), result));
+        if (base != null) {
+            NullWordCheck check = new NullWordCheck(base, runner, context.build(), units);
+            for (int table = 0; table < tables.size(); table++) {
+                check.checkTable(table, manifest.tables().get(table), tables.get(table).getLayouts());
+            }
+        }
         return tables;
     }
 }

@@ -110,9 +110,9 @@ final class CsvFormat implements TableFormat {
                 if (isAppended && inference.hasText()) {
                     // Any type but text fails for that value, with its row. Only the elements of a list can be rounded
                     // silently.
-                    type = roundedColumns.get(column) ? DataType.DOUBLE_ARRAY : DataType.SMALLINT;
+                    type = roundedColumns.get(column) ? DataType.DOUBLE_ARRAY : DataType.REAL_ARRAY;
                 } else if (isAppended && !roundedColumns.get(column)) {
-                    type = type == null || type == DataType.BIGINT
+                    type = type == null ? DataType.INTEGER : type == DataType.BIGINT
                             ? DataType.SMALLINT
                             : type == DataType.DOUBLE ? DataType.REAL : type;
                 }

@@ -58,7 +58,10 @@ public final class TableFiles {
         return inspect(file, false);
     }
 
-    /** If {@code isAppended}, the columns of delimited text are untyped, and those with only numbers have the narrowest types that hold them. */
+    /**
+     * If {@code isAppended}, the columns of delimited text are untyped. Those with only numbers are SMALLINT or REAL unless REAL would round one,
+     * those with text have an array type, and those without values are INTEGER, as in Parquet.
+     */
     public static FileLayout inspect(TableFile file, boolean isAppended) {
         FileLayout layout;
         try {

@@ -45,6 +45,22 @@ final class BaseFiles implements AutoCloseable {
                 : ChunkTableEntry.getDefaultInstance();
     }
 
+    /** Returns the entries with the rows of {@code baseTable} in {@code baseChunks} or, if that is empty, of a replicated table. */
+    List<FileEntry> listRowFiles(String baseTable, List<Integer> baseChunks) {
+        ReleaseManifest manifest = getManifest();
+        return baseChunks.isEmpty()
+                ? List.of(manifest.getTableEntry(baseTable).getReplicatedFile())
+                : baseChunks.stream()
+                        .map(chunk -> manifest.getChunkTable(manifest.getChunk(chunk), baseTable).getRows())
+                        .filter(entry -> entry.getRowCount() > 0)
+                        .toList();
+    }
+
+    /** See {@link ChunkColumnReader#openColumns}. */
+    BatchSource openColumn(FileEntry entry, int column) {
+        return getReader().openColumns(entry, List.of(column), 0);
+    }
+
     /** See {@link ChunkColumnReader#openFiles}. */
     ChunkTable openTable(FileEntry entry) {
         return getReader().openFiles(entry);

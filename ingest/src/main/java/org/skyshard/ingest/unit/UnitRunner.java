@@ -153,7 +153,7 @@ public final class UnitRunner {
             throws IOException {
         return switch (phase.getContext().getKey().getPhase()) {
             case INSPECT ->
-                InputSplits.inspectFiles(
+                request.hasBaseColumns() ? NullWordScanner.scanColumns(request, baseFiles, resources) : InputSplits.inspectFiles(
                         request, phase.getTable(request.getTable()).columns(), phase.extendsBase(request.getTable()));
             case READ_KEYS ->
                 phase.isStored(request.getTable())

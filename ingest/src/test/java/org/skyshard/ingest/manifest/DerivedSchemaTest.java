@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ReleaseSchema;
@@ -73,10 +72,36 @@ class DerivedSchemaTest {
         assertThat(findTypeAfterAppend("id,x\n1,\n")).isEqualTo(DataType.DOUBLE);
     }
 
-    @Test
-    @ExpectedToFail(value = "INPUT35", withExceptions = AssertionError.class)
-    void appendsNoNumbersAsTextToAColumnOfNullWords() throws IOException {
-        assertThat(findTypeAfterAppend("id,x\n1,None\n")).isNotEqualTo(DataType.VARCHAR);
+    @ParameterizedTest
+    @CsvSource({
+        "mode: append,9,true",
+        "mode: append,;9.5,true",
+        "mode: append,None,false",
+        "mode: append,9;61A,false",
+        "mode: append,007,false",
+        "mode: replace,None;9,true",
+        "mode: replace,None,false",
+        "mode: replace,9;61A,false",
+        "'mode: replace, columns: [{name: x, type: BIGINT}]',9,false"
+    })
+    void findsAColumnThatIsTextOnlyInABaseOfVersion03(String keys, String values, boolean isFound) throws IOException {
+        Version base = new Version(
+                resolveVersion(null, "kind: replicated", "id,x\n1,None\n").schema(), "");
+        List<String> files = Splitter.on(';')
+                .splitToStream(values)
+                .map(value -> "id,x\n2," + value + "\n")
+                .toList();
+        LoadManifest.Table table =
+                parseManifest(base, keys, files.size()).tables().getFirst();
+        List<FileLayout> layouts = files.stream()
+                .map(file -> TableFiles.inspect(
+                        TableFile.wrapBytes(file.getBytes(StandardCharsets.UTF_8), "t.csv"),
+                        table.mode() == LoadManifest.Mode.APPEND))
+                .toList();
+        TableSchema stored = TableEntries.toSchema(
+                TableEntries.toEntry(base.schema()).toBuilder().setRowCount(1).build());
+        assertThat(InheritedTextColumns.findColumns(table, layouts, stored).keySet())
+                .isEqualTo(isFound ? Set.of(1) : Set.of());
     }
 
     private DataType findTypeAfterAppend(String baseText) throws IOException {
@@ -312,9 +337,9 @@ class DerivedSchemaTest {
                 .toList();
     }
 
-    private Version resolveVersion(@Nullable Version base, String keys, String... files) throws IOException {
+    private LoadManifest parseManifest(@Nullable Version base, String keys, int fileCount) throws IOException {
         List<String> names = new ArrayList<>();
-        for (int file = 0; file < files.length; file++) {
+        for (int file = 0; file < fileCount; file++) {
             names.add(Files.writeString(directory.resolve("file" + file), "")
                     .getFileName()
                     .toString());
@@ -323,8 +348,11 @@ class DerivedSchemaTest {
                 directory.resolve("release.yaml"),
                 "release: next\n" + (base == null ? "" : "base: previous\n") + "tables: [{name: t, files: " + names
                         + ", " + keys + "}]");
-        LoadManifest manifest =
-                ManifestParser.parseManifest(path, (_, _) -> createManifest(Objects.requireNonNull(base)));
+        return ManifestParser.parseManifest(path, (_, _) -> createManifest(Objects.requireNonNull(base)));
+    }
+
+    private Version resolveVersion(@Nullable Version base, String keys, String... files) throws IOException {
+        LoadManifest manifest = parseManifest(base, keys, files.length);
         List<FileLayout> layouts = Stream.of(files)
                 .map(file -> file.contains("\n")
                         ? TableFiles.inspect(TableFile.wrapBytes(file.getBytes(StandardCharsets.UTF_8), "t"))

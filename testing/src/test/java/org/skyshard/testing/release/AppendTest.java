@@ -9,6 +9,7 @@ import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -117,6 +118,40 @@ class AppendTest {
         releases.publishRelease(releases.loadRelease(new LoadRequest(exported.toString(), LoadOptions.DEFAULT), _ -> {})
                 .release());
         assertEqualAnswers(name, definitions.keySet());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"object", "detection", "visit"})
+    void appendsNoNumbersAsTextToAColumnOfNullWords(String table) throws IOException {
+        String base = "words_" + table;
+        String file = writeRows(base + ".csv", IntStream.range(0, 3000), ",x,name", _ -> ",None,--");
+        // One designation in one chunk makes the column text.
+        Files.writeString(directory.resolve(file), "3000,-1,45,0,-,61A\n", StandardOpenOption.APPEND);
+        loadManifest(
+                "catalog: " + base + "\ntables: "
+                        + List.of(
+                                formatTable("object", OBJECT, file),
+                                formatTable("detection", DETECTION, file),
+                                formatTable("visit", "kind: replicated", file)),
+                20_000L);
+        for (String value : List.of("9", "9.5", "true", "2024-01-31")) {
+            assertThatThrownBy(() -> appendValue(base, table, "", value))
+                    .hasMessageContaining("the column x has numbers, dates or Booleans, but is VARCHAR in the base");
+        }
+        assertThat(appendValue(base, table, ", columns: [{name: x, type: VARCHAR}]", "9"))
+                .containsExactly(List.of("9", "61"));
+        assertThat(appendValue(base, table, "", "faint")).containsExactly(List.of("faint", "61"));
+        assertThat(appendValue(base, table, "", "None")).containsExactly(List.of("None", "61"));
+    }
+
+    /** Appends a row with {@code value} in the column x and 61 in the column name, and returns those columns of the stored row. */
+    private List<List<String>> appendValue(String base, String table, String keys, String value) throws IOException {
+        String name = base + "_" + nextSerial;
+        String file = writeRows(name + ".csv", IntStream.of(5000), ",x,name", _ -> "," + value + ",61");
+        loadManifest(
+                "catalog: " + name + "\nbase: " + base + "\ntables: [" + formatTable(table, "mode: append" + keys, file) + "]",
+                null);
+        return client.fetchRows("SELECT x, name FROM " + name + "." + table + " WHERE id = 5000");
     }
 
     private static void assertEqualAnswers(String name, Set<String> tables) {
