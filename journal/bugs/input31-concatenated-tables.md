@@ -110,5 +110,38 @@ An independent model-run test of 11,926 generated files found regressions of the
 Against the reader before the second fix, no file of that corpus is newly misread, and 15 that it read correctly are refused.
 Ten have two adjacent rows of words that were edited to another length, and five are rows of words under an aligned comment.
 
-**Still open (INPUT31).** Before and after these fixes, about 200 of the files load with other names or row counts than their generator's. Many have a title that is taken for the header of one column,
-as in `ConcatenatedTextTest.refusesATitleAsTheHeaderOfOneColumn`, or a first value `-` that is taken for a rule. They were not sorted by whether another table has the same bytes.
+## Fourth fix
+A new generator wrote files with pandas, NumPy, astropy and STILTS, and in the forms of R and Excel. About 70% got a title, a comment or a second table.
+
+| file | fault | now |
+| --- | --- | --- |
+| `flag` above a right-aligned `-` | The value was skipped as a rule. | Hyphens that are indented more than another line of their length are a value. |
+| `# photometry` above a `.csv` file of only words, or above an aligned commented header | The file was one column of that name. | It is refused. |
+| `bright stars` or `Gaia DR3 sample` above `# count name` or `# x` | The title was the header. | The comment is a second reading if it has a known name, or the line above it is a caption. |
+| Concatenated aligned tables with the name `g mag` | The repeated header counted as values, so the name was split, and pandas' index became `g`. | Repetitions are ignored when the columns are found. |
+
+One seed was run after the last change:
+
+| 19,516 files | right | refused | of those, unedited single tables | misread |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 15,614 | 2,502 | 233 | 1,400 |
+| third fix | 15,647 | 3,395 | 244 | 474 |
+| fourth fix | 15,668 | 3,468 | 242 | 380 |
+
+**Cost.** The reader grew by about 30 lines. Of 68,000 files of earlier seeds, two that were right are refused, both with commas in every value.
+Three that were refused because of a first value `-` now load under their title, as the first row below describes. 50,000 files of `TextTableGenerator` are read as before.
+
+**Still open (INPUT31).** For 214 of the 380, `to_csv` of the cells that were read gives the file's lines, and for 43 more it gives all but the comments and blank lines. No reader can tell these apart:
+
+| bytes | intended | the other table |
+| --- | --- | --- |
+| `photometry/band/g/r` | a title above the column `band` | `to_csv` of the column `photometry` |
+| `count ra/5485 107.483/visit/1/2` | two tables | `to_csv` of the text column `count ra` |
+| `time flux/# first night/1.5 2.5` | a title above NumPy's header | a header with a comment under it |
+
+The other 123 failed that test, and were only sampled. Many are the first two forms with quotes or padding. Others are NumPy's unquoted values that contain the delimiter,
+and aligned names such as `host galaxy` under a `#`, above values that all have a space. A rule for those would have to choose a reading.
+`ConcatenatedTextTest.skipsATitleAboveOneColumnOfWords` is expected to fail.
+
+**Still refused (FAIL53).** `# cloudy sky` among the rows of two columns, and two adjacent rows of words with another length, have the bytes of two tables from NumPy and pandas. Each has a test that is expected to fail.
+So does `# My catalog` above `# z` have two possible headers, since a name may have a space.

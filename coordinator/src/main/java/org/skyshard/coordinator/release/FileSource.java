@@ -305,7 +305,8 @@ final class FileSource implements LoadSource {
         if (base != null) {
             NullWordCheck check = new NullWordCheck(base, runner, context.build(), units);
             for (int table = 0; table < tables.size(); table++) {
-                check.checkTable(table, manifest.tables().get(table), tables.get(table).getLayouts());
+                check.checkTable(
+                        table, manifest.tables().get(table), tables.get(table).getLayouts());
             }
         }
         return tables;

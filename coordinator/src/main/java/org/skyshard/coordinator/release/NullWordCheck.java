@@ -43,7 +43,8 @@ record NullWordCheck(BaseRelease base, PhaseRunner runner, PhaseContext context,
                 .build();
         List<UnitRequest> units = new ArrayList<>(fileUnits);
         createUnits(tableIndex, schema.kind(), runner.getWorkers())
-                .forEach(unit -> units.add(unit.toBuilder().setBaseColumns(columns).build()));
+                .forEach(unit ->
+                        units.add(unit.toBuilder().setBaseColumns(columns).build()));
         runner.runPhase(Phase.INSPECT, context, units, (unit, result) -> {
             if (unit >= fileUnits.size()) {
                 filesByColumn.keySet().retainAll(result.getNullWordColumnsList());

@@ -112,9 +112,11 @@ final class CsvFormat implements TableFormat {
                     // silently.
                     type = roundedColumns.get(column) ? DataType.DOUBLE_ARRAY : DataType.REAL_ARRAY;
                 } else if (isAppended && !roundedColumns.get(column)) {
-                    type = type == null ? DataType.INTEGER : type == DataType.BIGINT
-                            ? DataType.SMALLINT
-                            : type == DataType.DOUBLE ? DataType.REAL : type;
+                    type = type == null
+                            ? DataType.INTEGER
+                            : type == DataType.BIGINT
+                                    ? DataType.SMALLINT
+                                    : type == DataType.DOUBLE ? DataType.REAL : type;
                 }
                 columns.add(new ColumnSchema(
                         names.get(column),

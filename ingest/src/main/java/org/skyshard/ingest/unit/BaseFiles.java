@@ -51,7 +51,8 @@ final class BaseFiles implements AutoCloseable {
         return baseChunks.isEmpty()
                 ? List.of(manifest.getTableEntry(baseTable).getReplicatedFile())
                 : baseChunks.stream()
-                        .map(chunk -> manifest.getChunkTable(manifest.getChunk(chunk), baseTable).getRows())
+                        .map(chunk -> manifest.getChunkTable(manifest.getChunk(chunk), baseTable)
+                                .getRows())
                         .filter(entry -> entry.getRowCount() > 0)
                         .toList();
     }

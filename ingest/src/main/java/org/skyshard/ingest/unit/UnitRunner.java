@@ -153,8 +153,12 @@ public final class UnitRunner {
             throws IOException {
         return switch (phase.getContext().getKey().getPhase()) {
             case INSPECT ->
-                request.hasBaseColumns() ? NullWordScanner.scanColumns(request, baseFiles, resources) : InputSplits.inspectFiles(
-                        request, phase.getTable(request.getTable()).columns(), phase.extendsBase(request.getTable()));
+                request.hasBaseColumns()
+                        ? NullWordScanner.scanColumns(request, baseFiles, resources)
+                        : InputSplits.inspectFiles(
+                                request,
+                                phase.getTable(request.getTable()).columns(),
+                                phase.extendsBase(request.getTable()));
             case READ_KEYS ->
                 phase.isStored(request.getTable())
                         ? phase.getStoredParents().readKeys(phase, request, output, resources)

@@ -1,6 +1,7 @@
 package org.skyshard.ingest.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
@@ -11,16 +12,69 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.ingest.reader.column.ColumnNames;
 import org.skyshard.ingest.reader.input.TableFile;
 
 /** In each text, a tilde is a line break. */
 class ConcatenatedTextTest {
     @Test
-    @ExpectedToFail(value = "INPUT31", withExceptions = AssertionError.class)
     void refusesATitleAsTheHeaderOfOneColumn() {
         String text = "# photometry~# name     note        mag    star~  NGC 224  ok          16.33  Vega~"
                 + "  Deneb    bad seeing  13.75  Vega~  M31                  12.73  Deneb~  M31      ok          21.64  Mira";
         assertThatThrownBy(() -> countRows(text)).isInstanceOf(SkyshardException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", textBlock = """
+            t.csv => # photometry~flag,star~B,Sirius~B,Deneb~+,Mira~
+            t.txt => bright stars~# count name~39 Mira~67419 Mira~5 Mira~
+            t.txt => light curve of Mira~# ccd~9744~2694~
+            t.csv => Gaia DR3 sample~# x~91.752~72.56~
+            """)
+    void refusesALineThatMayBeATitleOrTheHeader(String name, String text) {
+        TableFile file = TableFile.wrapBytes(text.replace('~', '\n').getBytes(StandardCharsets.UTF_8), name);
+        assertThatThrownBy(() -> TableFiles.readTable(file, Long.MAX_VALUE)).hasMessageContaining("ambiguous");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
+            `flag~   -~   +~   B~` => 3
+            `flag~   -~   -~   B~` => 3
+            `====~flag~====~   -~   B~   +~====~` => 3
+            `| flag |~|    - |~|    B |~|    - |~` => 3
+            """)
+    void readsARightAlignedHyphenAsAValue(String text, int expected) {
+        assertThat(countRows(text)).isEqualTo(expected);
+    }
+
+    @Test
+    void keepsANameWithASpaceInARepeatedHeader() {
+        TableFile file = TableFile.wrapBytes(
+                "      g mag\n0   100.300\n1    14.800\n".repeat(2).getBytes(StandardCharsets.UTF_8), "t.txt");
+        assertThat(ColumnNames.getNames(TableFiles.inspect(file).columns())).containsExactly("col1", "g mag");
+    }
+
+    /** pandas writes the same bytes for one column with the name photometry. */
+    @Test
+    @ExpectedToFail(value = "INPUT31", withExceptions = AssertionError.class)
+    void skipsATitleAboveOneColumnOfWords() {
+        assertThat(countRows("photometry~band~g~r~")).isEqualTo(2);
+    }
+
+    /** NumPy writes the same bytes for two tables. */
+    @Test
+    @ExpectedToFail(value = "FAIL53", withExceptions = AssertionError.class)
+    void skipsACommentWithAWordForEachColumn() {
+        assertThatCode(() -> countRows("# mjd mag~1.5 2.5~# cloudy sky~3.5 4.5~"))
+                .doesNotThrowAnyException();
+    }
+
+    /** pandas writes the same bytes for two tables. */
+    @Test
+    @ExpectedToFail(value = "FAIL53", withExceptions = AssertionError.class)
+    void readsTwoAdjacentRowsOfWordsWithAnotherLength() {
+        assertThatCode(() -> countRows(" name type~ Vega star~Sirius galaxy~  Mira quasar~"))
+                .doesNotThrowAnyException();
     }
 
     @Test
@@ -144,6 +198,8 @@ class ConcatenatedTextTest {
             `name   type~Vega   star~Mira   qso~M31    agn~` => 3
             `| name |~| Vega |~| Deneb |~| Spica |~` => 3
             `"id","kind"~"123","star"~"Vega","qso"~` => 2
+            time flux~# first night~1.5 2.5~3.5 4.5~ => 2
+            g mag~# preliminary~1.5~2.5~ => 2
             a,b~123,456~NGC 224,M31~ => 2
             name,survey~1,3C 273,qso~2,M31,galaxy~ => 2
             `# 0 good~# 1 saturated~| band |~|  qso |~| star |~` => 2

@@ -149,7 +149,8 @@ class AppendTest {
         String name = base + "_" + nextSerial;
         String file = writeRows(name + ".csv", IntStream.of(5000), ",x,name", _ -> "," + value + ",61");
         loadManifest(
-                "catalog: " + name + "\nbase: " + base + "\ntables: [" + formatTable(table, "mode: append" + keys, file) + "]",
+                "catalog: " + name + "\nbase: " + base + "\ntables: [" + formatTable(table, "mode: append" + keys, file)
+                        + "]",
                 null);
         return client.fetchRows("SELECT x, name FROM " + name + "." + table + " WHERE id = 5000");
     }

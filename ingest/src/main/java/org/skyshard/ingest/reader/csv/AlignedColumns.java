@@ -44,7 +44,11 @@ record AlignedColumns(long firstLineNumber, List<Span> spans, boolean hasRule) {
         if (texts.stream().skip(1).limit(2).anyMatch(line -> underlinesColumns(line, texts))) {
             return new AlignedColumns(lineNumber, findSpans(texts), true);
         }
-        List<String> rows = texts.stream().filter(line -> !isRule(line)).toList();
+        // A repetition of the header would count as values under each word of a name.
+        List<String> rows = Stream.concat(
+                        Stream.of(texts.getFirst()),
+                        texts.stream().filter(line -> !isRule(line) && !line.equals(texts.getFirst())))
+                .toList();
         List<Span> spans = findRightAlignedSpans(rows);
         int wordCount = WORD_SPLITTER.splitToList(rows.getFirst()).size();
         // Without a wide gap or equal word counts, the words of one column may end at the same offset by chance.

@@ -198,7 +198,10 @@ final class Dialects {
                                 .anyMatch(row -> row.hasUnquotedField("(.* )?-?[\\d.]+ (.* )?-?[\\d.]+( .*)?")
                                         && CharMatcher.is(' ').countIn(row.getField(0))
                                                 >= CharMatcher.is(' ').countIn(names.getField(0)))
-                || names.hasUnquotedField(".* .*")
+                || (names.hasUnquotedField(".* .*")
+                                || text.comments().stream()
+                                        .anyMatch(line -> line.number() > names.lineNumber()
+                                                && line.text().matches(".*\\S  +\\S.*")))
                         && reading.getRows().stream().anyMatch(row -> row.hasUnquotedField(".*  .*"))
                 || reading.getRows().stream().anyMatch(row -> row.hasUnquotedField("[-\\d.]+  .*"))
                 // A writer that quotes a value for its space separates the unquoted words of other lines.

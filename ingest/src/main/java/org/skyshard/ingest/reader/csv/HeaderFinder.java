@@ -81,7 +81,23 @@ final class HeaderFinder {
             readings.add(createHeaderless(row));
         }
         readings.addAll(later);
+        if (mayBeCaption(row)
+                && first.units().isEmpty()
+                && !first.getRows().isEmpty()
+                && sample.delimiter.columns() == null) {
+            listCommentReadings(first.getRows().getFirst().lineNumber()).stream()
+                    .filter(comment -> comment.startsAfter(first) && mayBeUnderTitle(comment.names(), row))
+                    .forEach(readings::add);
+        }
         return readings;
+    }
+
+    /** Unlike "# first night" under "time flux", {@code comment} may have the names if {@code row} has the form of a title. */
+    private boolean mayBeUnderTitle(CsvRow comment, CsvRow row) {
+        return !comment.getField(0).contains(" ")
+                && (HeaderRows.hasKnownName(comment)
+                        || HeaderRows.hasProse(row)
+                        || (sample.fieldCount == 1 ? getText(row).matches("\\p{Lu}.* .*") : isCaption(row)));
     }
 
     /** Applies to a row without text in a typed column. TOPCAT indents every row by two spaces. */
@@ -412,10 +428,15 @@ final class HeaderFinder {
                                                 text.getLine(other.lineNumber()).matches(" .*|.*  .*")));
     }
 
+    /** A hyphen that is indented more than another line is a right-aligned value. */
     private boolean hasEqualLineLengths(CsvRow rule) {
+        int indent = OtherTables.getIndent(text.getLine(rule.lineNumber()));
         return (sample.delimiter.isSpace() || sample.fieldCount == 1)
                 && sample.getRowsAfter(rule.lineNumber() - 2).stream()
-                        .allMatch(row -> getLineLength(row) == getLineLength(rule));
+                        .allMatch(row -> getLineLength(row) == getLineLength(rule))
+                && text.lines().stream()
+                        .filter(line -> line.text().length() == getLineLength(rule))
+                        .allMatch(line -> OtherTables.getIndent(line.text()) >= indent);
     }
 
     private int getLineLength(CsvRow row) {

@@ -127,7 +127,7 @@ public final class OtherTables {
                         + "; save each table in its own file or, if that line is no header, delete it or set header=false, skip_lines and column_names");
     }
 
-    private static int getIndent(String line) {
+    static int getIndent(String line) {
         return Math.max(0, CharMatcher.noneOf("| ").indexIn(line));
     }
 

@@ -75,9 +75,14 @@ record SingleColumnRules(TextSample text, boolean isDeclared, Reading single, Re
         if (isSeparated && !isName && !isIdentifier && table.isRectangular()) {
             return isSpace() && table.names().fields().size() == 2 ? Result.BOTH : Result.TABLE;
         }
+        boolean isDelimited = single.form() == Form.COMMENT
+                && !isSpace()
+                && table.isRectangular()
+                && !text.getLine(table.names().lineNumber())
+                        .contains(table.getDelimiter().character() + " ");
         boolean isSingle = isName
                 || isIdentifier
-                        && (isDeclared
+                        && (isDeclared && !isDelimited
                                 || isSpace()
                                         && !table.hasTypedColumn()
                                         && table.sample().rows.indexOf(table.names()) > 1
