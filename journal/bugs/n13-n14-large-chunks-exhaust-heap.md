@@ -6,7 +6,7 @@
 - **Options:** Splitting such a chunk would override the option, and is impossible where the overlap margin or a stored parent table fixes the chunks. A merge join by ID would sort the parents and the children once more in every load.
 - **Fix:** They are in `SpillableArray`s. A `SpillAllocator` counts each allocation against a limit before it is made, and beyond that maps a temporary file. It fills the file first, so that a full disk is an ordinary error.
   The limit is three quarters of a unit's sort memory for parents, and 16 MB for the metadata of a file. Appends and value-added catalogs read a stored chunk's IDs and offsets in batches. The bytes of files are unchanged.
-- **Cost:** Temporary disk of up to about 130 bytes for each parent. Lookups in a spilled ID table are random accesses to the page cache, and are slow if that is too small. Unlike other temporary files, the mapped ones have no checksums.
+- **Cost:** Temporary disk of up to about 130 bytes for each parent. Lookups in a spilled ID table are random accesses to the page cache, and are slow if that is too small. The mapped files got [checksums](mapped-temporary-files-have-no-checksums.md) later.
   A column chunk's Thrift metadata is serialized once and parsed up to four times.
 A default load of 6 million parents of three columns took 15.7, 16.1 and 17.6 s, against 13.2, 13.9 and 15.3 s, alternately on a busy machine.
 - **Measured:** A worker of 256 MB loaded 15 million parents with text IDs and 5 million children as one chunk in 133 s, and an append to it in 37 s.

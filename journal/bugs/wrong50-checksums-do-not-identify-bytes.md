@@ -19,5 +19,5 @@
 - **Cost:** Lookups of many columns in releases that an earlier version loaded read one page for each column, until the release is loaded again.
   A partial result is checksummed once more on each write and read. Those that an earlier version wrote count as lost, so their units run again after a worker's upgrade.
 - **A load's copy of oversized Parquet pages** had no checksum. `ChecksummedCopy` keeps one in memory for each 64 KiB, and a mismatch moves the unit to another worker
-  (`LargeParquetPagesTest.detectsAChangedByteOfACopy`). The one page that is being split is mapped directly after it is written, and has only the input's own CRC.
+  (`LargeParquetPagesTest.detectsAChangedByteOfACopy`). The page that is being split has [its own entry](mapped-temporary-files-have-no-checksums.md).
 - **Tests:** `ParquetRoundTripTest.detectsAnIntactRecordOfAnotherFileOrRow`, `ResidentPartialTest.detectsAnIntactFileOrIndexOfAnotherPartial`, two cases of `SpillFileTest`, and the wide table of `UpgradeTest`.

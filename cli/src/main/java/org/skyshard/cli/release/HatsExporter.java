@@ -133,10 +133,11 @@ final class HatsExporter {
                         .filter(file -> tableNames.contains(file.table()))
                         .toList(),
                 file -> file.chunk() % chunks.getChunkCount());
-        Map<Integer, ChunkResult> results = runTasks(
+        Map<Integer, ConvertedChunk> convertedChunks = runTasks(
                 "writing partitions of " + name,
                 filesByChunk.keySet(),
                 chunk -> convertChunk(writer, name, chunk, filesByChunk.get(chunk)));
+        Map<Integer, ChunkResult> results = Maps.transformValues(convertedChunks, ConvertedChunk::result);
         SortedMap<Integer, Long> rowCounts = new TreeMap<>();
         ListMultimap<Integer, Integer> marginSources = ArrayListMultimap.create();
         results.forEach((chunk, result) -> {
@@ -147,11 +148,21 @@ final class HatsExporter {
                 "writing margins of " + name,
                 marginSources.keySet(),
                 chunk -> writer.writeMargin(chunk, marginSources.get(chunk)));
+        // The edge files' page checksums cover neither their footers nor their identity.
+        var _ = runTasks("verifying partitions of " + name, results.keySet(), chunk -> {
+            ConvertedChunk expected = Objects.requireNonNull(convertedChunks.get(chunk));
+            if (!describeChunk(writer, chunk, expected.result()).equals(expected)) {
+                throw new SkyshardException(
+                        ErrorCode.CORRUPT_DATA,
+                        "checksum mismatch in the files of chunk " + chunk + " of " + name + "; repeat the command");
+            }
+            return chunk;
+        });
         writer.writeMetadata(rowCounts, new TreeMap<>(marginRowCounts));
         return results.values();
     }
 
-    private ChunkResult convertChunk(HatsWriter writer, String catalogName, int chunk, List<ExportFile> files)
+    private ConvertedChunk convertChunk(HatsWriter writer, String catalogName, int chunk, List<ExportFile> files)
             throws IOException {
         String resultName = "chunks/" + catalogName + "/" + chunk + ".json";
         if (temporaryFiles.containsFile(resultName)) {
@@ -159,7 +170,7 @@ final class HatsExporter {
                 ConvertedChunk stored = Json.MAPPER.readValue(
                         temporaryFiles.resolvePath(resultName).toFile(), ConvertedChunk.class);
                 if (stored.equals(describeChunk(writer, chunk, stored.result()))) {
-                    return stored.result();
+                    return stored;
                 }
             } catch (JsonProcessingException _) {
                 // A damaged record is replaced, like a damaged file.
@@ -171,12 +182,12 @@ final class HatsExporter {
             pathsByTable.put(file.table(), downloader.downloadFile(file));
         }
         ChunkResult result = writer.writePartition(chunk, pathsByTable);
-        for (Path path : pathsByTable.values()) {
-            Files.delete(path);
+        ConvertedChunk converted = describeChunk(writer, chunk, result);
+        for (ExportFile file : files) {
+            downloader.verifyAndDeleteFile(file);
         }
-        var _ = temporaryFiles.writeFile(
-                resultName, Json.MAPPER.writeValueAsBytes(describeChunk(writer, chunk, result)));
-        return result;
+        var _ = temporaryFiles.writeFile(resultName, Json.MAPPER.writeValueAsBytes(converted));
+        return converted;
     }
 
     private static ConvertedChunk describeChunk(HatsWriter writer, int chunk, ChunkResult result) throws IOException {

@@ -115,11 +115,22 @@ public final class ReleaseExporter {
         try (InputStream contents = client.openFile(release, file)) {
             Files.copy(contents, partialPath, StandardCopyOption.REPLACE_EXISTING);
         }
-        if (!isIntact(partialPath, file)) {
-            throw new SkyshardException(ErrorCode.CORRUPT_DATA, "checksum mismatch in the download of " + path);
-        }
+        verifyDownload(partialPath, file);
         LocalFileStore.syncPath(partialPath);
         return Files.move(partialPath, path, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Throws CORRUPT_DATA if the result of {@link #downloadFile} has changed since that call. */
+    void verifyAndDeleteFile(ReleaseContents.ExportFile file) throws IOException {
+        verifyDownload(getPath(file), file);
+        Files.delete(getPath(file));
+    }
+
+    private void verifyDownload(Path path, ReleaseContents.ExportFile file) throws IOException {
+        if (!isIntact(path, file)) {
+            throw new SkyshardException(
+                    ErrorCode.CORRUPT_DATA, "checksum mismatch in the download of " + getPath(file));
+        }
     }
 
     private Path getPath(ReleaseContents.ExportFile file) {

@@ -8,7 +8,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -21,7 +20,7 @@ public final class SpillAllocator implements AutoCloseable {
     private static final int WRITE_BYTES = 1 << 18;
 
     private final Supplier<Path> createPath;
-    private final IdentityHashMap<MemorySegment, Arena> mappings = new IdentityHashMap<>();
+    private final IdentityHashMap<SpillSegment, Arena> mappings = new IdentityHashMap<>();
     private long availableHeapBytes;
 
     /** {@code createPath} returns the path of a file that does not exist. */
@@ -38,11 +37,12 @@ public final class SpillAllocator implements AutoCloseable {
     }
 
     @SuppressWarnings("MustBeClosedChecker") // freeSegment or close closes the arena.
-    MemorySegment allocateSegment(long byteCount) {
-        if (byteCount <= Math.min(availableHeapBytes, MAXIMUM_HEAP_SEGMENT_BYTES)) {
-            availableHeapBytes -= byteCount;
-            return MemorySegment.ofArray(new byte[(int) byteCount]);
+    SpillSegment allocateSegment(long minimumBytes) {
+        if (minimumBytes <= Math.min(availableHeapBytes, MAXIMUM_HEAP_SEGMENT_BYTES)) {
+            availableHeapBytes -= minimumBytes;
+            return new SpillSegment((int) minimumBytes);
         }
+        long byteCount = Math.ceilDiv(minimumBytes, SpillSegment.BLOCK_BYTES) * SpillSegment.BLOCK_BYTES;
         Path path = createPath.get();
         Arena arena = Arena.ofShared();
         try (FileChannel file = DiskFiles.openChannel(path, IoClass.LOAD, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE)) {
@@ -51,7 +51,8 @@ public final class SpillAllocator implements AutoCloseable {
             for (long offset = 0; offset < byteCount; ) {
                 offset += file.write(zeros.clear().limit((int) Math.min(WRITE_BYTES, byteCount - offset)));
             }
-            MemorySegment segment = MappedFiles.mapRange(file, FileChannel.MapMode.READ_WRITE, 0, byteCount, arena);
+            SpillSegment segment = new SpillSegment(
+                    MappedFiles.mapRange(file, FileChannel.MapMode.READ_WRITE, 0, byteCount, arena), path);
             mappings.put(segment, arena);
             return segment;
         } catch (IOException e) {
@@ -59,10 +60,10 @@ public final class SpillAllocator implements AutoCloseable {
         }
     }
 
-    void freeSegment(MemorySegment segment) {
+    void freeSegment(SpillSegment segment) {
         Arena arena = mappings.remove(segment);
         if (arena == null) {
-            availableHeapBytes += segment.byteSize();
+            availableHeapBytes += segment.getByteCount();
         } else {
             arena.close();
         }

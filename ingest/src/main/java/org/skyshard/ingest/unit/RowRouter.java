@@ -3,11 +3,11 @@ package org.skyshard.ingest.unit;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.skyshard.common.io.SpillAllocator;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.common.schema.TableSchema;
 import org.skyshard.common.vector.Batch;
@@ -56,8 +56,8 @@ final class RowRouter {
             if (table.kind() == TableKind.PARTITIONED) {
                 readRows(context, (_, rows) -> routeParents(rows, partitioner));
             } else {
-                try (Arena arena = Arena.ofConfined()) {
-                    ParentChunks parents = new ParentChunks(phase, unit, context, arena);
+                try (SpillAllocator allocator = new SpillAllocator(ParentChunks.HEAP_BYTES, context::createSpillFile)) {
+                    ParentChunks parents = new ParentChunks(phase, unit, allocator);
                     readRows(
                             context,
                             (firstSource, rows) -> partitioner.addRows(

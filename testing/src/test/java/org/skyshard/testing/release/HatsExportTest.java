@@ -189,6 +189,28 @@ class HatsExportTest {
                 .hasBinaryContent(intactBytes);
     }
 
+    /** The link makes the write of a margin replace the file of a finished chunk. */
+    @Test
+    void detectsAFileThatChangedAfterItsChunkWasFinished() throws IOException, SQLException {
+        Path export = directory.resolve("export");
+        Path tables = directory.resolve("changed/.partial-"
+                + new ReleaseClient(client).getSummary("source").manifestHash() + "/tables");
+        List<Path> paths = new ArrayList<>();
+        for (String catalog : List.of("star_margin", "star")) {
+            String file = queryFiles("SELECT MIN(file) FROM glob('" + export + "/star/" + catalog + "/dataset/*/*/*')")
+                    .getFirst();
+            paths.add(tables.resolve(export.relativize(Path.of(file))));
+        }
+        MoreFiles.createParentDirectories(paths.getFirst());
+        Files.createSymbolicLink(paths.getFirst(), paths.getLast());
+
+        assertThat(runExport("source", "changed").errorOutput()).contains("checksum mismatch in the files of chunk");
+
+        Files.delete(paths.getFirst());
+        assertThat(runExport("source", "changed").getSuccessfulOutput())
+                .isEqualTo(report.replace("/export/", "/changed/"));
+    }
+
     @Test
     void writesAChildWithADottedColumnToFlatFiles() throws IOException {
         Files.writeString(directory.resolve("dotted.csv"), "id,ra,dec,position.ra\n1,2,3,4\n");

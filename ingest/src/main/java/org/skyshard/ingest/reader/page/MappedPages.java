@@ -20,10 +20,13 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
 import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.input.NullInputStream;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.PageHeader;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.io.DiskFiles;
 import org.skyshard.common.io.IoClass;
 import org.skyshard.common.io.MappedFiles;
@@ -31,6 +34,11 @@ import org.xerial.snappy.Snappy;
 
 /** Decompresses a page outside the heap, in a mapped temporary file. Snappy and LZ4 blocks cannot be streamed. */
 final class MappedPages {
+    interface PageConsumer {
+        /** {@code page} is valid until this method returns. */
+        void acceptPage(ByteBuffer page) throws IOException;
+    }
+
     private MappedPages() {}
 
     static boolean isSupported(CompressionCodec codec) {
@@ -40,39 +48,75 @@ final class MappedPages {
         };
     }
 
-    /** Reads the page that follows {@code header}. The result is valid until {@code arena} closes. */
-    static ByteBuffer decompressPage(
-            InputStream input, PageHeader header, CompressionCodec codec, Path temporaryFile, Arena arena)
+    /**
+     * Passes the page that follows {@code header} to {@code consumer}. Throws CORRUPT_DATA if {@code temporaryFile} was damaged
+     * before {@code consumer} ended, so the caller must discard its output after a failure.
+     */
+    static void readPage(
+            InputStream input, PageHeader header, CompressionCodec codec, Path temporaryFile, PageConsumer consumer)
             throws IOException {
         int compressedBytes = header.getCompressed_page_size();
         int pageBytes = header.getUncompressed_page_size();
         if (pageBytes == 0) {
             // The dictionary of a column of NULLs. An empty mapping is not a direct buffer, which the codecs require.
             input.skipNBytes(compressedBytes);
-            return ByteBuffer.allocate(0);
+            consumer.acceptPage(ByteBuffer.allocate(0));
+            return;
         }
+        CRC32 inputChecksum = new CRC32();
         try (OutputStream output = DiskFiles.newOutputStream(temporaryFile, IoClass.LOAD)) {
-            if (ByteStreams.limit(input, compressedBytes).transferTo(output) != compressedBytes) {
+            if (ByteStreams.limit(new CheckedInputStream(input, inputChecksum), compressedBytes)
+                            .transferTo(output)
+                    != compressedBytes) {
                 throw new EOFException();
             }
             // On a full disk, native code that wrote to a hole of the mapping would end the process.
             new NullInputStream(pageBytes).transferTo(output);
         }
-        ByteBuffer compressed;
-        ByteBuffer page;
-        try (FileChannel channel = FileChannel.open(temporaryFile, READ, WRITE)) {
-            compressed = MappedFiles.mapRange(channel, FileChannel.MapMode.READ_ONLY, 0, compressedBytes, arena)
-                    .asByteBuffer();
-            page = MappedFiles.mapRange(channel, FileChannel.MapMode.READ_WRITE, compressedBytes, pageBytes, arena)
-                    .asByteBuffer();
-        }
-        CRC32 checksum = new CRC32();
-        if (header.isSetCrc()) {
-            checksum.update(compressed.duplicate());
-        }
-        if (header.isSetCrc() && (int) checksum.getValue() != header.getCrc()) {
+        if (header.isSetCrc() && (int) inputChecksum.getValue() != header.getCrc()) {
             throw new IOException("a page does not match its CRC");
         }
+        try (Arena arena = Arena.ofConfined();
+                FileChannel channel = FileChannel.open(temporaryFile, READ, WRITE)) {
+            ByteBuffer compressed = MappedFiles.mapRange(
+                            channel, FileChannel.MapMode.READ_ONLY, 0, compressedBytes, arena)
+                    .asByteBuffer();
+            ByteBuffer page = MappedFiles.mapRange(
+                            channel, FileChannel.MapMode.READ_WRITE, compressedBytes, pageBytes, arena)
+                    .asByteBuffer();
+            // A failure is the input's only if the file is intact, so both checks also follow an exception.
+            try {
+                decompressPage(compressed, header, codec, page);
+                try {
+                    consumer.acceptPage(page.duplicate());
+                } finally {
+                    // The codec writes into the file, so a checksum of its first output could already cover damage.
+                    long consumedChecksum = computeChecksum(page);
+                    decompressPage(compressed, header, codec, page);
+                    verifyChecksum(page, consumedChecksum, temporaryFile);
+                }
+            } finally {
+                verifyChecksum(compressed, inputChecksum.getValue(), temporaryFile);
+            }
+        }
+    }
+
+    private static void verifyChecksum(ByteBuffer bytes, long expectedChecksum, Path path) {
+        if (computeChecksum(bytes) != expectedChecksum) {
+            throw new SkyshardException(ErrorCode.CORRUPT_DATA, "checksum mismatch in temporary file " + path);
+        }
+    }
+
+    private static long computeChecksum(ByteBuffer bytes) {
+        CRC32 checksum = new CRC32();
+        checksum.update(bytes.duplicate());
+        return checksum.getValue();
+    }
+
+    private static void decompressPage(
+            ByteBuffer compressed, PageHeader header, CompressionCodec codec, ByteBuffer page) throws IOException {
+        int compressedBytes = compressed.remaining();
+        int pageBytes = page.remaining();
         // The levels of a version 2 page are never compressed.
         DataPageHeaderV2 version2 = header.getData_page_header_v2();
         int levelBytes = version2 == null
@@ -87,7 +131,6 @@ final class MappedPages {
                         page.slice(levelBytes, pageBytes - levelBytes))) {
             throw new IOException("a page does not have the " + pageBytes + " bytes that its header declares");
         }
-        return page;
     }
 
     /** Returns whether {@code compressed} has exactly filled {@code values}. */

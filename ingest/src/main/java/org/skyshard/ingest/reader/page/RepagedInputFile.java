@@ -9,7 +9,6 @@ import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.FileSystemException;
@@ -276,9 +275,7 @@ public final class RepagedInputFile implements InputFile {
                 int pageBytes = header.getUncompressed_page_size();
                 file.limits().checkDecompressedBytes(previousBytes + output.getLength() + pageBytes);
                 context.reserveDisk(2L * pageBytes + header.getCompressed_page_size());
-                try (Arena arena = Arena.ofConfined()) {
-                    ByteBuffer page = MappedPages.decompressPage(
-                            input, header, chunk.metaData().codec(), pageFile, arena);
+                MappedPages.readPage(input, header, chunk.metaData().codec(), pageFile, page -> {
                     if (header.getType() == PageType.DICTIONARY_PAGE) {
                         Util.writePageHeader(
                                 new PageHeader(PageType.DICTIONARY_PAGE, pageBytes, pageBytes)
@@ -292,8 +289,10 @@ public final class RepagedInputFile implements InputFile {
                                         pageValueLimit,
                                         usage,
                                         rowValueCount -> checkRowLength(column, rowValueCount));
-                        valueCount += PageSplitter.getValueCount(header);
                     }
+                });
+                if (header.getType() != PageType.DICTIONARY_PAGE) {
+                    valueCount += PageSplitter.getValueCount(header);
                 }
             }
             recordPeak(column, usage);

@@ -1,20 +1,28 @@
 package org.skyshard.ingest.reader.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hardwood.metadata.CompressionCodec;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import net.jpountz.lz4.LZ4Factory;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 
 class MappedPagesTest {
     /** Pyarrow writes this page for a column that has only NULLs. The byte 0 is Snappy's empty block. */
@@ -22,11 +30,14 @@ class MappedPagesTest {
     void readsAnEmptyDictionaryPage(@TempDir Path directory) throws IOException {
         InputStream input = new ByteArrayInputStream(new byte[] {0, 42});
         PageHeader header = new PageHeader(PageType.DICTIONARY_PAGE, 0, 1);
-        try (Arena arena = Arena.ofConfined()) {
-            ByteBuffer page = MappedPages.decompressPage(
-                    input, header, CompressionCodec.SNAPPY, directory.resolve("page"), arena);
-            assertThat(page.remaining()).isZero();
-        }
+        List<Integer> pageSizes = new ArrayList<>();
+        MappedPages.readPage(
+                input,
+                header,
+                CompressionCodec.SNAPPY,
+                directory.resolve("page"),
+                page -> pageSizes.add(page.remaining()));
+        assertThat(pageSizes).containsExactly(0);
         assertThat(input.read()).isEqualTo(42);
     }
 
@@ -46,14 +57,34 @@ class MappedPagesTest {
             frames.putInt(block.length).put(block);
         }
         PageHeader header = new PageHeader(PageType.DATA_PAGE, expected.capacity(), frames.position());
-        try (Arena arena = Arena.ofConfined()) {
-            ByteBuffer page = MappedPages.decompressPage(
-                    new ByteArrayInputStream(frames.array()),
-                    header,
-                    CompressionCodec.LZ4,
-                    directory.resolve("page"),
-                    arena);
-            assertThat(page.mismatch(expected.flip())).isEqualTo(-1);
-        }
+        List<Integer> mismatchOffsets = new ArrayList<>();
+        MappedPages.readPage(
+                new ByteArrayInputStream(frames.array()),
+                header,
+                CompressionCodec.LZ4,
+                directory.resolve("page"),
+                page -> mismatchOffsets.add(page.mismatch(expected.flip())));
+        assertThat(mismatchOffsets).containsExactly(-1);
+    }
+
+    /** Offset 3 is in the copy of the input, and offset 103 is in the decompressed page. */
+    @ParameterizedTest
+    @CsvSource({"3, false", "103, false", "103, true"})
+    void detectsAChangedByteOfTheTemporaryFile(int offset, boolean consumerFails, @TempDir Path directory) {
+        Path path = directory.resolve("page");
+        PageHeader header = new PageHeader(PageType.DATA_PAGE, 100, 100);
+        MappedPages.PageConsumer consumer = _ -> {
+            try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+                assertThat(file.write(ByteBuffer.wrap(new byte[] {1}), offset)).isEqualTo(1);
+            }
+            if (consumerFails) {
+                throw new IOException("invalid page");
+            }
+        };
+        assertThatThrownBy(() -> MappedPages.readPage(
+                        new ByteArrayInputStream(new byte[100]), header, CompressionCodec.UNCOMPRESSED, path, consumer))
+                .isInstanceOfSatisfying(
+                        SkyshardException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.CORRUPT_DATA));
     }
 }
