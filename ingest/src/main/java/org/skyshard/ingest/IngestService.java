@@ -57,6 +57,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
     private final NodeInfo localNode;
     private final Membership membership;
     private final RpcChannels channels;
+    private final FileStore fileStore;
     private final UnitStore store;
     private final StoredParents storedParents;
     private final UnitRunner runner;
@@ -92,6 +93,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
         this.channels = channels;
 
         int threadCount = UnitMemory.getConcurrentUnitCount(configuration.memoryBytes(), configuration.coreCount());
+        this.fileStore = fileStore;
         store = new UnitStore(fileStore);
         runner = new UnitRunner(localNode, counters, fileStore, remoteFiles, store, threadCount, memory.loadSorts);
         ParquetFormat.setDecoderMemory(memory.parquetDecoders);
@@ -174,6 +176,7 @@ public final class IngestService extends IngestGrpc.IngestImplBase implements Au
             return UnitSet.newBuilder()
                     .addAllFingerprints(units.listUnits(request.getKey()))
                     .addAllFingerprints(store.listUnits(request.getKey()))
+                    .setHasFullDisk(fileStore.getAvailableBytes() == 0)
                     .build();
         });
     }

@@ -239,7 +239,7 @@ final class LoadJob {
                     verifyChecksums);
             try {
                 checkStillLoading();
-                runner.selectWorkers(listCandidates());
+                runner.selectWorkers(listCandidates(), this::canExtendBase);
                 String safeDirectory = hasStartedStaging
                         ? directory
                         : findOwnDirectory(directoryGuard.relocateIfStagedOnWorkers(name, runner.getWorkers()))
@@ -317,6 +317,18 @@ final class LoadJob {
                 .filter(worker -> !drainingIds.contains(worker.id())
                         || (inherited != null && inherited.findUnits(worker.id()).length > 0))
                 .toList();
+    }
+
+    /** Returns whether the load shares the units of its base, and needs no other workers than {@code workers}. */
+    private boolean canExtendBase(List<NodeInfo> workers) {
+        Placement placement = source.getParent() == null ? source.findInheritedPlacement() : null;
+        Set<String> drainingIds = catalog.getDrainingWorkerIds();
+        return placement != null
+                && LoadPlacement.isSufficient(
+                        placement,
+                        workers.stream()
+                                .filter(worker -> !drainingIds.contains(worker.id()))
+                                .toList());
     }
 
     /** Returns why workers of a failed attempt are no longer usable. Waits first, since a call can fail before the membership changes. */

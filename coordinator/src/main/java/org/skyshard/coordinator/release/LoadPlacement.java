@@ -52,6 +52,14 @@ final class LoadPlacement {
         return Placement.fromReplicaLists(replicaLists, domains, replicationFactor);
     }
 
+    /** Returns whether {@code workers} have a replica of each unit, and a failure domain for each replica of a new file. */
+    static boolean isSufficient(Placement placement, List<NodeInfo> workers) {
+        Set<String> workerIds = workers.stream().map(NodeInfo::id).collect(Collectors.toSet());
+        return workers.stream().map(NodeInfo::failureDomain).distinct().count() >= placement.getReplicaCount()
+                && IntStream.range(0, placement.getUnitCount())
+                        .allMatch(unit -> placement.getReplicas(unit).stream().anyMatch(workerIds::contains));
+    }
+
     /** Returns the unit's replicas among the workers of an attempt. A parent release's placement may include others. */
     static List<Peer> listPeers(Placement placement, int unit, Map<String, NodeInfo> workersById) {
         List<Peer> peers = placement.getReplicas(unit).stream()

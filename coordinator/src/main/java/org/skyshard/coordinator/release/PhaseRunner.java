@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -74,6 +76,7 @@ final class PhaseRunner {
     private final Runnable cancellationCheck;
     private final boolean verifyChecksums;
     private List<NodeInfo> workers = List.of();
+    private Set<String> omittedIds = Set.of();
     private long acceptedUnitCount;
 
     /** Empty, or a colon and the last error of a worker that did not list its units. */
@@ -97,16 +100,35 @@ final class PhaseRunner {
 
     /** Chooses the workers of this attempt: the candidates that answer now. */
     void selectWorkers(List<NodeInfo> candidates) {
-        workers = listReachableWorkers(candidates);
+        selectWorkers(candidates, _ -> false);
+    }
+
+    /** Also omits the workers with a full disk, if {@code isSufficient} accepts the others. */
+    void selectWorkers(List<NodeInfo> candidates, Predicate<List<NodeInfo>> isSufficient) {
+        Map<String, UnitSet> listings = listUnits(candidates, Phase.INSPECT);
+        workers = candidates.stream()
+                .filter(worker -> listings.containsKey(worker.id()))
+                .toList();
         if (workers.isEmpty()) {
             throw new SkyshardException(ErrorCode.UNAVAILABLE, "no worker is reachable" + listingFailure);
         }
+        Set<String> fullIds =
+                Set.copyOf(Maps.filterValues(listings, UnitSet::getHasFullDisk).keySet());
+        List<NodeInfo> others = workers.stream()
+                .filter(worker -> !fullIds.contains(worker.id()))
+                .toList();
+        if (!fullIds.isEmpty() && !others.isEmpty() && isSufficient.test(others)) {
+            LOG.warn("{}: omitting the workers {}, whose disks are full", directory, fullIds);
+            omittedIds = fullIds;
+            workers = others;
+        }
     }
 
+    /** Returns the candidates that answer now, without those that {@link #selectWorkers} has omitted. */
     List<NodeInfo> listReachableWorkers(List<NodeInfo> candidates) {
         Set<String> reachable = listUnits(candidates, Phase.INSPECT).keySet();
         return candidates.stream()
-                .filter(worker -> reachable.contains(worker.id()))
+                .filter(worker -> reachable.contains(worker.id()) && !omittedIds.contains(worker.id()))
                 .toList();
     }
 
@@ -184,7 +206,7 @@ final class PhaseRunner {
 
     /** Returns each worker's finished and running units, and has it discard those of other input. */
     private Map<String, RoaringBitmap> findReusableUnits(Phase phase, long[] fingerprints) {
-        Map<String, List<Long>> listings = listUnits(workers, phase);
+        Map<String, UnitSet> listings = listUnits(workers, phase);
         Long2IntOpenHashMap unitsByFingerprint = new Long2IntOpenHashMap(
                 fingerprints, IntStream.range(0, fingerprints.length).toArray());
         Map<String, RoaringBitmap> reusableUnits = new HashMap<>();
@@ -194,7 +216,7 @@ final class PhaseRunner {
             }
             RoaringBitmap reusable = reusableUnits.computeIfAbsent(worker.id(), _ -> new RoaringBitmap());
             UnitSet.Builder obsolete = UnitSet.newBuilder().setKey(createKey(phase));
-            for (long fingerprint : requireNonNull(listings.get(worker.id()))) {
+            for (long fingerprint : requireNonNull(listings.get(worker.id())).getFingerprintsList()) {
                 if (unitsByFingerprint.containsKey(fingerprint)) {
                     reusable.add(unitsByFingerprint.get(fingerprint));
                 } else {
@@ -210,8 +232,8 @@ final class PhaseRunner {
     }
 
     /** Returns the fingerprints of each worker's units, and omits the workers that do not answer. */
-    private Map<String, List<Long>> listUnits(List<NodeInfo> targets, Phase phase) {
-        Map<String, List<Long>> listings = new ConcurrentHashMap<>();
+    private Map<String, UnitSet> listUnits(List<NodeInfo> targets, Phase phase) {
+        Map<String, UnitSet> listings = new ConcurrentHashMap<>();
         ListRequest request = ListRequest.newBuilder()
                 .setKey(createKey(phase))
                 .addAllWorkerIds(Lists.transform(targets, NodeInfo::id))
@@ -222,7 +244,7 @@ final class PhaseRunner {
                     UnitSet units = stubs.apply(worker)
                             .withDeadlineAfter(REQUEST_TIMEOUT)
                             .listUnits(request);
-                    listings.put(worker.id(), units.getFingerprintsList());
+                    listings.put(worker.id(), units);
                 } catch (RuntimeException e) {
                     LOG.warn("{}: worker {} does not answer: {}", directory, worker.id(), e.getMessage());
                     listingFailure = ": " + e.getMessage();

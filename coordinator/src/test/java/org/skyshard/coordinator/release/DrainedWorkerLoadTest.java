@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,30 @@ class DrainedWorkerLoadTest {
             loadRelease(cluster, "v2", "base: v1\ntables: [{name: object, mode: append, files: night.csv}]");
 
             assertThat(workerIds).isNotEmpty().doesNotContain("worker-2");
+        }
+    }
+
+    @Test
+    void runsNoUnitOfAnAppendOnAWorkerWithAFullDisk() throws IOException {
+        Files.writeString(directory.resolve("base.csv"), "id,ra,dec\n1,10,10\n2,200,-10\n");
+        Files.writeString(directory.resolve("night.csv"), "id,ra,dec\n3,100,20\n4,300,-20\n");
+        try (LoadCluster cluster = new LoadCluster(directory)) {
+            loadRelease(
+                    cluster,
+                    "v1",
+                    "tables: [{name: object, kind: partitioned, id_column: id, ra_column: ra, dec_column: dec, files: base.csv}]");
+            cluster.shutDownWorker("worker-1");
+            cluster.startWorker("worker-1", Map.of("disk.reserved_bytes", Long.toString(Long.MAX_VALUE / 2)));
+            List<String> workerIds = new CopyOnWriteArrayList<>();
+            cluster.setUnitListener((workerId, _) -> workerIds.add(workerId));
+            Path manifest = Files.writeString(
+                    directory.resolve("v2.yaml"),
+                    "release: v2\nbase: v1\ntables: [{name: object, mode: append, files: night.csv}]");
+
+            cluster.getReleases().startLoad(new LoadRequest(manifest.toString(), new LoadOptions(2, null, null)));
+
+            assertThat(cluster.waitForLoad("v2").state()).isEqualTo(LoadStatus.State.STAGED);
+            assertThat(workerIds).isNotEmpty().doesNotContain("worker-1");
         }
     }
 

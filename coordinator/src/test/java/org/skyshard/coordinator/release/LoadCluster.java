@@ -3,6 +3,7 @@ package org.skyshard.coordinator.release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ImmutableMap;
 import io.grpc.ForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -58,7 +59,7 @@ final class LoadCluster implements AutoCloseable {
         metadataAddress = MemberAddress.allocateLocalAddresses(1);
         member = new MetadataMember(MemberConfiguration.createLocal(metadataAddress, 0, directory.resolve("metadata")));
 
-        coordinator = createRuntime("coordinator", NodeRole.COORDINATOR);
+        coordinator = createRuntime("coordinator", NodeRole.COORDINATOR, Map.of());
         coordinator.registerNode();
         releases = createReleaseService();
         WORKER_IDS.forEach(this::startWorker);
@@ -84,7 +85,11 @@ final class LoadCluster implements AutoCloseable {
     }
 
     void startWorker(String id) {
-        ClusterRuntime runtime = createRuntime(id, NodeRole.WORKER);
+        startWorker(id, Map.of());
+    }
+
+    void startWorker(String id, Map<String, String> extraSettings) {
+        ClusterRuntime runtime = createRuntime(id, NodeRole.WORKER, extraSettings);
         IngestService service = new IngestService(
                 runtime.getConfiguration(),
                 new WorkerMemory(runtime.getConfiguration()),
@@ -196,9 +201,12 @@ final class LoadCluster implements AutoCloseable {
                 coordinator.getReleaseCatalog());
     }
 
-    private ClusterRuntime createRuntime(String id, NodeRole role) {
+    private ClusterRuntime createRuntime(String id, NodeRole role, Map<String, String> extraSettings) {
         // Small segments give small inputs many segments and ID partitions.
-        Settings settings = new Settings(Map.of("load.segment_bytes", "100000"));
+        Settings settings = new Settings(ImmutableMap.<String, String>builder()
+                .put("load.segment_bytes", "100000")
+                .putAll(extraSettings)
+                .buildOrThrow());
         return new ClusterRuntime(
                 NodeConfiguration.createLocal(id, role, directory.resolve(id), metadataAddress, settings));
     }
