@@ -8,3 +8,12 @@
   and an extra copy that fails goes to another worker. A worker without a writable disk answers RESOURCE_EXHAUSTED.
 - **Cost:** None.
 - **Tests:** `SharedFileTest.repairsAUnitWhoseFilesAreOnDifferentWorkers` and `copiesNewFilesToAnotherWorkerIfOneHasNoSpace`, `DrainedWorkerLoadTest`, `FailedDiskTest`.
+
+## A full worker that is not drained
+
+- **Found by:** a review of the loader, and then a run with three workers, two replicas and one full disk.
+- **Symptom:** An append of 1,000 rows failed after 35 s, although it succeeds while that worker is down.
+- **Cause:** Every attempt used every worker that answered.
+- **Fix:** A worker's listing of its units says whether its disk is full. A load that shares its base's units treats such a worker as down, if the others have a replica of each unit and a failure domain for each replica.
+- **Limit:** A worker that has some space, but too little for its unit, still fails the load. So does a full one in a load with a placement of its own.
+- **Test:** `DrainedWorkerLoadTest.runsNoUnitOfAnAppendOnAWorkerWithAFullDisk`.
