@@ -58,6 +58,7 @@ public final class AdmissionQueue {
         private final CountDownLatch admission = new CountDownLatch(1);
         private int weight;
         private long admissionNanos;
+        private boolean hasOvertaken;
         private boolean closed;
 
         private Ticket(
@@ -212,7 +213,7 @@ public final class AdmissionQueue {
         return ticket;
     }
 
-    /** As {@link #acquireSlots}, for work that has no user: requests are admitted in the order of their arrival. */
+    /** As {@link #acquireSlots}, for work that has no user: no limit for one user applies. */
     public Ticket acquireSlotsInOrder(int weight) throws InterruptedException {
         return acquireSlots("thread " + Thread.currentThread().threadId(), weight);
     }
@@ -246,26 +247,45 @@ public final class AdmissionQueue {
             memory.shrinkTo(usedSlotCount);
         }
         int slots = slotCount.getAsInt();
-        int userSlots = Math.min(maximumUserSlotCount, slots - slots / 4);
         while (usedSlotCount < slots && waitingCount > 0) {
-            UserRequests next = null;
-            for (UserRequests requests : users.values()) {
-                if (!requests.waiting.isEmpty()
-                        && requests.usedSlotCount + Math.min(userSlots, requests.waiting.element().weight) <= userSlots
-                        && leavesHeadroom(requests, slots)
-                        && (next == null || isBefore(requests, next))) {
-                    next = requests;
-                }
+            UserRequests next = findNextUser(slots, Integer.MAX_VALUE);
+            int weight = next == null ? 0 : Math.min(slots, next.waiting.element().weight);
+            boolean overtakes = usedSlotCount + weight > slots;
+            if (overtakes) {
+                // All overtaking requests together leave room for the next one, which therefore cannot starve.
+                next = findNextUser(slots, Math.min(slots - usedSlotCount, slots - weight - countOvertakingSlots()));
             }
-            // Lighter requests do not overtake the next one, which would then never fit.
-            if (next == null
-                    || usedSlotCount + Math.min(slots, next.waiting.element().weight) > slots
-                    || !tryReserveMemory(next)) {
+            if (next == null || !tryReserveMemory(next)) {
                 return;
             }
             waitingCount--;
-            admitTicket(next.waiting.remove());
+            Ticket ticket = next.waiting.remove();
+            ticket.hasOvertaken = overtakes;
+            admitTicket(ticket);
         }
+    }
+
+    /** Considers the first waiting request of each user, if it is within that user's share and {@code maximumWeight}. */
+    private @Nullable UserRequests findNextUser(int slots, int maximumWeight) {
+        int userSlots = Math.min(maximumUserSlotCount, slots - slots / 4);
+        UserRequests next = null;
+        for (UserRequests requests : users.values()) {
+            if (!requests.waiting.isEmpty()
+                    && requests.waiting.element().weight <= maximumWeight
+                    && requests.usedSlotCount + Math.min(userSlots, requests.waiting.element().weight) <= userSlots
+                    && leavesHeadroom(requests, slots)
+                    && (next == null || isBefore(requests, next))) {
+                next = requests;
+            }
+        }
+        return next;
+    }
+
+    private int countOvertakingSlots() {
+        return runningTickets.stream()
+                .filter(ticket -> ticket.hasOvertaken)
+                .mapToInt(ticket -> ticket.weight)
+                .sum();
     }
 
     /** Takes a slot for work that is already running, even if none is free. */
@@ -346,6 +366,15 @@ public final class AdmissionQueue {
 
     public synchronized int getWaitingCount() {
         return waitingCount;
+    }
+
+    /** Returns 0 if no request waits. */
+    public synchronized int getLargestWaitingWeight() {
+        return users.values().stream()
+                .flatMap(requests -> requests.waiting.stream())
+                .mapToInt(ticket -> ticket.weight)
+                .max()
+                .orElse(0);
     }
 
     public synchronized int getWaitingCount(String user) {

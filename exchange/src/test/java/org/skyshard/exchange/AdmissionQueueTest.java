@@ -83,6 +83,18 @@ class AdmissionQueueTest {
     }
 
     @Test
+    void admitsLighterRequestsThatLeaveRoomForTheWaitingOne() {
+        Ticket running = queue.enqueueWeighted("alice", 4);
+        Ticket waiting = queue.enqueueWeighted("bob", 6);
+        List<Ticket> light = enqueueScans("carol", 4);
+        assertThat(light).map(Ticket::isAdmitted).containsExactly(true, true, false, false);
+        light.getFirst().close();
+        assertThat(light).map(Ticket::isAdmitted).containsExactly(true, true, true, false);
+        running.close();
+        assertThat(waiting.isAdmitted()).isTrue();
+    }
+
+    @Test
     void givesAFreeSlotToResumedRequestFirst() {
         List<Ticket> heavy = enqueueScans("heavy", 100);
         List<Ticket> light = enqueueScans("light", 3);

@@ -81,8 +81,9 @@ public final class TapServer implements AutoCloseable {
             ParquetFormat.setDecoderMemory(memory.parquetDecoders);
             streamer = addResource(new ResultStreamer(
                     Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
-                    new BufferBudget(memory.downloads),
+                    BufferBudget.createWithHeadroom(memory.downloads),
                     memory.interactiveResults,
+options.directory().resolve("downloads"),
                     configuration.getStallTimeout()));
             Router router = createRouter(options, configuration, authenticator, backend, memory);
             additionalRoutes.forEach(routes -> routes.addRoutes(router));

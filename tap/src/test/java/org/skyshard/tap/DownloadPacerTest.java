@@ -3,6 +3,8 @@ package org.skyshard.tap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -30,6 +32,9 @@ import org.skyshard.tap.http.BufferBudget;
 class DownloadPacerTest extends ServerFixture {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final FakeResult LARGE_RESULT = createResult(600);
+
+    @TempDir
+    Path spillDirectory;
 
     @Test
     void limitsDownloadsByDefaultUnlessClientsAreLocal() throws IOException {
@@ -60,7 +65,7 @@ class DownloadPacerTest extends ServerFixture {
                 1,
                 new BufferBudget(MemoryPool.createStandalone(288 << 20)),
                 MemoryPool.createStandalone(192 << 20),
-                TIMEOUT)) {
+                spillDirectory, TIMEOUT)) {
             var _ = sendResult(streamer, pacer, createResult(500), (_, _) -> {});
             assertThat(pacedBytes).hasValue(0);
             assertThat(sendResult(streamer, pacer, LARGE_RESULT, (_, _) -> {})).isEqualTo(pacedBytes.get());
@@ -82,7 +87,7 @@ class DownloadPacerTest extends ServerFixture {
                         1,
                         new BufferBudget(MemoryPool.createStandalone(18 << 20)),
                         MemoryPool.createStandalone(12 << 20),
-                        Duration.ofMillis(20));
+                        spillDirectory, Duration.ofMillis(20));
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             Future<?> stalled = executor.submit(() -> sendResult(streamer, pacer, LARGE_RESULT, (_, _) -> stall()));
             await().atMost(TIMEOUT).untilTrue(waiting);

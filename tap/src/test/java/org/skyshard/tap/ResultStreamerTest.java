@@ -3,6 +3,9 @@ package org.skyshard.tap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -24,7 +27,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
@@ -40,6 +42,9 @@ class ResultStreamerTest {
     private static final int STALLED_COUNT = 100;
     private static final int WIDE_COLUMN_COUNT = 400;
 
+    @TempDir
+    Path spillDirectory;
+
     @Test
     void boundsStalledSmallResultsAndSendsALookupMeanwhile() {
         CompletableFuture<Void> reading = new CompletableFuture<>();
@@ -50,7 +55,7 @@ class ResultStreamerTest {
                         1,
                         new BufferBudget(MemoryPool.createStandalone(288 << 20)),
                         MemoryPool.createStandalone(192 << 20),
-                        Duration.ofDays(1));
+                        spillDirectory, Duration.ofDays(1));
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
                 while (transfers.size() < STALLED_COUNT) {
@@ -92,7 +97,7 @@ class ResultStreamerTest {
         WritableByteChannel channel = Channels.newChannel(file);
 
         try (ResultStreamer streamer =
-                new ResultStreamer(1, new BufferBudget(downloads), interactiveResults, Duration.ofDays(1))) {
+                new ResultStreamer(1, new BufferBudget(downloads), interactiveResults, spillDirectory, Duration.ofDays(1))) {
             var _ = streamer.streamResult("anonymous", result, format, (bytes, _) -> {
                 reservedBytes.accept(downloads.getReservedBytes() + interactiveResults.getReservedBytes());
                 channel.write(bytes);
@@ -143,11 +148,10 @@ class ResultStreamerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "HANG32", withExceptions = AssertionError.class)
     void admitsANarrowResultWhileASecondWideOneIsQueued() throws Exception {
         BufferBudget budget = new BufferBudget(MemoryPool.createStandalone(72 << 20));
         try (ResultStreamer streamer =
-                        new ResultStreamer(1, budget, MemoryPool.createStandalone(192 << 20), Duration.ofDays(1));
+                        new ResultStreamer(1, budget, MemoryPool.createStandalone(192 << 20), spillDirectory, Duration.ofDays(1));
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
                 var _ = streamer.reserveMemory("alice", createWideResult(), ResultFormat.VOTABLE);
                 var quarter = budget.reserveBytes("bob", 12 << 20)) {
@@ -156,6 +160,73 @@ class ResultStreamerTest {
             quarter.close();
             assertThat(budget.tryReserveBytes("bob", 12 << 20, Duration.ZERO)).isNotNull();
         }
+    }
+
+    /** The first client reads nothing until all other downloads are complete. */
+    @ParameterizedTest
+    @EnumSource(ResultFormat.class)
+    void completesOtherDownloadsBesideAStalledWideOne(ResultFormat format) throws IOException {
+        verifyDownloadsBesideStalledClient(createWideResult(3), format);
+    }
+
+    @ParameterizedTest
+    @EnumSource(ResultFormat.class)
+    void completesOtherDownloadsBesideAStalledOneOfLongRows(ResultFormat format) throws IOException {
+        Random random = new Random(1);
+        List<FakeResult> rows = IntStream.range(0, 5)
+                .mapToObj(index -> SampleResults.createSingleColumn(
+                        DataType.VARCHAR,
+                        random.ints((5 << 20) + index, 'a', 'z')
+                                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                                .toString()))
+                .toList();
+        verifyDownloadsBesideStalledClient(
+                new FakeResult(
+                        rows.getFirst().columns(),
+                        rows.stream().map(row -> row.batches().getFirst()).toList()),
+                format);
+    }
+
+    private void verifyDownloadsBesideStalledClient(FakeResult result, ResultFormat format) throws IOException {
+        MemoryPool downloads = MemoryPool.createStandalone(72 << 20);
+        CompletableFuture<Void> reading = new CompletableFuture<>();
+        CompletableFuture<Void> stalled = new CompletableFuture<>();
+        try (ResultStreamer streamer = createStreamer(downloads);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            long expectedChecksum = computeChecksum(streamer, "anonymous", result, format, () -> {});
+            Future<Long> stalledDownload = executor.submit(() -> computeChecksum(streamer, "anonymous", result, format, () -> {
+                if (downloads.getReservedBytes() > 32 << 20) {
+                    stalled.complete(null);
+                    reading.join();
+                }
+            }));
+            try {
+                assertThat(stalled).succeedsWithin(TIMEOUT);
+                assertThat(executor.submit(() ->
+                                computeChecksum(streamer, "anonymous", createResult(600), ResultFormat.CSV, () -> {})))
+                        .succeedsWithin(TIMEOUT);
+                for (String user : List.of("anonymous", "bob")) {
+                    assertThat(executor.submit(() -> computeChecksum(streamer, user, result, format, () -> {})))
+                            .succeedsWithin(TIMEOUT)
+                            .isEqualTo(expectedChecksum);
+                }
+            } finally {
+                reading.complete(null);
+            }
+            assertThat(stalledDownload).succeedsWithin(TIMEOUT).isEqualTo(expectedChecksum);
+        }
+        assertThat(downloads.getReservedBytes()).isZero();
+    }
+
+    private static long computeChecksum(
+            ResultStreamer streamer, String user, FakeResult result, ResultFormat format, Runnable writeListener)
+            throws IOException {
+        CRC32C checksum = new CRC32C();
+        var _ = streamer.streamResult(user, result, format, (bytes, _) -> {
+            writeListener.run();
+            checksum.update(bytes);
+        });
+        return checksum.getValue();
     }
 
     /** A stored layout can have seek points at which no segment ends. */
@@ -194,12 +265,16 @@ class ResultStreamerTest {
                 .isEqualTo(-1);
     }
 
-    private static ResultStreamer createStreamer(MemoryPool downloads) {
+    private ResultStreamer createStreamer(MemoryPool downloads) {
         return new ResultStreamer(
-                1, new BufferBudget(downloads), MemoryPool.createStandalone(192 << 20), Duration.ofDays(1));
+                1, new BufferBudget(downloads), MemoryPool.createStandalone(192 << 20), spillDirectory, Duration.ofDays(1));
     }
 
     private static FakeResult createWideResult() {
+        return createWideResult(2);
+    }
+
+    private static FakeResult createWideResult(int batchCount) {
         FakeResult column = SampleResults.createSingleColumn(
                 DataType.DOUBLE,
                 new Random(1).doubles(Batch.TARGET_ROW_COUNT).boxed().toArray());
@@ -211,7 +286,7 @@ class ResultStreamerTest {
                 IntStream.range(0, WIDE_COLUMN_COUNT)
                         .mapToObj(index -> new ColumnSchema("c" + index, DataType.DOUBLE))
                         .toList(),
-                List.of(batch, batch));
+                Collections.nCopies(batchCount, batch));
     }
 
     /** A batch has 17 kB as CSV. */

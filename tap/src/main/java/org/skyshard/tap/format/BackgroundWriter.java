@@ -1,5 +1,6 @@
 package org.skyshard.tap.format;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
@@ -7,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
-import org.skyshard.tap.http.BufferBudget;
 
 /** Runs a download's writes in order on a virtual thread, for one calling thread. No write runs after one has failed. */
 final class BackgroundWriter implements AutoCloseable {
@@ -15,7 +15,7 @@ final class BackgroundWriter implements AutoCloseable {
         void run() throws IOException;
     }
 
-    private final BufferBudget.Reservation reservation;
+    private final BooleanSupplier isContended;
     private final Duration stallTimeout;
     private final ResultStreamer.Output output;
 
@@ -24,9 +24,10 @@ final class BackgroundWriter implements AutoCloseable {
 
     private volatile @Nullable Throwable failure;
 
-    BackgroundWriter(BufferBudget.Reservation reservation, Duration stallTimeout, ResultStreamer.Output output) {
+    /** {@code isContended} returns true while another transfer waits for the memory of this one. */
+    BackgroundWriter(BooleanSupplier isContended, Duration stallTimeout, ResultStreamer.Output output) {
         this.output = output;
-        this.reservation = reservation;
+        this.isContended = isContended;
         this.stallTimeout = stallTimeout;
     }
 
@@ -57,6 +58,15 @@ final class BackgroundWriter implements AutoCloseable {
         }
     }
 
+    /** Returns false if a write is still running after {@code timeout}. */
+    boolean tryJoinWrites(Duration timeout) {
+        Thread thread = threads.peekLast();
+        if (thread != null) {
+            Uninterruptibles.joinUninterruptibly(thread, timeout);
+        }
+        return thread == null || !thread.isAlive();
+    }
+
     /** A stalled write is interrupted if other downloads need its memory. */
     private void joinThreads(int remainingCount) {
         while (threads.size() > remainingCount) {
@@ -64,7 +74,7 @@ final class BackgroundWriter implements AutoCloseable {
             Uninterruptibles.joinUninterruptibly(thread, stallTimeout);
             if (!thread.isAlive()) {
                 threads.remove();
-            } else if (reservation.isContended() && output.isClientStalled(stallTimeout)) {
+            } else if (isContended.getAsBoolean() && output.isClientStalled(stallTimeout)) {
                 thread.interrupt();
             }
         }

@@ -43,6 +43,11 @@ final class Binary2Encoder implements ResultEncoder {
     }
 
     @Override
+    public void trimBuffers() {
+        rows.trimCapacity();
+    }
+
+    @Override
     public ByteString encodeTrailer() {
         String lastLine = rows.getSize() == 0
                 ? ""

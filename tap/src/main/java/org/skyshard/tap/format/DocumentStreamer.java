@@ -16,7 +16,7 @@ public record DocumentStreamer(BufferBudget memory, Duration stallTimeout) {
     public void streamDocument(String user, long textBytes, Supplier<String> document, ResultStreamer.Output output)
             throws IOException {
         try (BufferBudget.Reservation reservation = memory.reserveBytes(user, COPY_COUNT * textBytes);
-                BackgroundWriter writer = new BackgroundWriter(reservation, stallTimeout, output)) {
+                BackgroundWriter writer = new BackgroundWriter(reservation::isContended, stallTimeout, output)) {
             ByteBuffer bytes = ByteBuffer.wrap(document.get().getBytes(StandardCharsets.UTF_8));
             reservation.shrinkTo(bytes.capacity());
             writer.startWrite(() -> ResultStreamer.writeSlices(bytes, output, true));

@@ -14,6 +14,7 @@ import org.skyshard.coordinator.api.QueryResult;
  * @param minTaskCount the tasks between reading and writing; a download gets more only while memory is plentiful
  * @param taskBytes the heap of one task between reading and writing
  * @param sharedBytes the heap that does not depend on the number of tasks in progress
+ * @param footerBytes the part of {@code sharedBytes} that is retained between segments
  * @param interactive whether the result is small enough not to queue behind downloads
  */
 record EncodingPlan(
@@ -23,6 +24,7 @@ record EncodingPlan(
         int minTaskCount,
         long taskBytes,
         long sharedBytes,
+        long footerBytes,
         boolean interactive) {
     static final int MIN_TASK_COUNT = 2;
 
@@ -103,6 +105,7 @@ record EncodingPlan(
                 minTaskCount,
                 taskBytes,
                 sharedBytes,
+                plan.footerBytes,
                 isInteractive(result));
     }
 
@@ -115,9 +118,9 @@ record EncodingPlan(
         boolean interactive = isInteractive(rowCount, columnCount);
         if (format != ResultFormat.PARQUET) {
             return new EncodingPlan(
-                    ROW_SEGMENT_BYTES, Long.MAX_VALUE, 1, MIN_TASK_COUNT, ROW_TASK_BYTES, 0, interactive);
+                    ROW_SEGMENT_BYTES, Long.MAX_VALUE, 1, MIN_TASK_COUNT, ROW_TASK_BYTES, 0, 0, interactive);
         } else if (interactive) {
-            return new EncodingPlan(MIN_ROW_GROUP_BYTES, Long.MAX_VALUE, 1, MIN_TASK_COUNT, ROW_TASK_BYTES, 0, true);
+            return new EncodingPlan(MIN_ROW_GROUP_BYTES, Long.MAX_VALUE, 1, MIN_TASK_COUNT, ROW_TASK_BYTES, 0, 0, true);
         }
         long estimatedBytes = valueCount * Float.BYTES;
         int rowGroupBytes = Math.clamp(
@@ -134,7 +137,7 @@ record EncodingPlan(
                 taskCount,
                 MIN_TASK_COUNT,
                 (long) COLUMN_TASK_BUFFER_RATIO * rowGroupBytes / taskCount,
-                rowBytes + footerBytes,
+                rowBytes + footerBytes, footerBytes,
                 false);
     }
 

@@ -9,8 +9,10 @@ import java.util.Arrays;
 
 /** A growable byte array for one thread, which encoders fill directly. */
 final class OutputBuffer extends OutputStream {
+    private static final int INITIAL_CAPACITY = 2048;
+
     private final StringBuilder digits = new StringBuilder(32);
-    private byte[] bytes = new byte[2048];
+    private byte[] bytes = new byte[INITIAL_CAPACITY];
     private int size;
 
     int getSize() {
@@ -53,6 +55,11 @@ final class OutputBuffer extends OutputStream {
         ByteBuffer contents = ByteBuffer.wrap(bytes, 0, size);
         size = 0;
         return contents;
+    }
+
+    /** Releases the unused capacity. */
+    void trimCapacity() {
+        bytes = Arrays.copyOf(bytes, Math.max(size, INITIAL_CAPACITY));
     }
 
     void clear() {

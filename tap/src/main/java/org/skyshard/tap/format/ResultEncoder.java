@@ -37,6 +37,9 @@ interface ResultEncoder {
         return createSegmentEncoder();
     }
 
+    /** Releases the unused capacity of the encoder's own buffers, between two segments. */
+    default void trimBuffers() {}
+
     /** Returns the bytes that follow the last segment. */
     default ByteString encodeTrailer() throws IOException {
         return ByteString.EMPTY;

@@ -1,5 +1,6 @@
 package org.skyshard.tap.format;
 
+import java.nio.file.Path;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.Closeable;
@@ -57,11 +58,11 @@ public final class ResultStreamer implements AutoCloseable {
     private final BufferBudget memory;
     private final Duration stallTimeout;
 
-    /** {@code stallTimeout} limits the write of one segment, but only while other downloads wait for memory. */
-    public ResultStreamer(int threadCount, BufferBudget memory, MemoryPool interactivePool, Duration stallTimeout) {
+    /** {@code stallTimeout} limits the write of one segment, but only while other downloads wait for memory. {@code spillDirectory} is created on demand. */
+    public ResultStreamer(int threadCount, BufferBudget memory, MemoryPool interactivePool, Path spillDirectory, Duration stallTimeout) {
         this.memory = memory;
         this.stallTimeout = stallTimeout;
-        pipeline = new SegmentPipeline(threadCount, memory, interactivePool, stallTimeout);
+        pipeline = new SegmentPipeline(threadCount, memory, interactivePool, spillDirectory, stallTimeout);
     }
 
     public static long getLength(ResultLayout layout) {
@@ -76,7 +77,7 @@ public final class ResultStreamer implements AutoCloseable {
 
     /** Blocks until the memory for encoding the result is reserved. */
     public Closeable reserveMemory(String user, QueryResult result, ResultFormat format) {
-        return pipeline.reserveRun(user, EncodingPlan.createPlan(result, format))::close;
+        return pipeline.reservePlan(user, EncodingPlan.createPlan(result, format))::close;
     }
 
     /** Writes the whole result, and returns its layout. */
@@ -86,15 +87,15 @@ public final class ResultStreamer implements AutoCloseable {
         if (layout != null) {
             return layout;
         }
-        try (SegmentPipeline.Run run = pipeline.reserveRun(user, EncodingPlan.createPlan(result, format))) {
+        try (SegmentPipeline.Run run = pipeline.reserveRun(user, EncodingPlan.createPlan(result, format), output)) {
             if (RowGroupRelay.isApplicable(result, format)) {
-                RowGroupRelay relay = new RowGroupRelay(result, 0, result.getRowCount(), run, output);
+                RowGroupRelay relay = new RowGroupRelay(result, 0, result.getRowCount(), run);
                 if (relay.hasRowGroups()) {
                     return relay.writeFile();
                 }
             }
-            OutputBuffer buffer = new OutputBuffer();
-            return streamSegments(result, run, format.createEncoder(result, List.of(), buffer), buffer, output);
+            OutputBuffer buffer = run.createBuffer();
+            return streamSegments(result, run, format.createEncoder(run.wrapResult(result), List.of(), buffer), buffer);
         }
     }
 
@@ -104,8 +105,8 @@ public final class ResultStreamer implements AutoCloseable {
         if (!RowGroupRelay.isApplicable(result, format)) {
             return Optional.empty();
         }
-        try (SegmentPipeline.Run run = pipeline.reserveRun(user, EncodingPlan.createPlan(result, format))) {
-            RowGroupRelay relay = new RowGroupRelay(result, 0, result.getRowCount(), run, (_, _) -> {});
+        try (SegmentPipeline.Run run = pipeline.reserveRun(user, EncodingPlan.createPlan(result, format), (_, _) -> {})) {
+            RowGroupRelay relay = new RowGroupRelay(result, 0, result.getRowCount(), run);
             return relay.hasRowGroups() ? Optional.of(relay.measureFile()) : Optional.empty();
         }
     }
@@ -125,15 +126,24 @@ public final class ResultStreamer implements AutoCloseable {
             Output output)
             throws IOException {
         RangeWriter range = createRangeWriter(layout, firstOffset, endOffset, output);
-        if (range.getRowCount() > 0 && layout.getHasStoredRowGroups()) {
-            try (SegmentPipeline.Run run = pipeline.reserveRun(user, EncodingPlan.createPlan(result, format))) {
-                new RowGroupRelay(result, range.getFirstSeekPoint().getRowIndex(), range.getRowCount(), run, output)
+        if (range.getRowCount() == 0) {
+            range.finishRange();
+            return;
+        }
+        try (SegmentPipeline.Run run = pipeline.reserveRun(user, EncodingPlan.createPlan(result, format), output)) {
+            streamRows(result, format, layout, createRangeWriter(layout, firstOffset, endOffset, run.getOutput()), run);
+        }
+    }
+
+    private static void streamRows(
+            QueryResult result, ResultFormat format, ResultLayout layout, RangeWriter range, SegmentPipeline.Run run)
+            throws IOException {
+        if (layout.getHasStoredRowGroups()) {
+                new RowGroupRelay(result, range.getFirstSeekPoint().getRowIndex(), range.getRowCount(), run)
                         .writeRows(range);
-            }
-        } else if (range.getRowCount() > 0) {
-            try (SegmentPipeline.Run run = pipeline.reserveRun(user, EncodingPlan.createPlan(result, format))) {
-                OutputBuffer buffer = new OutputBuffer();
-                ResultEncoder encoder = format.createEncoder(result, layout.getColumnsList(), buffer);
+        } else {
+                OutputBuffer buffer = run.createBuffer();
+                ResultEncoder encoder = format.createEncoder(run.wrapResult(result), layout.getColumnsList(), buffer);
                 buffer.clear();
                 SeekPoint start = range.getFirstSeekPoint();
                 encoder.resumeEncoding(start.getPendingBytes());
@@ -142,9 +152,7 @@ public final class ResultStreamer implements AutoCloseable {
                         start.getRowIndex(),
                         range.getRowCount(),
                         encoder,
-                        output,
                         () -> range.writeRows(buffer.drainBytes()));
-            }
         }
         range.finishRange();
     }
@@ -188,7 +196,7 @@ public final class ResultStreamer implements AutoCloseable {
 
     private ResultLayout writeInline(ByteBuffer bytes, BufferBudget.Reservation reservation, Output output)
             throws IOException {
-        try (BackgroundWriter writer = new BackgroundWriter(reservation, stallTimeout, output)) {
+        try (BackgroundWriter writer = new BackgroundWriter(reservation::isContended, stallTimeout, output)) {
             writer.startWrite(() -> writeSlices(bytes, output, true));
             writer.waitForWrites(0);
         }
@@ -227,12 +235,13 @@ public final class ResultStreamer implements AutoCloseable {
     }
 
     private static ResultLayout streamSegments(
-            QueryResult result, SegmentPipeline.Run run, ResultEncoder encoder, OutputBuffer buffer, Output output)
+            QueryResult result, SegmentPipeline.Run run, ResultEncoder encoder, OutputBuffer buffer)
             throws IOException {
+        Output output = run.getOutput();
         ByteString header = ByteString.copyFrom(buffer.drainBytes());
         LayoutRecorder recorder = new LayoutRecorder(encoder, header);
         long totalRowCount = result.getRowCount() * encoder.getPassCount();
-        run.encodeRows(result, 0, totalRowCount, encoder, output, new SegmentPipeline.Listener() {
+        run.encodeRows(result, 0, totalRowCount, encoder, new SegmentPipeline.Listener() {
             // The header waits for the first rows, so that an unreadable result gets an error status.
             private boolean headerWritten;
 

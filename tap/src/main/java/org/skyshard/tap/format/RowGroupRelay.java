@@ -55,10 +55,10 @@ final class RowGroupRelay {
 
     /** Prepares the rows {@code [firstRow, firstRow + rowCount)}, which are all rows or those between two seek points. */
     RowGroupRelay(
-            QueryResult result, long firstRow, long rowCount, SegmentPipeline.Run run, ResultStreamer.Output output) {
+            QueryResult result, long firstRow, long rowCount, SegmentPipeline.Run run) {
         this.result = result;
         this.run = run;
-        this.output = output;
+        output = run.getOutput();
         // More row groups would make the footer too large, so the file gets larger ones instead.
         List<StoredRowGroup> rowGroups = getSource()
                 .listRowGroups(
@@ -101,7 +101,7 @@ final class RowGroupRelay {
                 .filter(span -> span.rowGroups().isEmpty())
                 .mapToLong(RowSpan::rowCount)
                 .sum();
-        if (!(output instanceof SegmentOutput)
+        if (!(run.getClientOutput() instanceof SegmentOutput)
                 && encodedRowCount * result.getColumns().size() <= MAX_MEASURED_VALUE_COUNT
                 && encodedRowCount <= result.getRowCount() / MEASURED_ROW_DIVISOR) {
             ResultLayout layout = measureFile();
@@ -122,7 +122,7 @@ final class RowGroupRelay {
     }
 
     void writeRows(RangeWriter range) throws IOException {
-        OutputBuffer buffer = new OutputBuffer();
+        OutputBuffer buffer = run.createBuffer();
         ParquetEncoder encoder = new ParquetEncoder(result, buffer);
         buffer.clear();
         encoder.resumeEncoding(ByteString.EMPTY);
@@ -133,7 +133,6 @@ final class RowGroupRelay {
                         span.firstRow(),
                         span.rowCount(),
                         encoder,
-                        output,
                         () -> range.writeRows(buffer.drainBytes()));
             } else {
                 copyRowGroups(span.rowGroups(), range);
@@ -143,13 +142,19 @@ final class RowGroupRelay {
 
     /** A row group is passed on only when all of it has matched its checksum, since a client may keep the bytes of a broken response. */
     private void copyRowGroups(List<StoredRowGroup> rowGroups, RowGroupSink sink) throws IOException {
-        try (BackgroundWriter writer = run.createWriter(output)) {
+        try (BackgroundWriter writer = run.createWriter()) {
             for (StoredRowGroup rowGroup : rowGroups) {
-                if (output instanceof SegmentOutput segments && sink.containsRowGroup(rowGroup)) {
+                if (run.isSliceExpired()) {
+                    writer.waitForWrites(0);
+                    idleBuffers.clear();
+                    run.yieldSlice();
+                }
+                if (run.getClientOutput() instanceof SegmentOutput segments && sink.containsRowGroup(rowGroup)) {
                     ResultSegment.Link link = segments.createLink(rowGroup).orElse(null);
                     if (link != null) {
                         writer.waitForWrites(0);
                         sink.skipRowGroup(rowGroup);
+                        run.flushOutput();
                         segments.writeLink(link);
                         continue;
                     }
@@ -169,13 +174,15 @@ final class RowGroupRelay {
                 });
             }
             writer.waitForWrites(0);
+        } finally {
+            idleBuffers.clear();
         }
     }
 
     /** One pass over all spans, which puts a seek point after each row group. */
     private final class LayoutPass implements SegmentPipeline.Listener, RowGroupSink {
         private final boolean writesBytes;
-        private final OutputBuffer buffer = new OutputBuffer();
+        private final OutputBuffer buffer = run.createBuffer();
         private final ResultLayout.Builder layout = ResultLayout.newBuilder().setHasStoredRowGroups(true);
         private final SeekPoint.Builder point = SeekPoint.newBuilder();
         private final CRC32C checksum = new CRC32C();
@@ -194,7 +201,7 @@ final class RowGroupRelay {
             for (RowSpan span : spans) {
                 if (span.rowGroups().isEmpty()) {
                     spanFirstRow = span.firstRow();
-                    run.encodeRows(result, span.firstRow(), span.rowCount(), encoder, output, this);
+                    run.encodeRows(result, span.firstRow(), span.rowCount(), encoder, this);
                 } else if (writesBytes) {
                     copyRowGroups(span.rowGroups(), this);
                 }

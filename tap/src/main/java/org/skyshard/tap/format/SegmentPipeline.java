@@ -1,5 +1,8 @@
 package org.skyshard.tap.format;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.nio.file.Path;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,6 +35,12 @@ final class SegmentPipeline implements AutoCloseable {
     /** The heap for each byte of a long row: the row and its successor, and its text while that is formatted, buffered and written. */
     private static final int LONG_ROW_BUFFER_RATIO = 16;
 
+    /** A smaller reservation is never time-sliced, whatever the budget is. */
+    private static final long MIN_TIME_SLICED_BYTES = 32 << 20;
+
+    /** A download keeps its footer between time slices, without a reservation. */
+    private static final long MAX_TIME_SLICED_FOOTER_BYTES = 1 << 20;
+
     /** Called in the order of the result's bytes, one call at a time but on any thread. */
     interface Listener {
         /** The encoder has appended bytes to its buffer. */
@@ -48,9 +57,13 @@ final class SegmentPipeline implements AutoCloseable {
     private final int maxTaskCount;
     private final BufferBudget memory;
     private final BufferBudget interactiveMemory;
+    private final TimeSlicedMemory timeSlicedMemory;
+    private final Path spillDirectory;
     private final Duration stallTimeout;
 
-    SegmentPipeline(int threadCount, BufferBudget memory, MemoryPool interactivePool, Duration stallTimeout) {
+    SegmentPipeline(int threadCount, BufferBudget memory, MemoryPool interactivePool, Path spillDirectory, Duration stallTimeout) {
+this.spillDirectory = spillDirectory;
+timeSlicedMemory = new TimeSlicedMemory(memory);
         this.stallTimeout = stallTimeout;
         this.memory = memory;
         interactiveMemory = new BufferBudget(interactivePool, 2);
@@ -60,19 +73,21 @@ final class SegmentPipeline implements AutoCloseable {
                 Thread.ofPlatform().name("result-encoder-", 0).daemon().factory());
     }
 
+    /** Blocks until the run has its memory. All bytes for {@code output} must be written to {@link Run#getOutput}. */
+    Run reserveRun(String user, EncodingPlan plan, ResultStreamer.Output output) {
+        return new Run(user, plan, output);
+    }
+
     /**
      * Blocks until the plan's memory is free. A plan with enlarged row groups is refused instead if it could exhaust the heap,
      * or would keep all later downloads queued for the hours that another such download takes.
      */
-    Run reserveRun(String user, EncodingPlan plan) {
+    BufferBudget.Reservation reservePlan(String user, EncodingPlan plan) {
         long requiredBytes = plan.getRequiredBytes();
         if (!plan.hasEnlargedRowGroups()) {
-            return new Run(
-                    user,
-                    plan,
-                    plan.interactive()
+            return plan.interactive()
                             ? interactiveMemory.reserveBytes(user, requiredBytes)
-                            : memory.reserveBytes(user, limitToShare(requiredBytes)));
+                            : memory.reserveBytes(user, limitToShare(requiredBytes));
         }
         boolean fits = requiredBytes <= memory.getTotalBytes();
         BufferBudget.Reservation reservation =
@@ -84,12 +99,19 @@ final class SegmentPipeline implements AutoCloseable {
                             + (fits ? "other downloads leave of " : "") + "download_memory_bytes="
                             + memory.getTotalBytes() + ": download the files that the job's results/parts lists");
         }
-        return new Run(user, plan, reservation);
+        return reservation;
     }
 
     /** Leaves a quarter of the budget to other users, unless the rest would not suffice for a narrow result. */
     private long limitToShare(long byteCount) {
         return Math.min(byteCount, Math.max(EncodingPlan.MIN_REQUIRED_BYTES, memory.getTotalBytes() * 3 / 4));
+    }
+
+    /** Returns true if {@code byteCount} would not fit beside the largest reservation that {@link #limitToShare} allows. */
+    private boolean needsTimeSlices(EncodingPlan plan, long byteCount) {
+        return byteCount > Math.max(MIN_TIME_SLICED_BYTES, memory.getTotalBytes() / 4)
+                && plan.footerBytes() <= MAX_TIME_SLICED_FOOTER_BYTES
+                && !plan.hasEnlargedRowGroups();
     }
 
     /** Blocks until the memory for a result that is encoded in one piece is free. */
@@ -106,7 +128,11 @@ final class SegmentPipeline implements AutoCloseable {
     final class Run implements AutoCloseable {
         private final String user;
         private final EncodingPlan plan;
-        private BufferBudget.Reservation reservation;
+        private final TimeSlicedOutput output;
+        private final List<OutputBuffer> buffers = new ArrayList<>();
+
+        /** Null while {@link #output} has a lease. */
+        private BufferBudget.@Nullable Reservation reservation;
 
         /** The longest row that the reservation covers. */
         private long reservedRowBytes;
@@ -120,15 +146,54 @@ final class SegmentPipeline implements AutoCloseable {
         /** The rows that this run has started to encode, in all passes. */
         private long precedingRowCount;
 
-        private Run(String user, EncodingPlan plan, BufferBudget.Reservation reservation) {
+        private Run(String user, EncodingPlan plan, ResultStreamer.Output clientOutput) {
             this.user = user;
             this.reservedRowBytes = plan.getRequiredBytes() / LONG_ROW_BUFFER_RATIO;
             this.plan = plan;
-            this.reservation = reservation;
+            this.output = new TimeSlicedOutput(clientOutput, spillDirectory, stallTimeout);
             this.taskCount = plan.minTaskCount();
+            long byteCount = limitToShare(plan.getRequiredBytes());
+            if (!plan.interactive() && needsTimeSlices(plan, byteCount)) {
+                output.attachLease(timeSlicedMemory.acquireLease(user, byteCount));
+                return;
+            }
+            reservation = reservePlan(user, plan);
             while (!plan.interactive() && taskCount < maxTaskCount && reservation.tryGrowBy(plan.taskBytes())) {
                 taskCount++;
             }
+        }
+
+        ResultStreamer.Output getOutput() {
+            return output;
+        }
+
+        /** Call {@link #flushOutput} before each write to it. */
+        ResultStreamer.Output getClientOutput() {
+            return output.getClientOutput();
+        }
+
+        /** Returns a buffer whose unused capacity is released together with the run's memory. */
+        OutputBuffer createBuffer() {
+            buffers.add(new OutputBuffer());
+            return buffers.getLast();
+        }
+
+        /** Returns the result for an encoder whose header needs a pass over the rows, which may take several time slices. */
+        QueryResult wrapResult(QueryResult result) {
+            return reservation == null ? TimeSlicedSource.wrapResult(result, output) : result;
+        }
+
+        boolean isSliceExpired() {
+            return output.isSliceExpired();
+        }
+
+        /** The caller must have no write in progress and retain no rows. */
+        void yieldSlice() throws IOException {
+            output.yieldSlice();
+        }
+
+        void flushOutput() throws IOException {
+            output.flushBytes();
         }
 
         /** The row indexes count the rows of all of the encoder's passes. */
@@ -137,7 +202,6 @@ final class SegmentPipeline implements AutoCloseable {
                 long firstRow,
                 long rowCount,
                 ResultEncoder encoder,
-                ResultStreamer.Output output,
                 Listener listener)
                 throws IOException {
             long passRowCount = Math.max(1, result.getRowCount());
@@ -146,42 +210,58 @@ final class SegmentPipeline implements AutoCloseable {
             do {
                 if (rowBytes > reservedRowBytes) {
                     reserveLongRows(rowBytes);
+                } else if (output.hasExpiredSlice()) {
+                    output.yieldSlice();
                 }
                 long row = firstRow + precedingRowCount;
                 long count = Math.min(rowCount - precedingRowCount, passRowCount - row % passRowCount);
                 passIndex = (int) (row / passRowCount);
-                idleEncoders.clear();
-                rowBytes = encodePass(result, row % passRowCount, count, encoder, output, listener);
+                try {
+                    rowBytes = encodePass(result, row % passRowCount, count, encoder, listener);
+                } finally {
+                    idleEncoders.clear();
+                    encoder.trimBuffers();
+                    buffers.forEach(OutputBuffer::trimCapacity);
+                }
             } while (precedingRowCount < rowCount);
         }
 
         /** Waits without any memory, so that two downloads cannot deadlock. A part of each budget stays free for other downloads. */
-        private void reserveLongRows(long rowBytes) {
-            idleEncoders.clear();
-            reservation.close();
+        private void reserveLongRows(long rowBytes) throws IOException {
+            closeReservation();
+            output.detachLease();
             reservedRowBytes = Math.max(rowBytes + rowBytes / 4, 2 * reservedRowBytes);
             taskCount = 1;
             long byteCount = LONG_ROW_BUFFER_RATIO * reservedRowBytes;
-            reservation = plan.interactive() && byteCount <= interactiveMemory.getTotalBytes() / 2
-                    ? interactiveMemory.reserveBytes(user, byteCount)
-                    : memory.reserveBytes(
-                            user,
-                            plan.hasEnlargedRowGroups()
-                                    ? Math.max(plan.getRequiredBytes(), limitToShare(byteCount))
-                                    : limitToShare(Math.max(plan.getRequiredBytes(), byteCount)));
+            long downloadBytes = plan.hasEnlargedRowGroups()
+                    ? Math.max(plan.getRequiredBytes(), limitToShare(byteCount))
+                    : limitToShare(Math.max(plan.getRequiredBytes(), byteCount));
+            if (plan.interactive() && byteCount <= interactiveMemory.getTotalBytes() / 2) {
+                reservation = interactiveMemory.reserveBytes(user, byteCount);
+            } else if (needsTimeSlices(plan, downloadBytes)) {
+                output.attachLease(timeSlicedMemory.acquireLease(user, downloadBytes));
+            } else {
+                reservation = memory.reserveBytes(user, downloadBytes);
+            }
         }
 
-        /** Stops before a segment with a row that the reservation does not cover. Returns the bytes of the longest row that it has read. */
+        private void closeReservation() {
+            if (reservation != null) {
+                reservation.close();
+                reservation = null;
+            }
+        }
+
+        /** Stops before a segment with a row that the reservation does not cover, and at the end of a time slice. Returns the bytes of the longest row that it has read. */
         private long encodePass(
                 QueryResult result,
                 long firstRow,
                 long rowCount,
                 ResultEncoder encoder,
-                ResultStreamer.Output output,
                 Listener listener)
                 throws IOException {
             try (BatchSource source = result.openRows(firstRow, rowCount);
-                    BackgroundWriter writer = createWriter(output)) {
+                    BackgroundWriter writer = createWriter()) {
                 SegmentReader reader = new SegmentReader(
                         source,
                         firstRow,
@@ -190,15 +270,17 @@ final class SegmentPipeline implements AutoCloseable {
                         plan.sectionRowCount(),
                         encoder.getPaddedRowBytes());
                 for (boolean last = false; !last; ) {
-                    last = startSegment(reader, result.getColumns().size(), encoder, writer, listener);
+                    last = startSegment(reader, result.getColumns().size(), encoder, writer, listener)
+                            || (reader.getRowCount() < rowCount && output.isSliceExpired());
                 }
                 writer.waitForWrites(0);
                 return reader.getMaximumRowBytes();
             }
         }
 
-        BackgroundWriter createWriter(ResultStreamer.Output output) {
-            return new BackgroundWriter(reservation, stallTimeout, output);
+        BackgroundWriter createWriter() {
+            // With a lease, the output detects a stalled client itself.
+            return new BackgroundWriter(() -> reservation != null && reservation.isContended(), stallTimeout, output);
         }
 
         int getTaskCount() {
@@ -253,8 +335,9 @@ final class SegmentPipeline implements AutoCloseable {
         }
 
         @Override
-        public void close() {
-            reservation.close();
+        public void close() throws IOException {
+            closeReservation();
+            output.close();
         }
     }
 

@@ -20,6 +20,7 @@ public final class BufferBudget {
     public static final int MAX_UNRESERVED_BYTES = 256 << 10;
 
     private static final int MAX_SMALL_BYTES = 4 << 20;
+    private static final int DEFAULT_SMALL_DIVISOR = 8;
     private static final int SLOT_BYTES = 64 << 10;
 
     private final int slotCount;
@@ -28,16 +29,30 @@ public final class BufferBudget {
     private final AdmissionQueue smallQueue;
 
     public BufferBudget(MemoryPool pool) {
-        this(pool, 8);
+        this(pool, DEFAULT_SMALL_DIVISOR);
     }
 
     /** Small transfers get {@code getTotalBytes() / smallDivisor} instead of an eighth. */
     public BufferBudget(MemoryPool pool, int smallDivisor) {
+        this(pool, smallDivisor, false);
+    }
+
+    private BufferBudget(MemoryPool pool, int smallDivisor, boolean keepsHeadroom) {
         long smallBytes = pool.getMaximumBytes() / (smallDivisor + 1);
         largeMemory = pool.createPartition(pool.getMaximumBytes() - smallBytes);
         slotCount = Math.clamp(largeMemory.getMaximumBytes() / SLOT_BYTES, 1, Integer.MAX_VALUE / 4);
-        largeQueue = AdmissionQueue.createForMemory(largeMemory, SLOT_BYTES);
+        largeQueue = keepsHeadroom ? AdmissionQueue.createWithHeadroom(largeMemory, SLOT_BYTES) : AdmissionQueue.createForMemory(largeMemory, SLOT_BYTES);
         smallQueue = AdmissionQueue.createForMemory(pool.createPartition(smallBytes), SLOT_BYTES);
+    }
+
+    /** Returns a budget in which a user's further large transfers leave a quarter of what all others leave. */
+    public static BufferBudget createWithHeadroom(MemoryPool pool) {
+        return new BufferBudget(pool, DEFAULT_SMALL_DIVISOR, true);
+    }
+
+    /** Returns 0 if no large transfer is queued. */
+    public long getLargestQueuedBytes() {
+        return (long) largeQueue.getLargestWaitingWeight() * SLOT_BYTES;
     }
 
     public long getTotalBytes() {

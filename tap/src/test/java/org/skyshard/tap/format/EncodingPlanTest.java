@@ -3,6 +3,8 @@ package org.skyshard.tap.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,6 +18,9 @@ import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.tap.http.BufferBudget;
 
 class EncodingPlanTest {
+    @TempDir
+    Path spillDirectory;
+
     @ParameterizedTest
     @ValueSource(ints = {1, 10, 100, 1000})
     void fitsATerabyteOfParquetInTheBudgetOfAFourGigabyteHeap(int columnCount) {
@@ -48,17 +53,15 @@ class EncodingPlanTest {
         try (SegmentPipeline small = new SegmentPipeline(
                         1,
                         new BufferBudget(MemoryPool.createStandalone(288 << 20)),
-                        MemoryPool.createStandalone(192 << 20),
-                        Duration.ofMillis(1));
+                        MemoryPool.createStandalone(192 << 20), spillDirectory, Duration.ofMillis(1));
                 SegmentPipeline large = new SegmentPipeline(
                         1,
                         new BufferBudget(MemoryPool.createStandalone(1152 << 20)),
-                        MemoryPool.createStandalone(768 << 20),
-                        Duration.ofMillis(1));
-                SegmentPipeline.Run _ = large.reserveRun("alice", plan)) {
-            assertThatThrownBy(() -> small.reserveRun("alice", plan))
+                        MemoryPool.createStandalone(768 << 20), spillDirectory, Duration.ofMillis(1));
+                BufferBudget.Reservation _ = large.reservePlan("alice", plan)) {
+            assertThatThrownBy(() -> small.reservePlan("alice", plan))
                     .hasMessageContainingAll("more than download_memory_bytes", "results/parts");
-            assertThatThrownBy(() -> large.reserveRun("alice", plan)).hasMessageContaining("other downloads");
+            assertThatThrownBy(() -> large.reservePlan("alice", plan)).hasMessageContaining("other downloads");
         }
     }
 }
