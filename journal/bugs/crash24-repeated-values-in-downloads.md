@@ -23,3 +23,11 @@
   The bytes of the file are the same. A result above 8 MiB is no longer tried inline, which read its first row without a reservation.
 - **Cost:** Rows above 768 KiB are encoded on one thread, and such a download can queue after its headers.
 - **Test:** `ResultStreamerTest.reservesMemoryForARowThatExceedsASegment`.
+
+## The text of one row of 80 MB
+
+- **Found by** an independent model-run test of sorts of such rows. CSV and TSV got 503 on a coordinator of 1 GB.
+- **Cause:** The encoder held the text of every array, and that of the whole row.
+- **Fix:** Arrays are formatted 4,096 elements at a time. From a row of 8 MiB on, `StreamingSegmentEncoder` writes CSV, TSV and TABLEDATA in pieces. The bytes are the same.
+- **Cost:** After such a row, reading, encoding and writing no longer overlap. TSV formats a long array of strings twice, to decide on its quotes. Not measured.
+- **Test:** `ResultStreamerTest.writesTheTextOfAVeryLongRowInPieces`.

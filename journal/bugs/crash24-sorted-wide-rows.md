@@ -13,4 +13,3 @@
 
 - A sort still holds about three rows, and the limit of a row is at least 64 MiB, whatever the heap. `LargeValueTest.sortsRowsNearTheLimitWithinASmallHeap` has 160 MB, and is expected to fail.
 - Arrays that are sort keys stay in memory.
-- A CSV download of one row of 80 MB gets 503 on a coordinator of 1 GB. The encoder holds the text of every array and that of the whole row, and would have to stream a row by columns.

@@ -1,10 +1,21 @@
-# HANG32: a queued wide download blocks all other large downloads (open)
+# HANG32: a queued wide download blocked all other large downloads
 
 **Found by** an independent model-run test of the fix for [CRASH29](crash29-wide-downloads-exhaust-heap.md), of which it is a regression. On a coordinator of 1 GB, one user read a VOTable of 900 `DOUBLE` columns at 1 MB/s, and a second requested one.
-A third user's CSV of 8.5 MB then got no response in 20 s, against 0.3 s before that fix.
+A third user's CSV of 8.5 MB then got no response in 20 s, against 0.3 s before that fix. Rows of 16 MB did the same.
 
-**Cause.** Each wide download reserves three quarters of the budget. The second is first in the `AdmissionQueue`, which lets no lighter request overtake it. By reading, two downloads of long rows do the same.
+**Causes.** Such a download reserved three quarters of the budget for as long as its client read. That is a user's whole share, so one reader blocked all other anonymous downloads.
+The second was first in the `AdmissionQueue`, which let no lighter request overtake it.
 
-**Not yet tried.** Lighter requests could overtake while they together leave room for the waiting one. The fix of CRASH29 stays, since two such downloads exhausted the heap before.
+**Fix.**
+- In every `AdmissionQueue`, other users' requests overtake while they together leave room for the first one. It is therefore admitted at the latest when the earlier requests have ended.
+- Downloads above a quarter of the budget share one reservation, `TimeSlicedMemory`, which counts towards no user's share. Only one encodes at a time, so CRASH29 stays fixed. At the end of its time slice, a download spills the bytes that its client has not read,
+  releases its buffers and source, and later continues at the next segment, as a range request does. No file changes.
+- A user's further downloads leave a quarter of what all others leave, so that one user cannot take both the shared reservation and the rest.
 
-**Test.** `ResultStreamerTest.admitsANarrowResultWhileASecondWideOneIsQueued` is expected to fail.
+With three readers at 1 MB/s, two narrow downloads took 0.5 s and two more wide ones 1.4 and 2.2 s. Before, none of the four got a response within 20 or 40 s.
+
+**Cost.** Two downloads of between a quarter and half of the budget no longer encode in parallel. Each slice reopens the result. Up to 32 downloads hold 256 KiB of unreserved heap and a few segments on disk.
+Many slow readers of narrow results still make further downloads queue, including the first wide one.
+
+**Tests.** `ResultStreamerTest.admitsANarrowResultWhileASecondWideOneIsQueued`, `completesOtherDownloadsBesideAStalledWideOne` and `completesOtherDownloadsBesideAStalledOneOfLongRows`;
+`AdmissionQueueTest.admitsLighterRequestsThatLeaveRoomForTheWaitingOne`.

@@ -3,6 +3,9 @@ package org.skyshard.tap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.ArrayEncoder;
+import org.skyshard.common.vector.ArrayText;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.io.TempDir;
 import java.nio.file.Path;
@@ -113,6 +116,51 @@ class ResultStreamerTest {
         }
     }
 
+    /** The first row has 11 MB of arrays. Only the last string needs quotes in TSV. */
+    @ParameterizedTest
+    @EnumSource(
+            value = ResultFormat.class,
+            names = {"CSV", "TSV", "VOTABLE_TABLEDATA"})
+    @SuppressWarnings("ByteBufferBackingArray")
+    void writesTheTextOfAVeryLongRowInPieces(ResultFormat format) throws IOException {
+        List<String> strings = new ArrayList<>(Collections.nCopies(4096 * 100, "element é"));
+        strings.add("a\t<b>");
+        ArrayEncoder arrays = new ArrayEncoder(DataType.VARCHAR_ARRAY);
+        arrays.appendElements(SampleResults.createSingleColumn(DataType.VARCHAR, strings.toArray()).batches().getFirst().getColumn(0), 0, strings.size());
+        arrays.finishArray();
+        arrays.appendNullArray();
+        FakeResult result = createTwoColumns(DataType.VARCHAR_ARRAY, arrays.getVector());
+        FakeResult textResult = createTwoColumns(
+                DataType.VARCHAR, ArrayText.formatArrays(arrays.getVector(), DataType.VARCHAR_ARRAY, 2));
+        LongSummaryStatistics bufferBytes = new LongSummaryStatistics();
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        ByteArrayOutputStream expectedFile = new ByteArrayOutputStream();
+
+        try (ResultStreamer streamer = createStreamer(MemoryPool.createStandalone(2000 << 20))) {
+            var _ = streamer.streamResult("anonymous", result, format, (bytes, _) -> {
+                bufferBytes.accept(bytes.hasArray() ? bytes.array().length : 0);
+                Channels.newChannel(file).write(bytes);
+            });
+            var _ = streamer.streamResult(
+                    "anonymous", textResult, format, (bytes, _) -> Channels.newChannel(expectedFile).write(bytes));
+        }
+
+        assertThat(bufferBytes.getMax()).isLessThan(1 << 20);
+        String headerEnd = format == ResultFormat.VOTABLE_TABLEDATA ? "<TABLEDATA>" : "\n";
+        String text = file.toString(StandardCharsets.UTF_8);
+        String expectedText = expectedFile.toString(StandardCharsets.UTF_8);
+        assertThat(Arrays.mismatch(
+                        text.substring(text.indexOf(headerEnd)).toCharArray(),
+                        expectedText.substring(expectedText.indexOf(headerEnd)).toCharArray()))
+                .isEqualTo(-1);
+    }
+
+    private static FakeResult createTwoColumns(DataType type, ColumnVector twoRows) {
+        return new FakeResult(
+                List.of(new ColumnSchema("x", type), new ColumnSchema("y", type)),
+                List.of(new Batch(2, List.of(twoRows, twoRows))));
+    }
+
     /** The reservation must cover one batch, and two copies of the encoded rows that are written in one piece. */
     @ParameterizedTest
     @EnumSource(ResultFormat.class)
@@ -170,7 +218,7 @@ class ResultStreamerTest {
     }
 
     @ParameterizedTest
-    @EnumSource(ResultFormat.class)
+    @EnumSource(value = ResultFormat.class, mode = EnumSource.Mode.EXCLUDE, names = "FITS")
     void completesOtherDownloadsBesideAStalledOneOfLongRows(ResultFormat format) throws IOException {
         Random random = new Random(1);
         List<FakeResult> rows = IntStream.range(0, 5)

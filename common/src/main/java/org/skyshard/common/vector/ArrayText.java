@@ -23,6 +23,8 @@ public final class ArrayText {
     private static final Pattern SEPARATORS = Pattern.compile("\\s*+x(\\s*+,\\s*+x)*+\\s*+");
     private static final Set<String> BRACKETS = Set.of("[]", "()", "{}");
 
+    private static final int PIECE_ELEMENT_COUNT = 4096;
+
     private ArrayText() {}
 
     public static String formatElements(List<? extends @Nullable Object> elements) {
@@ -52,7 +54,25 @@ public final class ArrayText {
     }
 
     public static String formatArray(ArrayView array, DataType type) {
-        List<@Nullable Object> elements = array.toList();
+        return formatRange(array, type, 0, array.getElementCount());
+    }
+
+    /** Returns at least 1. */
+    public static int countPieces(ArrayView array) {
+        return Math.max(1, Math.ceilDiv(array.getElementCount(), PIECE_ELEMENT_COUNT));
+    }
+
+    /** Returns a substring of {@link #formatArray}, which is the concatenation of all pieces. */
+    public static String formatPiece(ArrayView array, DataType type, int pieceIndex) {
+        int from = pieceIndex * PIECE_ELEMENT_COUNT;
+        int to = Math.min(array.getElementCount(), from + PIECE_ELEMENT_COUNT);
+        String text = formatRange(array, type, from, to);
+        String piece = to == array.getElementCount() ? text : text.substring(0, text.length() - 1);
+        return from == 0 ? piece : ", " + piece.substring(1);
+    }
+
+    private static String formatRange(ArrayView array, DataType type, int from, int to) {
+        List<@Nullable Object> elements = array.toList(from, to);
         if (type == DataType.TIMESTAMP_ARRAY) {
             elements.replaceAll(element -> element instanceof Long micros
                     ? LocalDate.EPOCH.atStartOfDay().plus(micros, ChronoUnit.MICROS)

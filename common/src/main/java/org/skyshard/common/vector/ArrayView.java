@@ -152,17 +152,26 @@ public final class ArrayView {
 
     /** Returns the elements in a new vector. */
     public ColumnVector toVector() {
+        return toVector(0, elementCount);
+    }
+
+    private ColumnVector toVector(int from, int to) {
         ColumnBuilder elements = ColumnBuilder.create(elementType);
-        elements.reserve(elementCount);
-        copyElements(0, elementCount, elements);
+        elements.reserve(to - from);
+        copyElements(from, to, elements);
         return elements.getVector();
     }
 
     /** Returns the elements as {@link ColumnVector#getObject} gives them. Not for inner loops. */
     public List<@Nullable Object> toList() {
-        ColumnVector elements = toVector();
-        List<@Nullable Object> values = new ArrayList<>(elementCount);
-        for (int index = 0; index < elementCount; index++) {
+        return toList(0, elementCount);
+    }
+
+    /** As {@link #toList()}, for the elements {@code [from, to)}. */
+    List<@Nullable Object> toList(int from, int to) {
+        ColumnVector elements = toVector(from, to);
+        List<@Nullable Object> values = new ArrayList<>(to - from);
+        for (int index = 0; index < to - from; index++) {
             values.add(elements.getObject(index));
         }
         return values;

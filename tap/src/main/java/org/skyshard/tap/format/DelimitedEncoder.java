@@ -2,6 +2,12 @@ package org.skyshard.tap.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.skyshard.common.vector.ColumnVector;
+import org.skyshard.common.vector.ArrayView;
+import org.skyshard.common.vector.ArrayText;
+import org.skyshard.common.DataType;
+import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.schema.ColumnSchema;
@@ -33,24 +39,24 @@ final class DelimitedEncoder implements ResultEncoder {
         return new BufferedSegmentEncoder(this::encodeBatch, output::moveFrom);
     }
 
+    @Override
+    public SegmentEncoder createStreamingEncoder(BackgroundWriter.Write drainAction) {
+        return new StreamingSegmentEncoder(this::encodeBatch, output, drainAction);
+    }
+
     private void encodeBatch(Batch batch, OutputBuffer segment) {
         ValueText[] values = new ValueText[columns.size()];
         Arrays.setAll(
                 values,
-                index -> ValueText.create(
-                        batch.getColumn(index),
-                        columns.get(index).type(),
-                        batch.rowCount(),
-                        segment,
-                        (data, start, end) -> appendString(data, start, end, segment)));
+                index -> createText(batch.getColumn(index), columns.get(index).type(), segment));
         for (int row = 0; row < batch.rowCount(); row++) {
-            int rowStart = segment.getSize();
+            long rowStart = segment.getAppendedBytes();
             values[0].appendValue(row);
             for (int index = 1; index < values.length; index++) {
                 segment.write(delimiter);
                 values[index].appendValue(row);
             }
-            if (segment.getSize() == rowStart) {
+            if (segment.getAppendedBytes() == rowStart) {
                 // pandas and astropy skip blank lines, which would lose the row.
                 segment.appendText("\"\"");
             }
@@ -58,18 +64,62 @@ final class DelimitedEncoder implements ResultEncoder {
         }
     }
 
+    private ValueText createText(ColumnVector vector, DataType type, OutputBuffer segment) {
+        return type.isArray()
+                ? ValueText.createForArrays(vector, type, array -> appendArray(array, type, segment))
+                : ValueText.create(vector, type, segment, (data, start, end) -> appendString(data, start, end, segment));
+    }
+
+    private void appendArray(ArrayView array, DataType type, OutputBuffer target) {
+        int pieceCount = ArrayText.countPieces(array);
+        IntFunction<byte[]> formatPiece = index -> ArrayText.formatPiece(array, type, index).getBytes(UTF_8);
+        if (pieceCount == 1) {
+            byte[] text = formatPiece.apply(0);
+            appendString(text, 0, text.length, target);
+            return;
+        }
+        // The text starts and ends with a bracket and has a comma, and only strings can have other special characters.
+        boolean quoted = delimiter == ','
+                || (type.getElementType() == DataType.VARCHAR
+                        && IntStream.range(0, pieceCount)
+                                .mapToObj(formatPiece)
+                                .anyMatch(piece -> hasSpecialCharacter(piece, 0, piece.length)));
+        String quote = quoted ? "\"" : "";
+        target.appendText(quote);
+        for (int index = 0; index < pieceCount; index++) {
+            byte[] piece = formatPiece.apply(index);
+            if (quoted) {
+                appendEscaped(piece, 0, piece.length, target);
+            } else {
+                target.write(piece);
+            }
+        }
+        target.appendText(quote);
+    }
+
+    private boolean hasSpecialCharacter(byte[] data, int start, int end) {
+        for (int index = start; index < end; index++) {
+            byte value = data[index];
+            if (value == delimiter || value == '"' || (value >= 0 && value < ' ')) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void appendString(byte[] data, int start, int end, OutputBuffer target) {
         boolean quoted = start == end || data[start] == ' ' || data[end - 1] == ' ' || isReserved(data, start, end);
-        for (int index = start; index < end && !quoted; index++) {
-            byte value = data[index];
-            quoted = value == delimiter || value == '"' || (value >= 0 && value < ' ');
-        }
-        quoted = quoted || isCommaNumber(data, start, end);
+        quoted = quoted || hasSpecialCharacter(data, start, end) || isCommaNumber(data, start, end);
         if (!quoted) {
             target.write(data, start, end - start);
             return;
         }
         target.write('"');
+        appendEscaped(data, start, end, target);
+        target.write('"');
+    }
+
+    private void appendEscaped(byte[] data, int start, int end, OutputBuffer target) {
         for (int index = start; index < end; index++) {
             int escapeIndex = delimiter == '\t' ? "\t\n\r\\".indexOf(data[index]) : -1;
             if (escapeIndex >= 0) {
@@ -81,7 +131,6 @@ final class DelimitedEncoder implements ResultEncoder {
                 target.write(data[index]);
             }
         }
-        target.write('"');
     }
 
     /** Returns whether the unquoted string would be read back as a comment or as NULL. */

@@ -2,6 +2,7 @@ package org.skyshard.tap.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -10,10 +11,23 @@ import java.util.Arrays;
 /** A growable byte array for one thread, which encoders fill directly. */
 final class OutputBuffer extends OutputStream {
     private static final int INITIAL_CAPACITY = 2048;
+    private static final int MIN_DRAINED_BYTES = 256 << 10;
 
     private final StringBuilder digits = new StringBuilder(32);
     private byte[] bytes = new byte[INITIAL_CAPACITY];
     private int size;
+    private long drainedBytes;
+    private @Nullable Runnable drainAction;
+
+    /** While it is set, an append calls {@code drainAction} instead of growing a buffer that has {@link #MIN_DRAINED_BYTES}. */
+    void setDrainAction(@Nullable Runnable drainAction) {
+        this.drainAction = drainAction;
+    }
+
+    /** Returns the size, including the bytes that {@link #drainBytes} has removed. */
+    long getAppendedBytes() {
+        return drainedBytes + size;
+    }
 
     int getSize() {
         return size;
@@ -53,6 +67,7 @@ final class OutputBuffer extends OutputStream {
     /** Empties the buffer and returns its contents, which the next append overwrites. */
     ByteBuffer drainBytes() {
         ByteBuffer contents = ByteBuffer.wrap(bytes, 0, size);
+        drainedBytes += size;
         size = 0;
         return contents;
     }
@@ -114,6 +129,9 @@ final class OutputBuffer extends OutputStream {
     }
 
     private void reserveBytes(int length) {
+        if (length > bytes.length - size && drainAction != null && size >= MIN_DRAINED_BYTES) {
+            drainAction.run();
+        }
         if (length > bytes.length - size) {
             bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, length), bytes.length + (bytes.length >> 1)));
         }

@@ -1,5 +1,6 @@
 package org.skyshard.tap.format;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -22,6 +23,11 @@ interface ResultEncoder {
     }
 
     SegmentEncoder createSegmentEncoder();
+
+    /** Returns an encoder that calls {@code drainAction} within a row to empty the result's buffer, or null if the format has none. */
+    default @Nullable SegmentEncoder createStreamingEncoder(BackgroundWriter.Write drainAction) {
+        return null;
+    }
 
     /** Returns the bytes that each row takes, however short its values are. */
     default int getPaddedRowBytes() {

@@ -35,6 +35,9 @@ final class SegmentPipeline implements AutoCloseable {
     /** The heap for each byte of a long row: the row and its successor, and its text while that is formatted, buffered and written. */
     private static final int LONG_ROW_BUFFER_RATIO = 16;
 
+    /** From this size, the text of a row may exceed the largest reservation of a small heap. */
+    private static final long MIN_STREAMED_ROW_BYTES = 8 << 20;
+
     /** A smaller reservation is never time-sliced, whatever the budget is. */
     private static final long MIN_TIME_SLICED_BYTES = 32 << 20;
 
@@ -311,6 +314,20 @@ timeSlicedMemory = new TimeSlicedMemory(memory);
             }
             precedingRowCount += reader.getRowCount() - previousRowCount;
             long rowCount = precedingRowCount;
+            SegmentEncoder streamingEncoder = reader.getMaximumRowBytes() < MIN_STREAMED_ROW_BYTES
+                    ? null
+                    : encoder.createStreamingEncoder(listener::handleBytes);
+            if (streamingEncoder != null) {
+                streamingEncoder.encodeRows(segment.batches(), 0, columnCount);
+                writer.startWrite(() -> {
+                    streamingEncoder.appendRows();
+                    listener.handleBytes();
+                    listener.handleSegmentEnd(rowCount);
+                });
+                // The next row is not read meanwhile.
+                writer.waitForWrites(0);
+                return segment.last();
+            }
             for (int taskIndex = 0; taskIndex < plan.tasksPerSegment(); taskIndex++) {
                 int firstColumn = columnCount * taskIndex / plan.tasksPerSegment();
                 int endColumn = columnCount * (taskIndex + 1) / plan.tasksPerSegment();

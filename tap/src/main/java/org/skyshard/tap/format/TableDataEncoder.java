@@ -3,6 +3,7 @@ package org.skyshard.tap.format;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.skyshard.common.vector.ArrayText;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
@@ -36,6 +37,11 @@ final class TableDataEncoder implements ResultEncoder {
         return new BufferedSegmentEncoder(this::encodeBatch, output::moveFrom);
     }
 
+    @Override
+    public SegmentEncoder createStreamingEncoder(BackgroundWriter.Write drainAction) {
+        return new StreamingSegmentEncoder(this::encodeBatch, output, drainAction);
+    }
+
     private void encodeBatch(Batch batch, OutputBuffer segment) {
         ValueText[] values = new ValueText[batch.columns().size()];
         List<DataType> types = outputColumns.types();
@@ -43,12 +49,7 @@ final class TableDataEncoder implements ResultEncoder {
                 values,
                 index -> BinaryValues.isBinaryArray(types.get(index))
                         ? createArrayText(batch.getColumn(index), index, segment)
-                        : ValueText.create(
-                                batch.getColumn(index),
-                                types.get(index),
-                                batch.rowCount(),
-                                segment,
-                                (data, start, end) -> appendString(data, start, end, segment)));
+                        : createText(batch.getColumn(index), types.get(index), segment));
         for (int row = 0; row < batch.rowCount(); row++) {
             for (int index = 0; index < values.length; index++) {
                 segment.write(index == 0 ? ROW_START : CELL_SEPARATOR);
@@ -56,6 +57,18 @@ final class TableDataEncoder implements ResultEncoder {
             }
             segment.write(ROW_END);
         }
+    }
+
+    private static ValueText createText(ColumnVector vector, DataType type, OutputBuffer segment) {
+        if (!type.isArray()) {
+            return ValueText.create(vector, type, segment, (data, start, end) -> appendString(data, start, end, segment));
+        }
+        return ValueText.createForArrays(vector, type, array -> {
+            for (int index = 0; index < ArrayText.countPieces(array); index++) {
+                byte[] piece = ArrayText.formatPiece(array, type, index).getBytes(UTF_8);
+                appendString(piece, 0, piece.length, segment);
+            }
+        });
     }
 
     private ValueText createArrayText(ColumnVector arrays, int column, OutputBuffer segment) {
@@ -68,7 +81,7 @@ final class TableDataEncoder implements ResultEncoder {
             array.selectRow(arrays, row);
             ColumnVector elements = array.toVector();
             ValueText text = ValueText.create(
-                    elements, type.getElementType(), array.getElementCount(), segment, (_, _, _) -> {});
+                    elements, type.getElementType(), segment, (_, _, _) -> {});
             for (int index = 0; index < array.getElementCount(); index++) {
                 if (index > 0) {
                     segment.write(' ');

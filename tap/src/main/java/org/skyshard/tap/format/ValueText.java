@@ -1,12 +1,13 @@
 package org.skyshard.tap.format;
 
+import java.util.function.Consumer;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import org.skyshard.common.DataType;
-import org.skyshard.common.vector.ArrayText;
+import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.BooleanColumn;
 import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
@@ -26,11 +27,19 @@ interface ValueText {
         void appendString(byte[] data, int start, int end);
     }
 
+    /** {@code arrayWriter} receives each array that is not NULL. */
+    static ValueText createForArrays(ColumnVector arrays, DataType type, Consumer<ArrayView> arrayWriter) {
+        ArrayView array = new ArrayView(type);
+        return row -> {
+            if (array.selectRow(arrays, row)) {
+                arrayWriter.accept(array);
+            }
+        };
+    }
+
+    /** {@code type} is no array type. */
     static ValueText create(
-            ColumnVector vector, DataType type, int rowCount, OutputBuffer output, StringWriter strings) {
-        if (type.isArray()) {
-            return create(ArrayText.formatArrays(vector, type, rowCount), DataType.VARCHAR, rowCount, output, strings);
-        }
+            ColumnVector vector, DataType type, OutputBuffer output, StringWriter strings) {
         return switch (vector) {
             case DoubleColumn(double[] values) ->
                 row -> {
