@@ -2,6 +2,10 @@ package org.skyshard.common.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
+import java.util.regex.Pattern;
+import java.util.List;
+import java.time.Instant;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -27,6 +31,9 @@ public record Credentials(
         @Nullable String authorization, @Nullable Path trustedCertificates) {
     public static final Credentials NONE = new Credentials(null, null);
 
+    /** A nested claim of the same name can only make the expiry seem earlier. */
+    private static final Pattern EXPIRY_CLAIM = Pattern.compile("\"exp\"\\s*:\\s*(\\d{1,18})");
+
     public static Credentials createBearer(String token) {
         return new Credentials("Bearer " + token.strip(), null);
     }
@@ -49,6 +56,26 @@ public record Credentials(
 
     public Credentials withTrustedCertificates(Path file) {
         return new Credentials(authorization, file);
+    }
+
+    /** Returns true if the token or password is a JWT that expires before {@code time}. Its signature is not verified. */
+    boolean expiresBefore(Instant time) {
+        if (authorization == null) {
+            return false;
+        }
+        try {
+            String secret = authorization.startsWith("Basic ")
+                    ? new String(Base64.getDecoder().decode(authorization.substring("Basic ".length())), UTF_8)
+                    : authorization;
+            List<String> parts = Splitter.on('.').splitToList(secret);
+            return parts.size() == 3
+                    && EXPIRY_CLAIM
+                            .matcher(new String(Base64.getUrlDecoder().decode(parts.get(1)), UTF_8))
+                            .results()
+                            .anyMatch(claim -> Long.parseLong(claim.group(1)) < time.getEpochSecond());
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
     }
 
     static SSLContext createSslContext(Path certificateFile) {

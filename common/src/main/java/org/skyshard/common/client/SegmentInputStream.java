@@ -1,5 +1,6 @@
 package org.skyshard.common.client;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.io.ByteStreams;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import java.util.function.Function;
 
 /**
  * Assembles a result file from its {@link ResultSegment}s, and fetches their links ahead. If a link fails on all replicas, the coordinator is asked for
- * new links from that offset on; if those fail too, for the bytes. For one thread.
+ * new links from that offset on; if those fail too, for the bytes. It asks for all remaining bytes once the credentials are about to expire. For one thread.
  */
 final class SegmentInputStream extends InputStream {
     private static final int READ_AHEAD_BYTES = 24 << 20;
@@ -32,6 +33,7 @@ final class SegmentInputStream extends InputStream {
 
     private final SegmentOpener opener;
     private final Function<ResultSegment.Link, Future<ByteBuffer>> startFetch;
+    private final BooleanSupplier canRenewLinks;
     private final Deque<PendingSegment> pendingSegments = new ArrayDeque<>();
     private DataInputStream response;
     private boolean responseEnded;
@@ -43,9 +45,11 @@ final class SegmentInputStream extends InputStream {
     private long renewalOffset;
 
     private long fallbackEndOffset = Long.MAX_VALUE;
+    private boolean responseAllowsLinks = true;
 
     SegmentInputStream(
-            InputStream response, SegmentOpener opener, Function<ResultSegment.Link, Future<ByteBuffer>> startFetch) {
+            InputStream response, SegmentOpener opener, Function<ResultSegment.Link, Future<ByteBuffer>> startFetch, BooleanSupplier canRenewLinks) {
+this.canRenewLinks = canRenewLinks;
         this.response = new DataInputStream(response);
         this.opener = opener;
         this.startFetch = startFetch;
@@ -72,7 +76,9 @@ final class SegmentInputStream extends InputStream {
             readSegments();
             if (pendingSegments.isEmpty()) {
                 return false;
-            } else if (offset >= fallbackEndOffset) {
+            } else if (responseAllowsLinks && !canRenewLinks.getAsBoolean()) {
+                reopenResponse(false);
+            } else if (offset >= fallbackEndOffset && canRenewLinks.getAsBoolean()) {
                 reopenResponse(true);
             } else {
                 takeSegment();
@@ -120,6 +126,7 @@ final class SegmentInputStream extends InputStream {
         pendingSegments.clear();
         pendingBytes = 0;
         responseEnded = false;
+        responseAllowsLinks = allowsLinks;
         renewalOffset = offset + READ_AHEAD_BYTES;
         fallbackEndOffset = allowsLinks ? Long.MAX_VALUE : offset + FALLBACK_BYTES;
     }

@@ -2,6 +2,7 @@ package org.skyshard.common.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Instant;
 import com.google.common.base.Ascii;
 import com.google.common.base.Enums;
 import com.google.common.base.Suppliers;
@@ -221,7 +222,7 @@ public final class TapClient implements AutoCloseable {
     /** Opens a result file. If the coordinator offers links, its stored row groups come from the workers. */
     private TapResult openFile(String path, Duration timeout) {
         String prefix = path + (path.contains("?") ? "&" : "?") + "LINKS=";
-        Response response = sendGet(prefix + true, timeout);
+        Response response = sendGet(prefix + canRenewLinks(), timeout);
         if (!response.getHeader("Content-Type").equals(ResultSegment.MEDIA_TYPE)) {
             return createResult(response);
         }
@@ -229,8 +230,14 @@ public final class TapClient implements AutoCloseable {
         InputStream body = new SegmentInputStream(
                 response.body(),
                 (offset, allowsLinks) -> continueFile(prefix + allowsLinks + "&OFFSET=" + offset, fileTag, timeout),
-                link -> links.get().startFetch(link));
+                link -> links.get().startFetch(link),
+                this::canRenewLinks);
         return createResult(new Response(response.uri(), response.head(), body));
+    }
+
+    /** A renewal is a new request. The margin covers the longest pause of a reader that a coordinator allows by default. */
+    private boolean canRenewLinks() {
+        return !credentials.expiresBefore(Instant.now().plus(DOWNLOAD_TIMEOUT));
     }
 
     private InputStream continueFile(String path, String expectedTag, Duration timeout) throws IOException {

@@ -3,6 +3,8 @@ package org.skyshard.common.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
@@ -23,6 +25,7 @@ class SegmentInputStreamTest {
 
     private final byte[] file = new byte[20 * SEGMENT_BYTES];
     private final List<String> requests = new ArrayList<>();
+    private BooleanSupplier canRenewLinks = () -> true;
 
     SegmentInputStreamTest() {
         new Random(1).nextBytes(file);
@@ -54,7 +57,7 @@ class SegmentInputStreamTest {
                 link -> failsAtOffset.test(Integer.parseInt(link.target()))
                         ? CompletableFuture.failedFuture(new IOException())
                         : CompletableFuture.completedFuture(
-                                ByteBuffer.wrap(file, Integer.parseInt(link.target()), link.byteCount())))) {
+                                ByteBuffer.wrap(file, Integer.parseInt(link.target()), link.byteCount())), () -> canRenewLinks.getAsBoolean())) {
             return input.readAllBytes();
         }
     }
@@ -70,6 +73,14 @@ class SegmentInputStreamTest {
     void readsFromTheCoordinatorIfRenewedLinksFail() throws IOException {
         assertThat(readFile(encodeSegments(0, true), offset -> offset == 7000)).isEqualTo(file);
         assertThat(requests).containsExactly("7000 true", "7000 false");
+    }
+
+    @Test
+    void readsTheRestFromTheCoordinatorBeforeTheTokenExpires() throws IOException {
+        AtomicInteger checkCount = new AtomicInteger();
+        canRenewLinks = () -> checkCount.incrementAndGet() <= 5;
+        assertThat(readFile(encodeSegments(0, true), offset -> offset >= 7000)).isEqualTo(file);
+        assertThat(requests).containsExactly("5000 false");
     }
 
     @Test
