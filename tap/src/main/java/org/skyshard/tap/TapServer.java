@@ -83,7 +83,7 @@ public final class TapServer implements AutoCloseable {
                     Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
                     BufferBudget.createWithHeadroom(memory.downloads),
                     memory.interactiveResults,
-options.directory().resolve("downloads"),
+                    options.directory().resolve("downloads"),
                     configuration.getStallTimeout()));
             Router router = createRouter(options, configuration, authenticator, backend, memory);
             additionalRoutes.forEach(routes -> routes.addRoutes(router));

@@ -3,13 +3,12 @@ package org.skyshard.tap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.skyshard.common.DataType;
 import org.skyshard.exchange.memory.MemoryPool;
 import org.skyshard.tap.format.DownloadPacer;
@@ -65,7 +65,8 @@ class DownloadPacerTest extends ServerFixture {
                 1,
                 new BufferBudget(MemoryPool.createStandalone(288 << 20)),
                 MemoryPool.createStandalone(192 << 20),
-                spillDirectory, TIMEOUT)) {
+                spillDirectory,
+                TIMEOUT)) {
             var _ = sendResult(streamer, pacer, createResult(500), (_, _) -> {});
             assertThat(pacedBytes).hasValue(0);
             assertThat(sendResult(streamer, pacer, LARGE_RESULT, (_, _) -> {})).isEqualTo(pacedBytes.get());
@@ -87,7 +88,8 @@ class DownloadPacerTest extends ServerFixture {
                         1,
                         new BufferBudget(MemoryPool.createStandalone(18 << 20)),
                         MemoryPool.createStandalone(12 << 20),
-                        spillDirectory, Duration.ofMillis(20));
+                        spillDirectory,
+                        Duration.ofMillis(20));
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             Future<?> stalled = executor.submit(() -> sendResult(streamer, pacer, LARGE_RESULT, (_, _) -> stall()));
             await().atMost(TIMEOUT).untilTrue(waiting);

@@ -3,17 +3,12 @@ package org.skyshard.tap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.ArrayEncoder;
-import org.skyshard.common.vector.ArrayText;
-import java.util.zip.CRC32C;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,12 +22,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.ArrayEncoder;
+import org.skyshard.common.vector.ArrayText;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.RowRangeSource;
 import org.skyshard.coordinator.protocol.ResultLayout;
 import org.skyshard.exchange.memory.MemoryPool;
@@ -58,7 +58,8 @@ class ResultStreamerTest {
                         1,
                         new BufferBudget(MemoryPool.createStandalone(288 << 20)),
                         MemoryPool.createStandalone(192 << 20),
-                        spillDirectory, Duration.ofDays(1));
+                        spillDirectory,
+                        Duration.ofDays(1));
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
                 while (transfers.size() < STALLED_COUNT) {
@@ -99,8 +100,8 @@ class ResultStreamerTest {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         WritableByteChannel channel = Channels.newChannel(file);
 
-        try (ResultStreamer streamer =
-                new ResultStreamer(1, new BufferBudget(downloads), interactiveResults, spillDirectory, Duration.ofDays(1))) {
+        try (ResultStreamer streamer = new ResultStreamer(
+                1, new BufferBudget(downloads), interactiveResults, spillDirectory, Duration.ofDays(1))) {
             var _ = streamer.streamResult("anonymous", result, format, (bytes, _) -> {
                 reservedBytes.accept(downloads.getReservedBytes() + interactiveResults.getReservedBytes());
                 channel.write(bytes);
@@ -126,7 +127,13 @@ class ResultStreamerTest {
         List<String> strings = new ArrayList<>(Collections.nCopies(4096 * 100, "element é"));
         strings.add("a\t<b>");
         ArrayEncoder arrays = new ArrayEncoder(DataType.VARCHAR_ARRAY);
-        arrays.appendElements(SampleResults.createSingleColumn(DataType.VARCHAR, strings.toArray()).batches().getFirst().getColumn(0), 0, strings.size());
+        arrays.appendElements(
+                SampleResults.createSingleColumn(DataType.VARCHAR, strings.toArray())
+                        .batches()
+                        .getFirst()
+                        .getColumn(0),
+                0,
+                strings.size());
         arrays.finishArray();
         arrays.appendNullArray();
         FakeResult result = createTwoColumns(DataType.VARCHAR_ARRAY, arrays.getVector());
@@ -142,7 +149,10 @@ class ResultStreamerTest {
                 Channels.newChannel(file).write(bytes);
             });
             var _ = streamer.streamResult(
-                    "anonymous", textResult, format, (bytes, _) -> Channels.newChannel(expectedFile).write(bytes));
+                    "anonymous",
+                    textResult,
+                    format,
+                    (bytes, _) -> Channels.newChannel(expectedFile).write(bytes));
         }
 
         assertThat(bufferBytes.getMax()).isLessThan(1 << 20);
@@ -198,8 +208,8 @@ class ResultStreamerTest {
     @Test
     void admitsANarrowResultWhileASecondWideOneIsQueued() throws Exception {
         BufferBudget budget = new BufferBudget(MemoryPool.createStandalone(72 << 20));
-        try (ResultStreamer streamer =
-                        new ResultStreamer(1, budget, MemoryPool.createStandalone(192 << 20), spillDirectory, Duration.ofDays(1));
+        try (ResultStreamer streamer = new ResultStreamer(
+                        1, budget, MemoryPool.createStandalone(192 << 20), spillDirectory, Duration.ofDays(1));
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
                 var _ = streamer.reserveMemory("alice", createWideResult(), ResultFormat.VOTABLE);
                 var quarter = budget.reserveBytes("bob", 12 << 20)) {
@@ -242,12 +252,13 @@ class ResultStreamerTest {
         try (ResultStreamer streamer = createStreamer(downloads);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             long expectedChecksum = computeChecksum(streamer, "anonymous", result, format, () -> {});
-            Future<Long> stalledDownload = executor.submit(() -> computeChecksum(streamer, "anonymous", result, format, () -> {
-                if (downloads.getReservedBytes() > 32 << 20) {
-                    stalled.complete(null);
-                    reading.join();
-                }
-            }));
+            Future<Long> stalledDownload =
+                    executor.submit(() -> computeChecksum(streamer, "anonymous", result, format, () -> {
+                        if (downloads.getReservedBytes() > 32 << 20) {
+                            stalled.complete(null);
+                            reading.join();
+                        }
+                    }));
             try {
                 assertThat(stalled).succeedsWithin(TIMEOUT);
                 assertThat(executor.submit(() ->
@@ -315,7 +326,11 @@ class ResultStreamerTest {
 
     private ResultStreamer createStreamer(MemoryPool downloads) {
         return new ResultStreamer(
-                1, new BufferBudget(downloads), MemoryPool.createStandalone(192 << 20), spillDirectory, Duration.ofDays(1));
+                1,
+                new BufferBudget(downloads),
+                MemoryPool.createStandalone(192 << 20),
+                spillDirectory,
+                Duration.ofDays(1));
     }
 
     private static FakeResult createWideResult() {

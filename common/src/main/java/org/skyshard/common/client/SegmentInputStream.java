@@ -1,6 +1,5 @@
 package org.skyshard.common.client;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.io.ByteStreams;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -48,8 +48,11 @@ final class SegmentInputStream extends InputStream {
     private boolean responseAllowsLinks = true;
 
     SegmentInputStream(
-            InputStream response, SegmentOpener opener, Function<ResultSegment.Link, Future<ByteBuffer>> startFetch, BooleanSupplier canRenewLinks) {
-this.canRenewLinks = canRenewLinks;
+            InputStream response,
+            SegmentOpener opener,
+            Function<ResultSegment.Link, Future<ByteBuffer>> startFetch,
+            BooleanSupplier canRenewLinks) {
+        this.canRenewLinks = canRenewLinks;
         this.response = new DataInputStream(response);
         this.opener = opener;
         this.startFetch = startFetch;

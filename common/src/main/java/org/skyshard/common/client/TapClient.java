@@ -2,7 +2,6 @@ package org.skyshard.common.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.time.Instant;
 import com.google.common.base.Ascii;
 import com.google.common.base.Enums;
 import com.google.common.base.Suppliers;
@@ -14,6 +13,7 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

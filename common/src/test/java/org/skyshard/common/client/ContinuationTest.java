@@ -3,15 +3,15 @@ package org.skyshard.common.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import java.nio.charset.StandardCharsets;
-import java.util.Base64;
-import java.time.Instant;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +20,8 @@ class ContinuationTest {
     void readsTheExpiryOfAJwtOnly() {
         Instant expiry = Instant.ofEpochSecond(2_000_000_000);
         String token = createJwt(expiry);
-        for (Credentials credentials : List.of(Credentials.createBearer(token), Credentials.createBasic("oidc", token))) {
+        for (Credentials credentials :
+                List.of(Credentials.createBearer(token), Credentials.createBasic("oidc", token))) {
             assertThat(credentials.expiresBefore(expiry.plusSeconds(1))).isTrue();
             assertThat(credentials.expiresBefore(expiry)).isFalse();
         }
@@ -39,7 +40,8 @@ class ContinuationTest {
         String url = "http://127.0.0.1:" + server.getAddress().getPort();
         server.createContext("/tap", exchange -> sendSegments(exchange, url));
         server.start();
-        try (TapClient client = new TapClient(url, Credentials.createBearer(createJwt(Instant.now().plusSeconds(60))));
+        try (TapClient client = new TapClient(
+                        url, Credentials.createBearer(createJwt(Instant.now().plusSeconds(60))));
                 TapResult result = client.openResult("1", "parquet")) {
             assertThatCode(result.body()::readAllBytes).doesNotThrowAnyException();
         } finally {
@@ -52,7 +54,8 @@ class ContinuationTest {
         exchange.getResponseHeaders().add(TapHeaders.ROW_COUNT, "1");
         String query = exchange.getRequestURI().getQuery();
         boolean allowsLinks = query.contains("LINKS=true");
-        exchange.getResponseHeaders().add("Content-Type", allowsLinks ? ResultSegment.MEDIA_TYPE : "application/vnd.apache.parquet");
+        exchange.getResponseHeaders()
+                .add("Content-Type", allowsLinks ? ResultSegment.MEDIA_TYPE : "application/vnd.apache.parquet");
         exchange.sendResponseHeaders(query.contains("OFFSET=") ? 401 : 200, 0);
         try (DataOutputStream output = new DataOutputStream(exchange.getResponseBody())) {
             if (allowsLinks) {

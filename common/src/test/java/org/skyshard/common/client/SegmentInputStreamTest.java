@@ -3,8 +3,6 @@ package org.skyshard.common.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
@@ -17,6 +15,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
@@ -57,7 +57,8 @@ class SegmentInputStreamTest {
                 link -> failsAtOffset.test(Integer.parseInt(link.target()))
                         ? CompletableFuture.failedFuture(new IOException())
                         : CompletableFuture.completedFuture(
-                                ByteBuffer.wrap(file, Integer.parseInt(link.target()), link.byteCount())), () -> canRenewLinks.getAsBoolean())) {
+                                ByteBuffer.wrap(file, Integer.parseInt(link.target()), link.byteCount())),
+                () -> canRenewLinks.getAsBoolean())) {
             return input.readAllBytes();
         }
     }

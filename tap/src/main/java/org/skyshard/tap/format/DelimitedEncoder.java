@@ -2,16 +2,16 @@ package org.skyshard.tap.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.ArrayView;
-import org.skyshard.common.vector.ArrayText;
-import org.skyshard.common.DataType;
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
+import org.skyshard.common.vector.ArrayText;
+import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.Batch;
+import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.ingest.reader.column.TextValues;
 
 /**
@@ -67,12 +67,14 @@ final class DelimitedEncoder implements ResultEncoder {
     private ValueText createText(ColumnVector vector, DataType type, OutputBuffer segment) {
         return type.isArray()
                 ? ValueText.createForArrays(vector, type, array -> appendArray(array, type, segment))
-                : ValueText.create(vector, type, segment, (data, start, end) -> appendString(data, start, end, segment));
+                : ValueText.create(
+                        vector, type, segment, (data, start, end) -> appendString(data, start, end, segment));
     }
 
     private void appendArray(ArrayView array, DataType type, OutputBuffer target) {
         int pieceCount = ArrayText.countPieces(array);
-        IntFunction<byte[]> formatPiece = index -> ArrayText.formatPiece(array, type, index).getBytes(UTF_8);
+        IntFunction<byte[]> formatPiece =
+                index -> ArrayText.formatPiece(array, type, index).getBytes(UTF_8);
         if (pieceCount == 1) {
             byte[] text = formatPiece.apply(0);
             appendString(text, 0, text.length, target);

@@ -137,7 +137,8 @@ record EncodingPlan(
                 taskCount,
                 MIN_TASK_COUNT,
                 (long) COLUMN_TASK_BUFFER_RATIO * rowGroupBytes / taskCount,
-                rowBytes + footerBytes, footerBytes,
+                rowBytes + footerBytes,
+                footerBytes,
                 false);
     }
 

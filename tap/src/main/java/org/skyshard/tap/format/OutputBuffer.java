@@ -2,11 +2,11 @@ package org.skyshard.tap.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A growable byte array for one thread, which encoders fill directly. */
 final class OutputBuffer extends OutputStream {

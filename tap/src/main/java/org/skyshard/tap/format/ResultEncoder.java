@@ -1,9 +1,9 @@
 package org.skyshard.tap.format;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.coordinator.protocol.OutputColumn;
 

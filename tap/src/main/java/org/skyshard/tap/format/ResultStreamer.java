@@ -1,11 +1,11 @@
 package org.skyshard.tap.format;
 
-import java.nio.file.Path;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -59,7 +59,12 @@ public final class ResultStreamer implements AutoCloseable {
     private final Duration stallTimeout;
 
     /** {@code stallTimeout} limits the write of one segment, but only while other downloads wait for memory. {@code spillDirectory} is created on demand. */
-    public ResultStreamer(int threadCount, BufferBudget memory, MemoryPool interactivePool, Path spillDirectory, Duration stallTimeout) {
+    public ResultStreamer(
+            int threadCount,
+            BufferBudget memory,
+            MemoryPool interactivePool,
+            Path spillDirectory,
+            Duration stallTimeout) {
         this.memory = memory;
         this.stallTimeout = stallTimeout;
         pipeline = new SegmentPipeline(threadCount, memory, interactivePool, spillDirectory, stallTimeout);
@@ -105,7 +110,8 @@ public final class ResultStreamer implements AutoCloseable {
         if (!RowGroupRelay.isApplicable(result, format)) {
             return Optional.empty();
         }
-        try (SegmentPipeline.Run run = pipeline.reserveRun(user, EncodingPlan.createPlan(result, format), (_, _) -> {})) {
+        try (SegmentPipeline.Run run =
+                pipeline.reserveRun(user, EncodingPlan.createPlan(result, format), (_, _) -> {})) {
             RowGroupRelay relay = new RowGroupRelay(result, 0, result.getRowCount(), run);
             return relay.hasRowGroups() ? Optional.of(relay.measureFile()) : Optional.empty();
         }
@@ -139,20 +145,20 @@ public final class ResultStreamer implements AutoCloseable {
             QueryResult result, ResultFormat format, ResultLayout layout, RangeWriter range, SegmentPipeline.Run run)
             throws IOException {
         if (layout.getHasStoredRowGroups()) {
-                new RowGroupRelay(result, range.getFirstSeekPoint().getRowIndex(), range.getRowCount(), run)
-                        .writeRows(range);
+            new RowGroupRelay(result, range.getFirstSeekPoint().getRowIndex(), range.getRowCount(), run)
+                    .writeRows(range);
         } else {
-                OutputBuffer buffer = run.createBuffer();
-                ResultEncoder encoder = format.createEncoder(run.wrapResult(result), layout.getColumnsList(), buffer);
-                buffer.clear();
-                SeekPoint start = range.getFirstSeekPoint();
-                encoder.resumeEncoding(start.getPendingBytes());
-                run.encodeRows(
-                        result,
-                        start.getRowIndex(),
-                        range.getRowCount(),
-                        encoder,
-                        () -> range.writeRows(buffer.drainBytes()));
+            OutputBuffer buffer = run.createBuffer();
+            ResultEncoder encoder = format.createEncoder(run.wrapResult(result), layout.getColumnsList(), buffer);
+            buffer.clear();
+            SeekPoint start = range.getFirstSeekPoint();
+            encoder.resumeEncoding(start.getPendingBytes());
+            run.encodeRows(
+                    result,
+                    start.getRowIndex(),
+                    range.getRowCount(),
+                    encoder,
+                    () -> range.writeRows(buffer.drainBytes()));
         }
         range.finishRange();
     }

@@ -54,8 +54,7 @@ final class RowGroupRelay {
     private final Deque<byte[]> idleBuffers = new ConcurrentLinkedDeque<>();
 
     /** Prepares the rows {@code [firstRow, firstRow + rowCount)}, which are all rows or those between two seek points. */
-    RowGroupRelay(
-            QueryResult result, long firstRow, long rowCount, SegmentPipeline.Run run) {
+    RowGroupRelay(QueryResult result, long firstRow, long rowCount, SegmentPipeline.Run run) {
         this.result = result;
         this.run = run;
         output = run.getOutput();
@@ -129,11 +128,7 @@ final class RowGroupRelay {
         for (RowSpan span : spans) {
             if (span.rowGroups().isEmpty()) {
                 run.encodeRows(
-                        result,
-                        span.firstRow(),
-                        span.rowCount(),
-                        encoder,
-                        () -> range.writeRows(buffer.drainBytes()));
+                        result, span.firstRow(), span.rowCount(), encoder, () -> range.writeRows(buffer.drainBytes()));
             } else {
                 copyRowGroups(span.rowGroups(), range);
             }

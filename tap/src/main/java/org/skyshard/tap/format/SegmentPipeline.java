@@ -1,12 +1,12 @@
 package org.skyshard.tap.format;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.nio.file.Path;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
@@ -64,9 +64,14 @@ final class SegmentPipeline implements AutoCloseable {
     private final Path spillDirectory;
     private final Duration stallTimeout;
 
-    SegmentPipeline(int threadCount, BufferBudget memory, MemoryPool interactivePool, Path spillDirectory, Duration stallTimeout) {
-this.spillDirectory = spillDirectory;
-timeSlicedMemory = new TimeSlicedMemory(memory);
+    SegmentPipeline(
+            int threadCount,
+            BufferBudget memory,
+            MemoryPool interactivePool,
+            Path spillDirectory,
+            Duration stallTimeout) {
+        this.spillDirectory = spillDirectory;
+        timeSlicedMemory = new TimeSlicedMemory(memory);
         this.stallTimeout = stallTimeout;
         this.memory = memory;
         interactiveMemory = new BufferBudget(interactivePool, 2);
@@ -89,8 +94,8 @@ timeSlicedMemory = new TimeSlicedMemory(memory);
         long requiredBytes = plan.getRequiredBytes();
         if (!plan.hasEnlargedRowGroups()) {
             return plan.interactive()
-                            ? interactiveMemory.reserveBytes(user, requiredBytes)
-                            : memory.reserveBytes(user, limitToShare(requiredBytes));
+                    ? interactiveMemory.reserveBytes(user, requiredBytes)
+                    : memory.reserveBytes(user, limitToShare(requiredBytes));
         }
         boolean fits = requiredBytes <= memory.getTotalBytes();
         BufferBudget.Reservation reservation =
@@ -200,12 +205,7 @@ timeSlicedMemory = new TimeSlicedMemory(memory);
         }
 
         /** The row indexes count the rows of all of the encoder's passes. */
-        void encodeRows(
-                QueryResult result,
-                long firstRow,
-                long rowCount,
-                ResultEncoder encoder,
-                Listener listener)
+        void encodeRows(QueryResult result, long firstRow, long rowCount, ResultEncoder encoder, Listener listener)
                 throws IOException {
             long passRowCount = Math.max(1, result.getRowCount());
             long rowBytes = result.getByteCount() / passRowCount;
@@ -257,11 +257,7 @@ timeSlicedMemory = new TimeSlicedMemory(memory);
 
         /** Stops before a segment with a row that the reservation does not cover, and at the end of a time slice. Returns the bytes of the longest row that it has read. */
         private long encodePass(
-                QueryResult result,
-                long firstRow,
-                long rowCount,
-                ResultEncoder encoder,
-                Listener listener)
+                QueryResult result, long firstRow, long rowCount, ResultEncoder encoder, Listener listener)
                 throws IOException {
             try (BatchSource source = result.openRows(firstRow, rowCount);
                     BackgroundWriter writer = createWriter()) {

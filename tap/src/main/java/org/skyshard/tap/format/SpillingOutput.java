@@ -81,7 +81,10 @@ final class SpillingOutput implements AutoCloseable {
                 return spilledBytes + bytes.remaining();
             });
         } catch (IOException e) {
-            LOG.warn("cannot spill a download to {}, so it keeps its memory until the client has read: {}", directory, e.toString());
+            LOG.warn(
+                    "cannot spill a download to {}, so it keeps its memory until the client has read: {}",
+                    directory,
+                    e.toString());
             spillFailed = true;
         }
         return !spillFailed;

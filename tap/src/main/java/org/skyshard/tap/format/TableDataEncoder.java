@@ -3,11 +3,11 @@ package org.skyshard.tap.format;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.skyshard.common.vector.ArrayText;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
 import org.skyshard.common.DataType;
+import org.skyshard.common.vector.ArrayText;
 import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.ColumnVector;
@@ -61,7 +61,8 @@ final class TableDataEncoder implements ResultEncoder {
 
     private static ValueText createText(ColumnVector vector, DataType type, OutputBuffer segment) {
         if (!type.isArray()) {
-            return ValueText.create(vector, type, segment, (data, start, end) -> appendString(data, start, end, segment));
+            return ValueText.create(
+                    vector, type, segment, (data, start, end) -> appendString(data, start, end, segment));
         }
         return ValueText.createForArrays(vector, type, array -> {
             for (int index = 0; index < ArrayText.countPieces(array); index++) {
@@ -80,8 +81,7 @@ final class TableDataEncoder implements ResultEncoder {
         return row -> {
             array.selectRow(arrays, row);
             ColumnVector elements = array.toVector();
-            ValueText text = ValueText.create(
-                    elements, type.getElementType(), segment, (_, _, _) -> {});
+            ValueText text = ValueText.create(elements, type.getElementType(), segment, (_, _, _) -> {});
             for (int index = 0; index < array.getElementCount(); index++) {
                 if (index > 0) {
                     segment.write(' ');

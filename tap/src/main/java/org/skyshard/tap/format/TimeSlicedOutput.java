@@ -51,12 +51,14 @@ final class TimeSlicedOutput implements ResultStreamer.Output, Closeable {
 
     /** See {@link TimeSlicedMemory.Lease#isSliceExpired}. */
     boolean isSliceExpired() {
-        return attachment != null && (attachment.spill().hasSpilledBytes() || attachment.lease().isSliceExpired());
+        return attachment != null
+                && (attachment.spill().hasSpilledBytes() || attachment.lease().isSliceExpired());
     }
 
     /** As {@link #isSliceExpired}, for a caller that may have made no progress in this time slice. */
     boolean hasExpiredSlice() {
-        return attachment != null && (attachment.spill().hasSpilledBytes() || attachment.lease().hasExpiredSlice());
+        return attachment != null
+                && (attachment.spill().hasSpilledBytes() || attachment.lease().hasExpiredSlice());
     }
 
     /** Releases the memory, and blocks until the client has received all bytes and the next time slice starts. */

@@ -1,11 +1,11 @@
 package org.skyshard.tap.format;
 
-import java.util.function.Consumer;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
+import java.util.function.Consumer;
 import org.skyshard.common.DataType;
 import org.skyshard.common.vector.ArrayView;
 import org.skyshard.common.vector.BooleanColumn;
@@ -38,8 +38,7 @@ interface ValueText {
     }
 
     /** {@code type} is no array type. */
-    static ValueText create(
-            ColumnVector vector, DataType type, OutputBuffer output, StringWriter strings) {
+    static ValueText create(ColumnVector vector, DataType type, OutputBuffer output, StringWriter strings) {
         return switch (vector) {
             case DoubleColumn(double[] values) ->
                 row -> {

@@ -41,7 +41,9 @@ public final class BufferBudget {
         long smallBytes = pool.getMaximumBytes() / (smallDivisor + 1);
         largeMemory = pool.createPartition(pool.getMaximumBytes() - smallBytes);
         slotCount = Math.clamp(largeMemory.getMaximumBytes() / SLOT_BYTES, 1, Integer.MAX_VALUE / 4);
-        largeQueue = keepsHeadroom ? AdmissionQueue.createWithHeadroom(largeMemory, SLOT_BYTES) : AdmissionQueue.createForMemory(largeMemory, SLOT_BYTES);
+        largeQueue = keepsHeadroom
+                ? AdmissionQueue.createWithHeadroom(largeMemory, SLOT_BYTES)
+                : AdmissionQueue.createForMemory(largeMemory, SLOT_BYTES);
         smallQueue = AdmissionQueue.createForMemory(pool.createPartition(smallBytes), SLOT_BYTES);
     }
 

@@ -1,5 +1,6 @@
 package org.skyshard.tap.protocol;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -14,9 +15,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import javax.net.ssl.HttpsURLConnection;
 import org.eclipse.jetty.http.HttpStatus;
 import org.skyshard.cluster.membership.NodeInfo;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapHeaders;
 import org.skyshard.tap.backend.TapBackend;
 import org.skyshard.tap.format.ResultFormat;
@@ -52,6 +56,7 @@ public record DownloadRelay(TapBackend backend, PeerVerifier verifier) {
             TapHeaders.ERROR_CODE);
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration MEMBERSHIP_POLL_INTERVAL = Duration.ofMillis(200);
     private static final int BUFFER_BYTES = 64 << 10;
 
     /** Returns true if the job's files in {@code format} are those of an outdated coordinator. */
@@ -115,11 +120,39 @@ public record DownloadRelay(TapBackend backend, PeerVerifier verifier) {
             // An HTTP/1.0 client detects a truncated body only by its Content-Length, which a range has.
             connection.setRequestProperty("Range", "bytes=0-");
         }
-        if (connection instanceof HttpsURLConnection secured) {
-            verifier.connectVerified(secured);
-        }
-        var _ = connection.getResponseCode();
+        waitForHeaders(connection, peer);
         return connection;
+    }
+
+    /** A paused peer accepts the connection, so the wait also ends when that peer leaves the cluster. */
+    private void waitForHeaders(HttpURLConnection connection, NodeInfo peer)
+            throws IOException, GeneralSecurityException {
+        FutureTask<Integer> request = new FutureTask<>(() -> {
+            if (connection instanceof HttpsURLConnection secured) {
+                verifier.connectVerified(secured);
+            }
+            return connection.getResponseCode();
+        });
+        Thread thread = Thread.startVirtualThread(request);
+        try {
+            while (!thread.join(MEMBERSHIP_POLL_INTERVAL)) {
+                if (backend.listNodes().stream()
+                        .noneMatch(node -> node.id().equals(peer.id()) && node.incarnation() == peer.incarnation())) {
+                    throw new IOException(peer.id() + " has left the cluster before it answered");
+                }
+            }
+            var _ = request.get();
+        } catch (ExecutionException e) {
+            Throwable cause = Objects.requireNonNull(e.getCause());
+            Throwables.throwIfInstanceOf(cause, IOException.class);
+            Throwables.throwIfInstanceOf(cause, GeneralSecurityException.class);
+            throw SkyshardException.classify(cause);
+        } catch (InterruptedException e) {
+            throw SkyshardException.classify(e);
+        } finally {
+            // The interrupt of a virtual thread closes the socket on which it blocks.
+            request.cancel(true);
+        }
     }
 
     private static void copyResponse(HttpURLConnection connection, HttpCall call) throws IOException {

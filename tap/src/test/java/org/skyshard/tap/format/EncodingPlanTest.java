@@ -3,11 +3,11 @@ package org.skyshard.tap.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.io.TempDir;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.skyshard.common.DataType;
@@ -53,11 +53,15 @@ class EncodingPlanTest {
         try (SegmentPipeline small = new SegmentPipeline(
                         1,
                         new BufferBudget(MemoryPool.createStandalone(288 << 20)),
-                        MemoryPool.createStandalone(192 << 20), spillDirectory, Duration.ofMillis(1));
+                        MemoryPool.createStandalone(192 << 20),
+                        spillDirectory,
+                        Duration.ofMillis(1));
                 SegmentPipeline large = new SegmentPipeline(
                         1,
                         new BufferBudget(MemoryPool.createStandalone(1152 << 20)),
-                        MemoryPool.createStandalone(768 << 20), spillDirectory, Duration.ofMillis(1));
+                        MemoryPool.createStandalone(768 << 20),
+                        spillDirectory,
+                        Duration.ofMillis(1));
                 BufferBudget.Reservation _ = large.reservePlan("alice", plan)) {
             assertThatThrownBy(() -> small.reservePlan("alice", plan))
                     .hasMessageContainingAll("more than download_memory_bytes", "results/parts");
