@@ -120,7 +120,7 @@ final class LargeValueQueries {
             "COUNT(numbers)",
             "ARRAY_AGG(text)");
 
-    private static final String WIDE_ROW_ALIAS = "wide_row";
+    static final String WIDE_ROW_ALIAS = "wide_row";
     private static final int MEASUREMENT_COUNT = 8000;
     /** One batch of this many large values exceeds the heap of {@link #main}. */
     private static final int REPETITION_COUNT = 3000;

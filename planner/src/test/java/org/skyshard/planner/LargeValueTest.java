@@ -42,6 +42,9 @@ class LargeValueTest {
             AggregateFunction.PERCENTILE_UPPER_BOUND,
             AggregateFunction.UNRECOGNIZED);
 
+    private static final String LONG_ARRAY =
+            "(SELECT ARRAY_AGG(a.n * 100 + b.n + 0.5) AS numbers FROM measurement AS a, measurement AS b WHERE b.n < 50) AS t";
+
     private static final LargeValueQueries QUERIES = new LargeValueQueries(64);
 
     @Test
@@ -72,28 +75,68 @@ class LargeValueTest {
     /** Each of the five rows has 19 arrays of 3.2 MB, which is within the limit of one row. */
     @Test
     @Tag("process")
-    @ExpectedToFail(value = "CRASH24", withExceptions = AssertionError.class)
-    void sortsRowsNearTheLimitWithinASmallHeap() throws IOException, InterruptedException {
-        assertSortsWideRowsWithinHeap(160);
+    void refusesToSortRowsOfWhichTheHeapHoldsFewerThanFour() throws IOException, InterruptedException {
+        assertThat(assertStaysWithinHeap(160, createWideRowSort(LargeValueQueries.WIDE_ROW_ALIAS)))
+                .contains("the arrays of a sorted row exceed the limit");
     }
 
     @Test
     @Tag("process")
     void sortsRowsNearTheLimitWithinTheMemoryOfFiveRows() throws IOException, InterruptedException {
-        assertSortsWideRowsWithinHeap(300);
+        assertStaysWithinHeap(300, createWideRowSort("wide"));
     }
 
-    private static void assertSortsWideRowsWithinHeap(int heapMebibytes) throws IOException, InterruptedException {
+    /** Each row has two arrays of 3.2 MB, which are just below the size of a wide row. */
+    @Test
+    @Tag("process")
+    void evaluatesALongFrameOverRowsOfMegabytes() throws IOException, InterruptedException {
         assertStaysWithinHeap(
-                heapMebibytes,
-                "SELECT %s FROM (SELECT %s FROM (SELECT ARRAY_AGG(a.n * 100 + b.n + 0.5) AS numbers FROM measurement AS a, measurement AS b WHERE b.n < 50) AS t, measurement WHERE n < 5 ORDER BY x LIMIT 4) AS wide"
-                        .formatted(
-                                IntStream.range(1, 20)
-                                        .mapToObj("a%d[1]"::formatted)
-                                        .collect(Collectors.joining(" + ")),
-                                IntStream.range(1, 20)
-                                        .mapToObj("ARRAY_SLICE(numbers, n + %1$d, -1) AS a%1$d"::formatted)
-                                        .collect(Collectors.joining(", "))));
+                540, createWideRowWindow(2, "ORDER BY n ROWS BETWEEN 30 PRECEDING AND 30 FOLLOWING", "wide"));
+    }
+
+    @ParameterizedTest
+    @Tag("process")
+    @CsvSource(
+            delimiter = ';',
+            value = {"3; ORDER BY n", "4; PARTITION BY a1, a2, a3, a4"})
+    void refusesAWindowWhoseRowsWouldExhaustTheHeap(int arrayCount, String window)
+            throws IOException, InterruptedException {
+        assertThat(assertStaysWithinHeap(
+                        200, createWideRowWindow(arrayCount, window, LargeValueQueries.WIDE_ROW_ALIAS)))
+                .contains("the rows of a window partition");
+    }
+
+    /** Each row has 13 arrays of 3.2 MB, a seventh of the heap. */
+    @Test
+    @Tag("process")
+    @ExpectedToFail(value = "CRASH24", withExceptions = AssertionError.class)
+    void removesDuplicatesOfWideRowsWithinASmallHeap() throws IOException, InterruptedException {
+        assertStaysWithinHeap(
+                300,
+                "SELECT SUM(%s) FROM (SELECT DISTINCT %s FROM %s, measurement WHERE n < 5) AS %s"
+                        .formatted(sumFirstElements(13), listSlices(13), LONG_ARRAY, LargeValueQueries.WIDE_ROW_ALIAS));
+    }
+
+    private static String createWideRowWindow(int arrayCount, String window, String alias) {
+        return "SELECT SUM(total + %s) FROM (SELECT slices.*, SUM(n) OVER (%s) AS total FROM (SELECT n, %s FROM %s, measurement WHERE n < 70) AS slices) AS %s"
+                .formatted(sumFirstElements(arrayCount), window, listSlices(arrayCount), LONG_ARRAY, alias);
+    }
+
+    private static String createWideRowSort(String alias) {
+        return "SELECT %s FROM (SELECT %s FROM %s, measurement WHERE n < 5 ORDER BY x LIMIT 4) AS %s"
+                .formatted(sumFirstElements(19), listSlices(19), LONG_ARRAY, alias);
+    }
+
+    private static String sumFirstElements(int arrayCount) {
+        return IntStream.rangeClosed(1, arrayCount)
+                .mapToObj("a%d[1]"::formatted)
+                .collect(Collectors.joining(" + "));
+    }
+
+    private static String listSlices(int arrayCount) {
+        return IntStream.rangeClosed(1, arrayCount)
+                .mapToObj("ARRAY_SLICE(numbers, n + %1$d, -1) AS a%1$d"::formatted)
+                .collect(Collectors.joining(", "));
     }
 
     @Test
@@ -111,7 +154,8 @@ class LargeValueTest {
         assertThat(declaredBytes).singleElement().matches(bytes -> bytes / LargeValueQueries.VALUE_BYTES == 2);
     }
 
-    private static void assertStaysWithinHeap(int heapMebibytes, String... queries)
+    /** Returns the output of the process. */
+    private static String assertStaysWithinHeap(int heapMebibytes, String... queries)
             throws IOException, InterruptedException {
         ProcessBuilder builder = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -130,6 +174,7 @@ class LargeValueTest {
         assertThat(process.waitFor())
                 .as("the exit status; the last query of the output has failed")
                 .isZero();
+        return output;
     }
 
     /** Each row must reach the sum exactly once, through a projection, a join condition and a filter. */

@@ -15,6 +15,11 @@ public interface ExecutionContext {
         work.run();
     }
 
+    /** Returns the limit of the arrays of one row in a sort or an output, where it exists in about three copies. The default assumes no other work in the process. */
+    default long getRowLimitBytes() {
+        return Runtime.getRuntime().maxMemory() * 2 / 9;
+    }
+
     /** Returns the path of a new spill file. The caller deletes it. */
     Path createSpillFile();
 

@@ -29,6 +29,7 @@ final class ViewOperator extends ForwardingOperator {
     public void consume(RowBatch batch) {
         graph.beginBatch(batch);
         view.pushRows(downstream);
+        graph.discardLongArrays();
         schedule.releaseAfter(0);
         graph.releaseScratch();
     }

@@ -5,9 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.BytesColumn;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.common.vector.IntColumn;
 import org.skyshard.executor.api.ExecutionContext;
@@ -41,6 +44,7 @@ public final class OutputPartitioner implements Operator {
     private final List<DataType> types;
     private final ExecutionContext context;
     private final OutputSink sink;
+    private final boolean hasArrays;
 
     /** A partial aggregate emits few batches, whose serialized states are costly to copy. */
     private final boolean writesStates;
@@ -69,7 +73,8 @@ public final class OutputPartitioner implements Operator {
         writesStates =
                 stage.getRoot().hasAggregate() && stage.getRoot().getAggregate().getMode() == Aggregate.Mode.PARTIAL;
         types = PlanTypes.getOutputTypes(stage.getRoot());
-        this.sink = Iterables.any(types, DataType::isArray) ? limitBatchBytes(sink, types) : sink;
+        hasArrays = Iterables.any(types, DataType::isArray);
+        this.sink = hasArrays ? limitBatchBytes(sink, types) : sink;
         pendingRows = new BatchBuilder(types);
         pendingMemory = new MemoryReservation(context.getMemory());
         groupSize = Math.max(1, stage.getOutput().getGroupSize());
@@ -101,6 +106,7 @@ public final class OutputPartitioner implements Operator {
     @Override
     public void consume(RowBatch batch) {
         int count = batch.getSelection().getCount();
+        long rowBytes = count == 1 && hasArrays && !writesStates ? measureSingleRow(batch) : 0;
         if (buffer != null) {
             assignPartitions(batch, count);
             PartitionBuffer target = buffer;
@@ -118,6 +124,15 @@ public final class OutputPartitioner implements Operator {
                     batch.getSelection().getRows(),
                     partitions,
                     count);
+        } else if (rowBytes > MAXIMUM_PENDING_BYTES) {
+            // A copy would stay in pendingRows.
+            writePendingRows();
+            sink.write(
+                    0,
+                    Batches.slice(
+                            RowCopier.viewColumns(batch, types.size()),
+                            batch.getSelection().getRows()[0],
+                            1));
         } else if (count > MAXIMUM_ROW_COUNT && !writesStates) {
             writeLargeBatch(batch);
         } else if (count == batch.getRowCount() && (count >= DIRECT_ROW_COUNT || writesStates)) {
@@ -165,6 +180,23 @@ public final class OutputPartitioner implements Operator {
         if (unaggregatedBuffer != null) {
             unaggregatedBuffer.close();
         }
+    }
+
+    /** Returns the bytes of the arrays of the only selected row, or fails with LIMIT_EXCEEDED. A very large row arrives alone. */
+    private long measureSingleRow(RowBatch batch) {
+        int row = batch.getSelection().getRows()[0];
+        long rowBytes = 0;
+        for (int index = 0; index < types.size(); index++) {
+            rowBytes += types.get(index).isArray() ? ((BytesColumn) batch.getColumn(index)).getLength(row) : 0;
+        }
+        // Each projection limits the arrays that it computes, but a row can have those of several.
+        if (rowBytes > context.getRowLimitBytes()) {
+            throw new SkyshardException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the arrays of one row between two stages exceed the limit of " + context.getRowLimitBytes()
+                            + " bytes");
+        }
+        return rowBytes;
     }
 
     private void writeLargeBatch(RowBatch batch) {

@@ -7,6 +7,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.BatchSource;
@@ -28,8 +30,8 @@ import org.skyshard.plan.SortKey;
  * A sorted row has NULL for those arrays, and a reference to them in an additional last column. For one thread.
  */
 final class DetachedArrays implements AutoCloseable {
-    /** The arrays that one row keeps in memory. */
-    static final long MAXIMUM_ROW_BYTES = 8 << 20;
+    /** The arrays that one row keeps in memory. Each thread's merge holds about 15 such rows, whether or not it can reserve them. */
+    static final long MAXIMUM_ROW_BYTES = Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 256);
 
     private final List<DataType> types;
     /** The indexes of the array columns that are no sort keys, ascending. */
@@ -37,12 +39,14 @@ final class DetachedArrays implements AutoCloseable {
     /** Has one frame for each array. */
     private final SpillFile file;
 
+    private final long rowLimitBytes;
     private long largestRowBytes;
 
     private DetachedArrays(List<DataType> types, List<Integer> arrayColumns, ExecutionContext context) {
         this.types = types;
         this.arrayColumns = arrayColumns;
         file = new SpillFile(context);
+        rowLimitBytes = context.getRowLimitBytes();
     }
 
     /** Returns null if no column can be detached. */
@@ -69,6 +73,11 @@ final class DetachedArrays implements AutoCloseable {
                 arrayIndex++;
                 int row = rows.getRows()[0];
                 rowBytes += column.isNull(row) ? 0 : ((BytesColumn) column).getLength(row);
+                if (rowBytes > rowLimitBytes) {
+                    throw new SkyshardException(
+                            ErrorCode.LIMIT_EXCEEDED,
+                            "the arrays of a sorted row exceed the limit of " + rowLimitBytes + " bytes");
+                }
                 if (rowBytes > MAXIMUM_ROW_BYTES) {
                     file.append(new Batch(1, List.of(Vectors.copyRange(column, row, 1))));
                     builder.getColumn(index).appendNull();

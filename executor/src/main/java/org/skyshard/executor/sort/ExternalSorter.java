@@ -107,8 +107,10 @@ public final class ExternalSorter implements AutoCloseable {
         // A run's current batch exists as a frame and as vectors.
         long runBytes = Math.max(MERGE_BYTES_PER_RUN, 2 * largestFrameBytes);
         int width = Math.min(MAXIMUM_MERGE_WIDTH, runs.size());
-        while (width > 4 && !memory.tryResize(width * runBytes)) {
-            width /= 2;
+        // This width is used even if its memory is refused.
+        int minimumWidth = largestFrameBytes > DetachedArrays.MAXIMUM_ROW_BYTES ? 2 : 4;
+        while (width > minimumWidth && !memory.tryResize(width * runBytes)) {
+            width = Math.max(2, width / 2);
         }
         // A merged run replaces its inputs at their index, which keeps the runs in input order.
         for (int start = 0; runs.size() > width; start++) {

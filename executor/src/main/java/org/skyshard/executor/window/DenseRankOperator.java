@@ -37,7 +37,8 @@ final class DenseRankOperator extends ForwardingOperator {
         keyColumns = node.getWindow().getOrderKeysList().stream()
                 .map(SortKey::getColumn)
                 .toList();
-        comparator = new RowComparator(node.getWindow().getOrderKeysList());
+        comparator =
+                new RowComparator(RowComparator.renumberKeys(node.getWindow().getOrderKeysList()));
     }
 
     static boolean supportsWindow(Window window) {
@@ -54,27 +55,27 @@ final class DenseRankOperator extends ForwardingOperator {
     @Override
     public void finishUnit() {
         BatchSource sorted = sorter.finish();
-        Batch previousRow = null;
+        Batch previousKeys = null;
         long rank = 0;
         for (Batch batch = sorted.readBatch(); batch != null && !downstream.isSatisfied(); batch = sorted.readBatch()) {
             context.checkCancelled();
             if (batch.rowCount() == 0) {
                 continue;
             }
+            Batch keys = new Batch(
+                    batch.rowCount(), keyColumns.stream().map(batch::getColumn).toList());
             Segments peerGroups = Segments.createSingle(batch.rowCount())
-                    .splitByKeys(
-                            keyColumns.stream().map(batch::getColumn).toList(),
-                            RowSelection.getIdentity(batch.rowCount()));
+                    .splitByKeys(keys.columns(), RowSelection.getIdentity(batch.rowCount()));
             long[] ranks = new long[batch.rowCount()];
             for (int group = 1; group < peerGroups.count(); group++) {
                 ranks[peerGroups.offsets()[group]] = 1;
             }
-            ranks[0] = previousRow != null && comparator.compare(previousRow, 0, batch, 0) == 0 ? 0 : 1;
+            ranks[0] = previousKeys != null && comparator.compare(previousKeys, 0, keys, 0) == 0 ? 0 : 1;
             for (int row = 0; row < ranks.length; row++) {
                 rank += ranks[row];
                 ranks[row] = rank;
             }
-            previousRow = Batches.copy(Batches.slice(batch, batch.rowCount() - 1, 1));
+            previousKeys = Batches.copy(Batches.slice(keys, batch.rowCount() - 1, 1));
             List<ColumnVector> columns = new ArrayList<>(batch.columns());
             columns.add(new LongColumn(ranks, null));
             downstream.consume(new PlainRowBatch(new Batch(batch.rowCount(), columns)));

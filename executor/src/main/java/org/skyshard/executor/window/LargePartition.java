@@ -51,6 +51,7 @@ final class LargePartition implements AutoCloseable {
 
     private final int blockRowCount;
     private final PartitionBlocks blocks;
+    private final WideRowLimit wideRowLimit;
     private BatchBuilder buffer;
 
     /** A block ends at {@code blockRowCount} rows, or once its texts and arrays exceed {@code maximumBlockBytes}. */
@@ -66,6 +67,7 @@ final class LargePartition implements AutoCloseable {
         this.blockRowCount = blockRowCount;
         this.maximumBlockBytes = maximumBlockBytes;
         types = PlanTypes.getOutputTypes(node.getInputs(0));
+        wideRowLimit = new WideRowLimit(types);
         blocks = new PartitionBlocks(types, context);
         memory = new MemoryReservation(context.getMemory());
         buffer = new BatchBuilder(types);
@@ -73,6 +75,7 @@ final class LargePartition implements AutoCloseable {
 
     /** Appends the rows [start, end) of a batch, in window order. */
     void appendRows(Batch batch, int start, int end) {
+        wideRowLimit.addPartitionRows(batch, start, end);
         for (int row = start, count; row < end; row += count) {
             count = limitRowCount(batch, row, Math.min(end - row, blockRowCount - buffer.getRowCount()));
             buffer.appendRange(batch, row, count);
@@ -257,12 +260,18 @@ final class LargePartition implements AutoCloseable {
                 && (ExternalSorter.requiresGrowthReservation(types.size(), bytes)
                         ? !memory.tryResize(EXCERPT_GROWTH_FACTOR * bytes)
                         : bytes > limitBytes)
-                && (excerptBlockCount == 0 || excerptBlockCount > 4 * MINIMUM_READ_BLOCK_COUNT);
+                && (excerptBlockCount == 0 || excerptBlockCount > 4 * MINIMUM_READ_BLOCK_COUNT || hasWideRows());
         if (switches) {
             switchToSpilledCalls();
         }
         memory.forceResize(bytes);
         return switches;
+    }
+
+    /** Returns true if a few blocks fill the memory, because their rows are much larger than {@link #maximumBlockBytes}. */
+    private boolean hasWideRows() {
+        return buffer.getRetainedBytes()
+                > Math.max(context.getMemory().getLimitBytes() / 2, 8 * MINIMUM_READ_BLOCK_COUNT * maximumBlockBytes);
     }
 
     private void switchToSpilledCalls() {

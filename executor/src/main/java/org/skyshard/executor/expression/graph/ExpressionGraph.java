@@ -78,6 +78,11 @@ public final class ExpressionGraph {
         sharedValues.clear();
     }
 
+    /** Frees the results of a wide row. Call it after a batch. */
+    public void discardLongArrays() {
+        longArrays.finishBatch();
+    }
+
     /** Drops the references to the last batch, and so to its chunk. */
     public void detachInput() {
         input = null;

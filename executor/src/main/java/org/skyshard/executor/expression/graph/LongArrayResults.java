@@ -14,6 +14,9 @@ final class LongArrayResults {
     private static final int MINIMUM_MEAN_ARRAY_BYTES = 16 << 10;
     private static final long MAXIMUM_RETAINED_BYTES = 16 << 20;
 
+    /** Between batches, when each thread has a graph for each projection, and no reservation covers them. */
+    private static final long MAXIMUM_IDLE_BYTES = 4 << 20;
+
     private final LinkedHashMap<Node, Integer> byteCounts = new LinkedHashMap<>();
     private long retainedBytes;
 
@@ -29,12 +32,20 @@ final class LongArrayResults {
         if (byteCount <= (long) MINIMUM_MEAN_ARRAY_BYTES * arrays.size()) {
             return;
         }
-        while (!byteCounts.isEmpty() && retainedBytes + byteCount > MAXIMUM_RETAINED_BYTES) {
+        discardResults(MAXIMUM_RETAINED_BYTES - byteCount);
+        byteCounts.put(node, byteCount);
+        retainedBytes += byteCount;
+    }
+
+    void finishBatch() {
+        discardResults(MAXIMUM_IDLE_BYTES);
+    }
+
+    private void discardResults(long maximumBytes) {
+        while (!byteCounts.isEmpty() && retainedBytes > maximumBytes) {
             Map.Entry<Node, Integer> oldest = byteCounts.pollFirstEntry();
             retainedBytes -= oldest.getValue();
             oldest.getKey().discardResult();
         }
-        byteCounts.put(node, byteCount);
-        retainedBytes += byteCount;
     }
 }
