@@ -31,6 +31,9 @@ public final class Task {
     /** The part of the task's inline limit that it has not used, and that is reserved for it. */
     long reservedInlineBytes;
 
+    /** The time of the start, or of the last hedge of an interactive task. */
+    long hedgeNanos;
+
     long partialNanos;
     long eventNanos;
     long progressCount = -1;
@@ -46,6 +49,7 @@ public final class Task {
         this.nodeId = nodeId;
         this.remainingUnits = units;
         this.startNanos = startNanos;
+        this.hedgeNanos = startNanos;
         this.eventNanos = startNanos;
         this.partialNanos = startNanos;
         this.progressNanos = startNanos;

@@ -193,12 +193,14 @@ final class TaskDispatcher {
         }
     }
 
-    /** Duplicates a slow interactive task on other nodes. The ledger keeps whichever result arrives first. */
+    /**
+     * Duplicates a slow interactive task on other nodes. The ledger keeps whichever result arrives first. Units whose
+     * duplicate has failed, or had no node, are hedged again at the delay that ignores the budget.
+     */
     void hedgeIfSlow(Task task) {
-        long ageNanos = environment.getNanos() - task.startNanos;
+        long ageNanos = environment.getNanos() - task.hedgeNanos;
         long delayNanos = settings.hedgeDelay().toNanos();
-        if (task.hedged
-                || ageNanos < delayNanos
+        if (ageNanos < delayNanos
                 || !task.stage.hasCompleteInputs()
                 || task.getNodeId().equals(environment.getLocalNodeId())) {
             return;
@@ -206,10 +208,14 @@ final class TaskDispatcher {
         boolean withinBudget = !task.reportedSlow && environment.reportSlowTask(task.getNodeId());
         task.reportedSlow = true;
         if (withinBudget || ageNanos >= 10 * delayNanos) {
-            task.hedged = true;
+            task.hedgeNanos = environment.getNanos();
             StageExecution stage = task.stage;
             RoaringBitmap units =
                     RoaringBitmap.and(task.remainingUnits, stage.getLedger().getMissingUnits());
+            // A later task is hedged in its own turn.
+            stage.tasks.stream()
+                    .filter(other -> other.startNanos - task.startNanos > 0)
+                    .forEach(other -> units.andNot(other.remainingUnits));
             Assignment assignment = assigner.assign(
                     stage,
                     units,
