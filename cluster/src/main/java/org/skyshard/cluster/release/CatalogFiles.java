@@ -21,6 +21,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
@@ -69,6 +70,9 @@ public final class CatalogFiles {
 
     /** The local copies of intermediate placements of which this node is not an initial holder. */
     private final Set<String> evictableNames = ConcurrentHashMap.newKeySet();
+
+    /** The local copies that were missing or damaged and could not be written. Their sizes may be right. */
+    private final Set<String> unrepairedNames = ConcurrentHashMap.newKeySet();
 
     private final Striped<Lock> loadLocks = Striped.lazyWeakLock(1 << 16);
 
@@ -200,6 +204,7 @@ public final class CatalogFiles {
         placementsByName
                 .keySet()
                 .removeIf(name -> releases.stream().noneMatch(release -> refersToPlacement(release, name)));
+        unrepairedNames.removeIf(name -> releases.stream().noneMatch(release -> isCatalogFile(release, name)));
         addedBytesByHashes.keySet().removeIf(hashes -> !layoutsByHash.keySet().containsAll(hashes));
         for (String name : List.copyOf(evictableNames)) {
             if (releases.stream().noneMatch(release -> refersToPlacement(release, name))
@@ -281,10 +286,11 @@ public final class CatalogFiles {
         return response.build();
     }
 
-    /** Replaces this node's copies of a release's manifest and placement if their sizes are wrong. Returns whether both exist. */
+    /** Replaces this node's copies of a release's manifest and placement if their sizes are wrong or a repair has failed. Returns whether both exist. */
     public boolean restoreMissingCopies(ReleaseRecord release) {
-        if (services.files().hasExpectedSize(FileInfo.fromMessage(release.getManifest()))
-                && services.files().hasExpectedSize(FileInfo.fromMessage(release.getPlacement()))) {
+        if (Stream.of(release.getManifest(), release.getPlacement())
+                .map(FileInfo::fromMessage)
+                .allMatch(file -> !unrepairedNames.contains(file.name()) && services.files().hasExpectedSize(file))) {
             return true;
         }
         VerifyReplicasResponse response = verifyLocalCopies(release);
@@ -308,9 +314,11 @@ public final class CatalogFiles {
                                         : fetchContents(reference));
                 response.addRepaired(problem + " and is repaired");
             } catch (SkyshardException failure) {
-                response.addUnrepaired(problem + " and cannot be repaired: " + failure.getMessage());
+                unrepairedNames.add(file.name());
+                return response.addUnrepaired(problem + " and cannot be repaired: " + failure.getMessage()).build();
             }
         }
+        unrepairedNames.remove(file.name());
         return response.build();
     }
 
@@ -352,6 +360,7 @@ public final class CatalogFiles {
         try {
             services.files().writeFile(file.name(), data);
         } catch (SkyshardException failure) {
+            unrepairedNames.add(file.name());
             LOG.warn("cannot store a local copy of {}: {}", file.name(), failure.getMessage());
         }
     }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,25 @@ class FailedDiskTest {
                 .isInstanceOfSatisfying(
                         SkyshardException.class,
                         failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.RESOURCE_EXHAUSTED));
+    }
+
+    @Test
+    void repairsADamagedManifestOnceItsDiskIsWritableAgain() throws IOException {
+        startCluster(2);
+        Path manifestFile;
+        try (Stream<Path> paths = Files.list(directory.resolve("worker-0/files/" + manifest.getDirectory() + "/.manifests"))) {
+            manifestFile = paths.findFirst().orElseThrow();
+        }
+        byte[] contents = Files.readAllBytes(manifestFile);
+        Path temporaryDirectory = directory.resolve("worker-0/tmp");
+        await().ignoreExceptions().untilAsserted(() -> LocalFileStore.deleteTree(temporaryDirectory));
+        Files.write(manifestFile, new byte[contents.length]);
+
+        assertThat(cluster.getNode("coordinator-0").getReleaseCatalog().verifyRelease("dr1"))
+                .anyMatch(problem -> problem.contains("cannot be repaired"));
+        Files.createDirectory(temporaryDirectory);
+
+        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(manifestFile).hasBinaryContent(contents));
     }
 
     @Test
