@@ -21,7 +21,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
@@ -290,7 +289,8 @@ public final class CatalogFiles {
     public boolean restoreMissingCopies(ReleaseRecord release) {
         if (Stream.of(release.getManifest(), release.getPlacement())
                 .map(FileInfo::fromMessage)
-                .allMatch(file -> !unrepairedNames.contains(file.name()) && services.files().hasExpectedSize(file))) {
+                .allMatch(file -> !unrepairedNames.contains(file.name())
+                        && services.files().hasExpectedSize(file))) {
             return true;
         }
         VerifyReplicasResponse response = verifyLocalCopies(release);
@@ -315,7 +315,8 @@ public final class CatalogFiles {
                 response.addRepaired(problem + " and is repaired");
             } catch (SkyshardException failure) {
                 unrepairedNames.add(file.name());
-                return response.addUnrepaired(problem + " and cannot be repaired: " + failure.getMessage()).build();
+                return response.addUnrepaired(problem + " and cannot be repaired: " + failure.getMessage())
+                        .build();
             }
         }
         unrepairedNames.remove(file.name());

@@ -106,6 +106,11 @@ final class CatalogLease implements AutoCloseable {
         return startNanos != null && System.nanoTime() - startNanos >= timeout.toNanos();
     }
 
+    /** Returns whether renewals have failed for half of the duration. A lease expires without that while its process is paused. */
+    boolean isRenewalFailing() {
+        return isRenewalStalled(duration.dividedBy(2));
+    }
+
     /**
      * Waits for a renewal that starts after this call, after which the cache includes every earlier change. Concurrent
      * callers share one renewal. Returns false after a timeout.

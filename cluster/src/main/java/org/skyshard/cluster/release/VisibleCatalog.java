@@ -36,9 +36,14 @@ final class VisibleCatalog {
 
     /** Tries to make {@link #applySwitch} include every publish and drop that has taken effect. */
     void refreshCatalog(boolean hasQuorum) {
-        if (lease.isValid() || (hasQuorum && lease.awaitRenewal())) {
+        if (lease.isValid() || ((hasQuorum || !lease.isRenewalFailing()) && lease.awaitRenewal())) {
             var _ = resolveSwitch();
         }
+    }
+
+    /** Returns true once {@link #applySwitch} includes every publish and drop that took effect before this call. */
+    boolean confirmCatalog() {
+        return (lease.isValid() || lease.awaitRenewal()) && Concurrency.waitUntil(this::resolveSwitch, SWITCH_TIMEOUT);
     }
 
     /** Returns whether {@link #confirmCurrentRelease} needs no request. */

@@ -100,7 +100,8 @@ class FailedDiskTest {
     void repairsADamagedManifestOnceItsDiskIsWritableAgain() throws IOException {
         startCluster(2);
         Path manifestFile;
-        try (Stream<Path> paths = Files.list(directory.resolve("worker-0/files/" + manifest.getDirectory() + "/.manifests"))) {
+        try (Stream<Path> paths =
+                Files.list(directory.resolve("worker-0/files/" + manifest.getDirectory() + "/.manifests"))) {
             manifestFile = paths.findFirst().orElseThrow();
         }
         byte[] contents = Files.readAllBytes(manifestFile);
