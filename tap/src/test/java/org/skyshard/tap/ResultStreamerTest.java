@@ -245,6 +245,12 @@ class ResultStreamerTest {
                 format);
     }
 
+    /** The estimated footer exceeds 1 MiB. */
+    @Test
+    void completesOtherDownloadsBesideAStalledWideOneWithALargeFooter() throws IOException {
+        verifyDownloadsBesideStalledClient(createWideResult(16), ResultFormat.PARQUET);
+    }
+
     private void verifyDownloadsBesideStalledClient(FakeResult result, ResultFormat format) throws IOException {
         MemoryPool downloads = MemoryPool.createStandalone(72 << 20);
         CompletableFuture<Void> reading = new CompletableFuture<>();

@@ -41,9 +41,6 @@ final class SegmentPipeline implements AutoCloseable {
     /** A smaller reservation is never time-sliced, whatever the budget is. */
     private static final long MIN_TIME_SLICED_BYTES = 32 << 20;
 
-    /** A download keeps its footer between time slices, without a reservation. */
-    private static final long MAX_TIME_SLICED_FOOTER_BYTES = 1 << 20;
-
     /** Called in the order of the result's bytes, one call at a time but on any thread. */
     interface Listener {
         /** The encoder has appended bytes to its buffer. */
@@ -117,8 +114,11 @@ final class SegmentPipeline implements AutoCloseable {
 
     /** Returns true if {@code byteCount} would not fit beside the largest reservation that {@link #limitToShare} allows. */
     private boolean needsTimeSlices(EncodingPlan plan, long byteCount) {
+        // A narrow Parquet file with a large footer would gain little, and leave few leases to others.
+        long maxFooterBytes =
+                plan.minTaskCount() == 1 ? TimeSlicedMemory.MAX_RETAINED_BYTES : TimeSlicedMemory.LEASE_SLOT_BYTES;
         return byteCount > Math.max(MIN_TIME_SLICED_BYTES, memory.getTotalBytes() / 4)
-                && plan.footerBytes() <= MAX_TIME_SLICED_FOOTER_BYTES
+                && plan.footerBytes() <= maxFooterBytes
                 && !plan.hasEnlargedRowGroups();
     }
 
@@ -162,7 +162,7 @@ final class SegmentPipeline implements AutoCloseable {
             this.taskCount = plan.minTaskCount();
             long byteCount = limitToShare(plan.getRequiredBytes());
             if (!plan.interactive() && needsTimeSlices(plan, byteCount)) {
-                output.attachLease(timeSlicedMemory.acquireLease(user, byteCount));
+                output.attachLease(timeSlicedMemory.acquireLease(user, byteCount, plan.footerBytes()));
                 return;
             }
             reservation = reservePlan(user, plan);
@@ -242,7 +242,7 @@ final class SegmentPipeline implements AutoCloseable {
             if (plan.interactive() && byteCount <= interactiveMemory.getTotalBytes() / 2) {
                 reservation = interactiveMemory.reserveBytes(user, byteCount);
             } else if (needsTimeSlices(plan, downloadBytes)) {
-                output.attachLease(timeSlicedMemory.acquireLease(user, downloadBytes));
+                output.attachLease(timeSlicedMemory.acquireLease(user, downloadBytes, plan.footerBytes()));
             } else {
                 reservation = memory.reserveBytes(user, downloadBytes);
             }

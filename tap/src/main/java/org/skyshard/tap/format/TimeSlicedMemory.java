@@ -19,6 +19,12 @@ final class TimeSlicedMemory {
     /** Bounds the spill files, and the unreserved heap of the downloads that wait for a time slice. */
     private static final int MAX_LEASE_COUNT = 32;
 
+    /** A lease counts once for each such amount that its download retains between time slices. */
+    static final long LEASE_SLOT_BYTES = 1 << 20;
+
+    /** One user's share of the leases. */
+    static final long MAX_RETAINED_BYTES = LEASE_SLOT_BYTES * MAX_LEASE_COUNT * 3 / 4;
+
     private static final Duration MIN_SLICE_DURATION = Duration.ofSeconds(1);
 
     private final BufferBudget memory;
@@ -51,9 +57,10 @@ final class TimeSlicedMemory {
         this.memory = memory;
     }
 
-    /** Blocks until {@code byteCount} bytes are reserved. The caller may use them only during a time slice. */
-    Lease acquireLease(String user, long byteCount) {
-        AdmissionQueue.Ticket ticket = acquireSlot(leaseQueue, user);
+    /** Blocks until {@code byteCount} bytes are reserved. The caller may use them only during a time slice, and {@code retainedBytes} always. */
+    Lease acquireLease(String user, long byteCount, long retainedBytes) {
+        AdmissionQueue.Ticket ticket = acquireSlots(
+                leaseQueue, user, Math.clamp(Math.ceilDiv(retainedBytes, LEASE_SLOT_BYTES), 1, MAX_LEASE_COUNT));
         try {
             SharedReservation reservation = tryJoinReservation(byteCount);
             return new Lease(user, ticket, reservation == null ? growReservation(byteCount) : reservation);
@@ -105,9 +112,9 @@ final class TimeSlicedMemory {
         }
     }
 
-    private static AdmissionQueue.Ticket acquireSlot(AdmissionQueue queue, String user) {
+    private static AdmissionQueue.Ticket acquireSlots(AdmissionQueue queue, String user, int weight) {
         try {
-            return queue.acquireSlots(user, 1);
+            return queue.acquireSlots(user, weight);
         } catch (InterruptedException e) {
             throw SkyshardException.classify(e);
         }
@@ -131,8 +138,8 @@ final class TimeSlicedMemory {
 
         /** Blocks until no other download uses the memory. */
         void startSlice() {
-            sliceTickets.add(acquireSlot(userQueue, user));
-            sliceTickets.add(acquireSlot(sliceQueue, user));
+            sliceTickets.add(acquireSlots(userQueue, user, 1));
+            sliceTickets.add(acquireSlots(sliceQueue, user, 1));
             synchronized (this) {
                 sliceStartNanos = System.nanoTime();
                 sliceEndNanos = null;
