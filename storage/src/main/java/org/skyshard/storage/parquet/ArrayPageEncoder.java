@@ -13,6 +13,7 @@ final class ArrayPageEncoder {
     private final ArrayView array;
     private final ByteSink values = new ByteSink();
     private int bitCount;
+    private long valueCount;
 
     ArrayPageEncoder(DataType type) {
         elementType = type.getElementType();
@@ -52,7 +53,13 @@ final class ArrayPageEncoder {
         return levelCount;
     }
 
+    /** Returns the count of non-NULL elements in all pages so far. */
+    long getValueCount() {
+        return valueCount;
+    }
+
     private void writeValues(int from, int to) {
+        valueCount += to - from;
         byte[] data = array.getData();
         if (ArrayView.getStride(elementType) == ArrayView.getValueBytes(elementType)) {
             values.write(data, array.getOffset(from), array.getOffset(to) - array.getOffset(from));

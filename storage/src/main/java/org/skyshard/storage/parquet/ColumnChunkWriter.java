@@ -73,6 +73,7 @@ final class ColumnChunkWriter {
     private @Nullable SplitPageEncoder splitEncoder;
     private @Nullable SharedCodes sharedCodes;
     private int[] parentFirstRows = new int[0];
+    private boolean writesArrayNullCounts;
     private long savedBytes;
     private long[] words = new long[0];
     private long[] validity = new long[0];
@@ -99,6 +100,11 @@ final class ColumnChunkWriter {
                 "pageRowCount=%s is too large to compress",
                 pageRowCount);
         splitEncoder = encoder;
+    }
+
+    /** Gives the column chunks of arrays statistics that count the levels without a value. By default they have no statistics. */
+    void enableArrayNullCounts() {
+        writesArrayNullCounts = true;
     }
 
     /** Starts a row group of a child table, whose parents start at the strictly ascending {@code firstRows}. */
@@ -189,6 +195,8 @@ final class ColumnChunkWriter {
                 locations.getFirst().getOffset());
         if (arrays == null) {
             metadata.setStatistics(createStatistics(values, ranges).setNull_count(rowCount - valueCount));
+        } else if (writesArrayNullCounts) {
+            metadata.setStatistics(new Statistics().setNull_count(totalLevelCount - arrays.getValueCount()));
         }
         if (coded) {
             metadata.setDictionary_page_offset(chunkOffset);

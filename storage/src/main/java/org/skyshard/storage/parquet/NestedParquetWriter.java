@@ -27,7 +27,6 @@ import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
@@ -58,6 +57,8 @@ public final class NestedParquetWriter {
         this.output = new CountingOutputStream(new BufferedOutputStream(output));
         this.schema = schema;
         columnWriter = new ColumnChunkWriter(this.output, PAGE_ROW_COUNT);
+        // LSDB's random_sample fails on a column chunk without a null count.
+        columnWriter.enableArrayNullCounts();
         fieldWriter = new FieldChunkWriter(this.output);
         this.output.write(ParquetWriter.MAGIC);
     }
@@ -71,11 +72,6 @@ public final class NestedParquetWriter {
                     .writeChunk(schema.columns.get(column), parents.getColumn(column), parents.rowCount())
                     .metadata());
         }
-        // LSDB's random_sample fails on a column chunk without statistics, as that of an array is.
-        chunks.stream()
-                .map(ColumnChunk::getMeta_data)
-                .filter(metadata -> !metadata.isSetStatistics())
-                .forEach(metadata -> metadata.setStatistics(new Statistics()));
         for (int index = 0; index < children.size(); index++) {
             NestedColumn column = schema.nestedColumns.get(index);
             Children rows = children.get(index);

@@ -135,6 +135,16 @@ class HatsExportTest {
                 .contains("default_margin=star_margin");
     }
 
+    /** LSDB adds the null counts of all column chunks. Each array in {@code tags} has one NULL element. */
+    @Test
+    void writesANullCountForEveryColumnChunk() throws SQLException {
+        for (String files : List.of("*/*/*.parquet", "_metadata")) {
+            assertThat(queryFiles("""
+                    SELECT COUNT(*) - COUNT(stats_null_count), SUM(stats_null_count) FILTER (path_in_schema LIKE 'tags%%')
+                    FROM parquet_metadata('export/star/star/dataset/%s')""".formatted(files))).containsExactly("0", "999");
+        }
+    }
+
     /** LSDB matches each partition with itself and its margin. */
     @Test
     void matchesAcrossPartitionsThroughTheMargin() throws SQLException {
