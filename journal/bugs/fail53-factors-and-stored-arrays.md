@@ -17,4 +17,4 @@ Independent model-run tests of the fixes of [WRONG43](wrong43-computed-radius-in
 - **Cause:** A column has one unit and one UCD for all elements, and a UCD without an axis only suggests its frame.
 - **Fix:** The result's description lists the elements (`ArrayDescriptions`), as it keeps a computed angle's scale. It is written only if reading it gives the same attributes, and if it fits a FITS card.
 - **Limit:** Other arrays, such as a concatenation or one with a computed coordinate, keep one attribute, and the error that shows the correction.
-- **Tests:** `PositionPropertyTest.acceptsAPositionFromAStoredArray`, `test_frames.py`.
+- **Tests:** `PositionPropertyTest.acceptsAPositionFromAStoredArray`, `test_frames.py`; `acceptsAPositionFromAStoredArrayOfComputedCoordinatesAndARadius` is expected to fail.

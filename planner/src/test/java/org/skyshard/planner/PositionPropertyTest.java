@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.DataType;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.ColumnSchema;
@@ -326,6 +327,25 @@ class PositionPropertyTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(value = "FAIL53", withExceptions = AssertionError.class)
+    void acceptsAPositionFromAStoredArrayOfComputedCoordinatesAndARadius() {
+        assertThat(findStoredArrayError("x + 1, y + 1, size")).isNull();
+    }
+
+    @Test
+    void acceptsAPositionFromAStoredArrayOfComputedCoordinates() {
+        assertThat(findStoredArrayError("x + 1, y + 1")).isNull();
+    }
+
+    private static @Nullable String findStoredArrayError(String elements) {
+        return findError(
+                createTable(UNITS.getFirst(), List.of("pos.eq.ra", "pos.eq.dec"), 39, 24),
+                "$v",
+                List.of("SELECT ARRAY[" + elements + "] AS a FROM $t", PERSONAL_TABLE),
+                "SELECT DISTANCE(POINT(a[1], a[2]), POINT('ICRS', 40, 25)) < 1e-9 FROM $t");
+    }
+
     private static <T> T choose(Random random, List<T> values) {
         return values.get(random.nextInt(values.size()));
     }
@@ -391,7 +411,7 @@ class PositionPropertyTest {
                 List.of(List.of(1L, 36.0, x / unit.degrees(), y / unit.degrees())));
     }
 
-    private static InMemoryRelease.Table createTable(List<ColumnSchema> columns, List<List<Object>> rows) {
+    static InMemoryRelease.Table createTable(List<ColumnSchema> columns, List<List<Object>> rows) {
         int none = TableSchema.NO_COLUMN;
         return new InMemoryRelease.Table(
                 new TableSchema("source", TableKind.REPLICATED, "", columns, none, none, none, "", 0, List.of()), rows);
@@ -406,7 +426,7 @@ class PositionPropertyTest {
                 .plan(query.replace("$t", "source"), createRelease(table).createPlanningContext(2, false));
     }
 
-    private static List<List<Object>> executeQuery(InMemoryRelease.Table table, String query) {
+    static List<List<Object>> executeQuery(InMemoryRelease.Table table, String query) {
         return PlanRunner.execute(createRelease(table), planQuery(table, query).plan(), 1, 1L << 30);
     }
 }
