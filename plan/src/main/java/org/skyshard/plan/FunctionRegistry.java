@@ -124,6 +124,7 @@ public final class FunctionRegistry {
         registerEntries(
                 Family.GEOMETRY,
                 new Entry(Function.DISTANCE).setRange(0, 180),
+                new Entry(Function.FORMAT_GEOMETRY_NUMBER),
                 new Entry(Function.FRAME_LONGITUDE).setRange(0, 360),
                 new Entry(Function.FRAME_LATITUDE).setRange(-90, 90));
 

@@ -2,11 +2,11 @@ package org.skyshard.common.geometry;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Preconditions;
-import com.google.common.primitives.Doubles;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -81,6 +81,12 @@ public final class ShapeText {
         }
     }
 
+    /** Formats a number of a loaded or computed geometry. Geometries are compared by their text, and releases store this format. */
+    public static String formatNumber(double number) {
+        // Adding zero turns -0.0 into 0.0.
+        return Double.toString(number + 0.0);
+    }
+
     private static <T> T reportInvalid(String text, String typeName, Supplier<T> conversion) {
         try {
             return conversion.get();
@@ -120,9 +126,7 @@ public final class ShapeText {
         for (int index = 0; index + 1 < numbers.length; index += 2) {
             numbers[index] = DegreeMath.normalizeLongitude(numbers[index]);
         }
-        // Geometries are compared by their text. Adding zero turns -0.0 into 0.0.
-        Arrays.setAll(numbers, index -> numbers[index] + 0.0);
-        return Doubles.join(" ", numbers);
+        return Arrays.stream(numbers).mapToObj(ShapeText::formatNumber).collect(Collectors.joining(" "));
     }
 
     private static SkyRegion createRegion(StcText.Part part) {

@@ -40,6 +40,7 @@ final class EpochPropagation {
         Geometry start = new PositionBinder(expressions).bindPosition(name, arguments);
         values.addAll(0, start.components());
         values.replaceAll(value -> Coercions.toDouble(name, value));
+        new UnitBinder(expressions).checkArguments(name, arguments);
         if (name.startsWith("IVO_")) {
             requirePositionAndEpochs(name, values);
         }

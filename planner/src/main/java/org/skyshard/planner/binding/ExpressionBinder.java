@@ -292,7 +292,13 @@ final class ExpressionBinder {
                             List.of(bind(call.operand(0))), GeometryBinder.getIndexedPosition(name, point)));
         }
         if (ScalarFunctions.isDefined(name)) {
-            return ScalarFunctions.bindCall(name, new PositionBinder(this).bindArguments(name, call.getOperandList()));
+            List<SqlNode> operands = call.getOperandList();
+            Scalar value = ScalarFunctions.bindCall(name, new PositionBinder(this).bindArguments(name, operands));
+            new UnitBinder(this).checkArguments(name, operands);
+            if (name.equals("NULLIF")) {
+                new OperatorBinder(this).checkFrames(operands.getFirst(), List.of(value), operands.subList(1, 2));
+            }
+            return value;
         }
         if (GeometryBinder.isDefined(name)) {
             return geometries.bindCall(name, call);

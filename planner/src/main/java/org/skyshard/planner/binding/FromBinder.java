@@ -26,6 +26,7 @@ import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.function.DomainChecks;
 import org.skyshard.planner.function.NumberSeries;
+import org.skyshard.planner.geometry.Geometry;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Failures;
 import org.skyshard.planner.logical.JoinCondition;
@@ -227,9 +228,10 @@ final class FromBinder {
                         name,
                         "USING column " + name + " is not in the " + (leftField == null ? "left" : "right") + " table");
             }
-            List<Scalar> pair = ExpressionBinder.reportAt(
-                    name,
-                    () -> Coercions.unifyForComparison("USING", List.of(leftField.column(), rightField.column())));
+            List<Scalar> pair = ExpressionBinder.reportAt(name, () -> {
+                Geometry.checkComparable(leftField.geometry(), rightField.geometry());
+                return Coercions.unifyForComparison("USING", List.of(leftField.column(), rightField.column()));
+            });
             conditions.add(new Call(Function.EQUAL, ValueType.BOOLEAN, pair));
             merged.addAll(List.of(leftField.column(), rightField.column()));
             Field field = type == JoinType.RIGHT ? rightField : leftField;

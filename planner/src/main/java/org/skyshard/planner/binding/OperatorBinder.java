@@ -21,6 +21,7 @@ import org.apache.calcite.sql.fun.SqlLikeOperator;
 import org.apache.calcite.sql.fun.SqlLiteralChainOperator;
 import org.apache.calcite.sql.fun.SqlQuantifyOperator;
 import org.apache.calcite.sql.fun.SqlTrimFunction;
+import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.function.ArrayFunctions;
@@ -206,11 +207,34 @@ final class OperatorBinder {
     }
 
     private Scalar compare(Function comparison, SqlCall call) {
-        return Coercions.compareRows(comparison, bindRow(call.operand(0)), bindRow(call.operand(1)));
+        List<Scalar> row = bindRow(call.operand(0));
+        Scalar condition = Coercions.compareRows(comparison, row, bindRow(call.operand(1)));
+        checkFrames(call.operand(0), row, List.of(call.<SqlNode>operand(1)));
+        return condition;
+    }
+
+    /** Checks the geometries in {@code node}, whose bound values are {@code row}, against those in the bound rows {@code others}. */
+    void checkFrames(SqlNode node, List<Scalar> row, List<SqlNode> others) {
+        for (int index = 0; index < row.size(); index++) {
+            Geometry geometry = findRowGeometry(node, row, index);
+            for (SqlNode other : geometry == null ? List.<SqlNode>of() : others) {
+                Geometry.checkComparable(geometry, findRowGeometry(other, row, index));
+            }
+        }
+    }
+
+    private @Nullable Geometry findRowGeometry(SqlNode node, List<Scalar> row, int index) {
+        return row.get(index).type() == ValueType.VARCHAR
+                ? expressions.findGeometry(getRowElements(node).get(index))
+                : null;
     }
 
     private List<Scalar> bindRow(SqlNode node) {
-        return expressions.bindAll(node.getKind() == SqlKind.ROW ? ((SqlCall) node).getOperandList() : List.of(node));
+        return expressions.bindAll(getRowElements(node));
+    }
+
+    private static List<SqlNode> getRowElements(SqlNode node) {
+        return node.getKind() == SqlKind.ROW ? ((SqlCall) node).getOperandList() : List.of(node);
     }
 
     private Scalar testTruthValue(SqlCall call, Constant value) {
@@ -271,13 +295,15 @@ final class OperatorBinder {
         List<Scalar> row = bindRow(call.operand(0));
         if (call.operand(1) instanceof SqlNodeList list) {
             QueryLimits.IN_LIST.check(list.size());
-            return row.size() == 1 && comparison == Function.EQUAL
+            Scalar condition = row.size() == 1 && comparison == Function.EQUAL
                     ? bindInList(row.getFirst(), list)
                     : Scalars.combine(
                             Function.OR,
                             list.stream()
                                     .map(item -> Coercions.compareRows(comparison, row, bindRow(item)))
                                     .toList());
+            checkFrames(call.operand(0), row, list);
+            return condition;
         }
         BoundQuery query = bindSubquery(call.operand(1), row.size());
         List<Scalar> operands = new ArrayList<>();
@@ -287,6 +313,9 @@ final class OperatorBinder {
                     "a comparison",
                     List.of(row.get(index), query.fields().get(index).column()));
             Coercions.checkComparable(comparison, pair.get(0));
+            Geometry.checkComparable(
+                    findRowGeometry(call.operand(0), row, index),
+                    query.fields().get(index).geometry());
             if (row.size() == 1 && comparison != Function.EQUAL && comparison != Function.NOT_EQUAL) {
                 new AngleChecker(expressions)
                         .checkQuantifiedComparison(call, query.fields().getFirst());

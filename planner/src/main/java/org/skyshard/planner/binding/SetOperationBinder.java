@@ -96,9 +96,12 @@ final class SetOperationBinder {
             Field field = annotateField(call.getKind(), fields.get(index), inputs, index);
             List<@Nullable Geometry> geometries = new ArrayList<>();
             getSourceFields(inputs, index).forEach(source -> geometries.add(source.geometry()));
-            fields.set(
-                    index,
-                    field.withColumn(field.column(), GeometryColumns.mergeGeometries(geometries, field.column())));
+            fields.set(index, ExpressionBinder.reportAt(call, () -> {
+                if (call.getKind() != SqlKind.UNION) {
+                    Geometry.checkComparable(geometries.getFirst(), geometries.getLast());
+                }
+                return field.withColumn(field.column(), GeometryColumns.mergeGeometries(geometries, field.column()));
+            }));
         }
         return fields;
     }

@@ -1,5 +1,6 @@
 package org.skyshard.planner.binding;
 
+import java.util.Collections;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -12,13 +13,14 @@ import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
+import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.InvalidCallException;
 import org.skyshard.planner.typing.Literals;
 import org.skyshard.planner.typing.Unit;
 import org.skyshard.planner.typing.ValueOrigin;
 
-/** Binds ADQL's IN_UNIT, for which it derives the unit of an expression from the units of its columns. */
+/** Derives the unit of an expression from the units of its columns, to bind ADQL's IN_UNIT and to check the arguments of functions. */
 final class UnitBinder {
     private static final String NAME = "IN_UNIT";
 
@@ -39,6 +41,56 @@ final class UnitBinder {
         }
         return Scalars.apply(
                 Function.MULTIPLY, value, Constant.of(Unit.getConversionFactor(source, getTargetUnit(call))));
+    }
+
+    /** Rejects an argument whose unit is a multiple of the one that the function {@code name} expects. The call must be valid. */
+    void checkArguments(String name, List<SqlNode> arguments) {
+        List<String> expectedUnits = getExpectedUnits(name, arguments);
+        for (int index = 0; index < expectedUnits.size(); index++) {
+            String expectedUnit = expectedUnits.get(index);
+            String unit = expectedUnit.isEmpty() ? "" : deriveArgumentUnit(arguments.get(index));
+            if (Unit.needsConversion(unit, expectedUnit)) {
+                throw SqlErrors.create(
+                        arguments.get(index),
+                        "argument " + (index + 1) + " of " + name + " has the unit " + unit + ", but must be in "
+                                + expectedUnit + "; convert it with IN_UNIT(column, '" + expectedUnit + "')"
+                                + getOriginHint(expectedUnit));
+            }
+        }
+    }
+
+    /** Returns the unit of each argument. It is empty if any unit is valid, or if {@link PositionBinder} converts the argument. */
+    private List<String> getExpectedUnits(String name, List<SqlNode> arguments) {
+        return switch (name) {
+            case "EPOCH_PROP_POS", "IVO_EPOCH_PROP_POS" ->
+                arguments.size() == 6
+                        ? List.of("", "", "mas/yr", "mas/yr", "yr", "yr")
+                        : List.of("", "", "mas", "mas/yr", "mas/yr", "km/s", "yr", "yr");
+            // An explicit zero point defines the unit of the flux.
+            case "FLUX_TO_MAG", "FLUX_TO_MAGNITUDE", "SCISQL_NANOJANSKYTOABMAG" ->
+                arguments.size() == 1 ? List.of("nJy") : List.of("", "mag");
+            case "MAG_TO_FLUX", "MAGNITUDE_TO_FLUX", "SCISQL_ABMAGTONANOJANSKY" ->
+                Collections.nCopies(arguments.size(), "mag");
+            // The result depends only on the ratio of the arguments.
+            case "SCISQL_NANOJANSKYTOABMAGSIGMA" -> List.of("", deriveArgumentUnit(arguments.getFirst()));
+            case "MJD_TO_TIMESTAMP" -> List.of("d");
+            default -> List.of();
+        };
+    }
+
+    /** IN_UNIT scales a time, but does not change its origin. */
+    private static String getOriginHint(String expectedUnit) {
+        return switch (expectedUnit) {
+            case "yr" -> " and add the Julian year of its origin; for an MJD, write 2000 + (column - 51544.5) / 365.25";
+            case "d" -> " and add the MJD of its origin; for a Julian year, write 51544.5 + (column - 2000) * 365.25";
+            default -> "";
+        };
+    }
+
+    private String deriveArgumentUnit(SqlNode argument) {
+        return argument.getKind() == SqlKind.CAST
+                ? deriveArgumentUnit(((SqlCall) argument).operand(0))
+                : deriveUnit(argument);
     }
 
     /** Returns the unit that a function gives whatever its arguments' units are; empty for any other node. */

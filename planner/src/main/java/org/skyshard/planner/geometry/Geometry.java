@@ -113,6 +113,13 @@ public record Geometry(
         return shape == other.shape && components.size() == other.components.size();
     }
 
+    /** Rejects a comparison of the texts of two geometries in different frames. An operand that is no geometry is null. */
+    public static void checkComparable(@Nullable Geometry first, @Nullable Geometry second) {
+        if (first != null && second != null) {
+            first.system.checkComparable(second.system);
+        }
+    }
+
     public Geometry computeCentroid() {
         if (isText()) {
             return new Geometry(
@@ -213,8 +220,7 @@ public record Geometry(
     /** Concatenates as a balanced tree, so that a polygon's text stays within the expression depth limit. */
     private static Scalar formatText(List<Scalar> numbers) {
         if (numbers.size() == 1) {
-            // Geometries are compared by their text. Adding zero turns -0.0 into 0.0.
-            return Scalars.cast(apply(Function.ADD, numbers.getFirst(), ZERO), ValueType.VARCHAR);
+            return Call.of(Function.FORMAT_GEOMETRY_NUMBER, ValueType.VARCHAR, numbers.getFirst());
         }
         int middle = numbers.size() / 2;
         Scalar prefix = apply(Function.CONCAT, formatText(numbers.subList(0, middle)), Constant.of(" "));

@@ -160,6 +160,23 @@ public record CoordinateSystem(SkyFrame frame, Origin origin) {
         return origin == Origin.DEFAULT && !other.isExplicit() ? other : this;
     }
 
+    /** Rejects a comparison with a geometry in {@code other} unless equal coordinates are equal positions. A conversion would round them. */
+    public void checkComparable(CoordinateSystem other) {
+        String correction = "; use DISTANCE or CONTAINS, which convert between the systems";
+        if (origin == Origin.MIXED || other.origin == Origin.MIXED) {
+            throw new InvalidCallException(
+                    "cannot compare a CASE whose results have several coordinate systems" + correction);
+        }
+        boolean isAligned =
+                frame.getName().isAlignedWithIcrs() && other.frame.getName().isAlignedWithIcrs();
+        if (!isAligned
+                && !frame.equals(other.frame)
+                && !resolveAgainst(other).frame.equals(other.resolveAgainst(this).frame)) {
+            throw new InvalidCallException("cannot compare geometries in the coordinate systems " + frame + " and "
+                    + other.frame + correction);
+        }
+    }
+
     /** Rejects an uncertain or inferred system unless its frame is {@code target}. */
     public void checkConversion(SkyFrame target) {
         if ((origin == Origin.UNCERTAIN || origin == Origin.INFERRED) && !frame.equals(target)) {

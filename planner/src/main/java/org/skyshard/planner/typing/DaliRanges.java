@@ -45,7 +45,9 @@ public final class DaliRanges {
     }
 
     private static Scalar normalizeLongitude(Scalar longitude) {
-        return Math.abs(Constant.getNumber(longitude) - 180) < 180 ? longitude : subtractTurns(longitude, longitude);
+        return Math.abs(Constant.getNumber(longitude) - 180) < 180
+                ? longitude
+                : apply(Function.WRAP_LONGITUDE, longitude);
     }
 
     /** Subtracts from {@code angle} the whole turns that {@code reference} has. */

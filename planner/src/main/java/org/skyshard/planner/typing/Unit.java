@@ -19,6 +19,7 @@ public record Unit(BigDecimal factor, Map<String, Integer> exponents) {
     private static final MathContext PRECISION = MathContext.DECIMAL128;
     private static final Unit ONE = new Unit(BigDecimal.ONE, Map.of());
     private static final int MAXIMUM_LENGTH = 100;
+    private static final double FACTOR_TOLERANCE = 1e-9;
     private static final String PREFIXES = "yzafpnum_kMGTPEZY";
     private static final String EXPONENT = "(?:(?:\\*\\*|\\^)?(?:([-+]?\\d{1,2})|\\(([-+]?\\d{1,2})\\)))?";
     private static final Pattern SCALE =
@@ -64,6 +65,17 @@ public record Unit(BigDecimal factor, Map<String, Integer> exponents) {
                     "cannot convert '" + source + "' to '" + target + "': their dimensions differ");
         }
         return ratio.factor.doubleValue();
+    }
+
+    /** Returns true if {@code source} converts to {@code target} by a factor other than 1; false if either is empty or invalid. */
+    public static boolean needsConversion(String source, String target) {
+        try {
+            return !source.isEmpty()
+                    && !target.isEmpty()
+                    && Math.abs(getConversionFactor(source, target) - 1) > FACTOR_TOLERANCE;
+        } catch (InvalidCallException _) {
+            return false;
+        }
     }
 
     private static Unit parse(String text) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.common.DataType;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.geometry.ShapeText;
 import org.skyshard.common.sky.Cone;
 import org.skyshard.common.sky.CoordinateRange;
 import org.skyshard.common.sky.DistanceKernel;
@@ -38,6 +39,8 @@ public final class GeometryKernels {
         return switch (function) {
             case DISTANCE -> new Operation(GeometryKernels::computeDistances, DataType.DOUBLE, CALL_NANOS / 4);
             case HEALPIX_INDEX -> new Operation(GeometryKernels::computeCells, DataType.BIGINT, CALL_NANOS / 2);
+            case FORMAT_GEOMETRY_NUMBER ->
+                RowKernels.createFunction(DataType.VARCHAR, values -> ShapeText.formatNumber((Double) values[0]));
 
             case POLYGON_CONTAINS ->
                 RowKernels.createFunction(

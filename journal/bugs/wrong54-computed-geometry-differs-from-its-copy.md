@@ -1,0 +1,16 @@
+# WRONG54: a computed geometry differed from its uploaded or loaded copy
+
+- **Found by:** an independent model-run test of the clients.
+- **Symptom:** `CIRCLE(x, 20, 1.0/3600)` was unequal to its own upload in joins, set operations and `=`, as was any geometry with a number below 0.001.
+  `POINT('GALACTIC', 10, 20)` was equal to `POINT('ICRS', 10, 20)`.
+- **Cause:** Geometries are compared by their text. Loads and uploads wrote `1.0E-5`, and constructors used `CAST`, which writes `1e-05`. A constructor also turned the
+  longitude -1e-17 into 360, and a load into 0. The text has no frame.
+- **Fix:** Constructors use the formatter of loads, through the plan function `FORMAT_GEOMETRY_NUMBER`, and `WRAP_LONGITUDE`. A comparison, `IN`, `NULLIF`, `USING`,
+  `INTERSECT` or `EXCEPT` of geometries in different frames is an error. A conversion would round the coordinates, so equal positions would still differ.
+- **Options:** The format of `CAST` needs no new function, but existing releases would then differ from their own downloads and appended rows until they are reloaded.
+- **No fix:** A personal table that an earlier version computed keeps its text until it is created again, as in [WRONG49](wrong49-boundary-values.md).
+- **By design:** Equality is that of values, not of coverage: `MOC('3/0-3')` and `MOC('2/0')` differ, as do polygons with rotated vertices. `CONTAINS` in both directions compares coverage.
+  A `UNION` of different frames gives text, and removes duplicates of that text.
+- **Cost:** A computed geometry's text has `1.0E-4` for `0.0001`. Older nodes do not know the function. Workers are upgraded first, but an older coordinator
+  can fail such a job if it takes it over from an upgraded one.
+- **Tests:** `GeometryEqualityTest`.
