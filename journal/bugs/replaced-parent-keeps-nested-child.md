@@ -7,3 +7,12 @@
   Replacing the child implicitly was rejected, because it may have rows from other files, which the base does not record.
 - **Cost.** A parent cannot gain such a column as arrays unless the manifest names the child too.
 - **Test.** `AppendTest.refusesToReplaceAParentWithoutItsNestedChild`.
+
+## A nested column without one of the fields (INPUT37)
+
+- **Found by.** An independent model-run test of derived releases.
+- **Symptom and cause.** If an entry of `files` had named the nested column, the base did not store it, and a column that lacked one of the child's fields was not recognized.
+- **Fix.** The stored definition lists those columns in comment lines, which version 0.4.0 ignores. Without them, a nested column also counts if it has the child's name, as in a HATS export, and one of its fields.
+  Matching any field alone was rejected: it would refuse `spectrum.flux` beside a child with `flux`.
+- **Limit.** A column of another name that lacks a field is still not recognized if only an entry of `files` in version 0.4.0, or in an append, named it.
+- **Test.** `AppendTest.refusesToReplaceOnlyAParentWhoseNestedColumnLacksAField`.

@@ -130,7 +130,10 @@ final class BaseRelease {
         }
     }
 
-    /** Throws if the files of a replaced {@code parent} have new rows of a child that the manifest does not name, which would keep its old ones. */
+    /**
+     * Throws if the files of a replaced {@code parent} have new rows of a child that the manifest does not name, which would keep its old ones,
+     * or if the retained rows of a nested child refer to a column that is no longer the parent's ID.
+     */
     void checkNestedChildren(TableSchema parent) {
         LoadManifest.Table loaded = loadedTables.get(parent.name());
         if (loaded == null || loaded.mode() != LoadManifest.Mode.REPLACE) {
@@ -147,6 +150,18 @@ final class BaseRelease {
                                         + " with rows of its child " + child.name()
                                         + "; replace that table too, with nested_column: " + column
                                         + ", or keep its old rows with exclude_columns: [" + column + "]");
+                    });
+        }
+        for (TableSchema child : streamRetainedTables()
+                .filter(table -> table.parent().equals(parent.name()))
+                .toList()) {
+            NestedChildren.findFormerIdColumn(
+                            manifest, manifest.getSchema().getTable(getBaseName(child.name())), parent)
+                    .ifPresent(column -> {
+                        throw loaded.name()
+                                .createError("the nested child " + child.name() + " has the parent_id_column '" + column
+                                        + "', which is a column of table " + parent.name()
+                                        + " but no longer its id_column; replace or drop the child too");
                     });
         }
     }

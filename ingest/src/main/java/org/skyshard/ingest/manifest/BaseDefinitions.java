@@ -1,9 +1,13 @@
 package org.skyshard.ingest.manifest;
 
 import java.io.StringReader;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.AngleUnit;
@@ -23,7 +27,17 @@ import org.yaml.snakeyaml.nodes.Node;
 /** Completes the tables of a derived release's manifest with their definitions in the base. */
 record BaseDefinitions(ReleaseManifest base) {
     /** The keys that a stored definition omits. A catalog's name, which {@code parent} may include, differs in each version. */
-    static final List<String> UNSTORED_KEYS = List.of("name", "mode", "files", "parent");
+    private static final List<String> UNSTORED_KEYS = List.of("name", "mode", "files", "parent");
+
+    /** Starts a line with the URL-encoded nested column of an entry of {@code files}. It is a comment because version 0.4.0 refuses an unknown key. */
+    private static final String NESTED_COLUMN_PREFIX = "# nested_column of files: ";
+
+    /** Returns the definition that a release stores for {@code table}, whose entries of {@code files} name {@code entryNestedColumns}. */
+    static String formatDefinition(YamlMapping table, List<String> entryNestedColumns) {
+        return entryNestedColumns.stream()
+                .map(name -> NESTED_COLUMN_PREFIX + URLEncoder.encode(name, StandardCharsets.UTF_8) + "\n")
+                .collect(Collectors.joining("", table.formatYaml(UNSTORED_KEYS), ""));
+    }
 
     /** Finds a table by its name without that of the catalog, ignoring case. */
     Optional<TableSchema> findTable(String simpleName) {
@@ -52,8 +66,7 @@ record BaseDefinitions(ReleaseManifest base) {
         TableSchema schema = findTable(name.text())
                 .orElseThrow(() -> name.createError("the base " + base.getName() + " has no table '" + name.text()
                         + "'; a new table has a full definition and no mode"));
-        YamlMapping described =
-                parseDefinition(name.text(), ManifestFormatter.formatDefinition(base.getSchema(), schema), allowedKeys);
+        YamlMapping described = describeTable(schema);
         String definition = getDefinition(name.text());
         if (definition.isEmpty()) {
             table.addDefaults(described, List.of());
@@ -65,10 +78,46 @@ record BaseDefinitions(ReleaseManifest base) {
             excludedKeys.add("columns");
         }
         table.addDefaults(parseDefinition(name.text(), definition, allowedKeys), excludedKeys);
+        // An append cannot change parent_id_column, which the definition omits if it was the default.
+        List<String> describedKeys =
+                mode == LoadManifest.Mode.APPEND ? List.of("parent", "parent_id_column") : List.of("parent");
         table.addDefaults(
                 described,
-                allowedKeys.stream().filter(key -> !key.equals("parent")).toList());
+                allowedKeys.stream().filter(key -> !describedKeys.contains(key)).toList());
         return null;
+    }
+
+    /** Returns the keys that the schema of {@code table}, a table of the base, determines. */
+    YamlMapping describeTable(TableSchema table) {
+        return parseDefinition(
+                getSimpleName(table),
+                ManifestFormatter.formatDefinition(base.getSchema(), table),
+                ManifestParser.TABLE_KEYS);
+    }
+
+    /**
+     * Version 0.4.0 stored the default {@code parent_id_column} of a nested child like a declared one. Rejects a replaced {@code table} that inherits
+     * such a value from the base if it differs from the {@code id_column} of {@code parent}. Call this before the table gets the parent's keys.
+     */
+    void checkInheritedParentId(YamlMapping table, YamlMapping parent) {
+        TableSchema child = findTable(table.getScalar("name").text()).orElse(null);
+        String parentId = parent.findText("id_column");
+        if (child == null
+                || child.parent().isEmpty()
+                || findNestedColumn(child) == null
+                || parentId == null
+                || !table.isInherited("parent_id_column")) {
+            return;
+        }
+        String inheritedId = table.getScalar("parent_id_column").text();
+        List<String> baseParentNames =
+                ColumnNames.getNames(base.getSchema().getTable(child.parent()).columns());
+        if (!inheritedId.equalsIgnoreCase(parentId)
+                && (!table.containsKey("files") || ColumnNames.find(baseParentNames, inheritedId) >= 0)) {
+            throw table.createError("table " + getSimpleName(child) + " has the parent_id_column '" + inheritedId
+                    + "' in the base, which may be a former default, but its parent has the id_column '" + parentId
+                    + "'; give the table its own parent_id_column");
+        }
     }
 
     /** Returns the stored definition, which is empty if the base lacks the table or its definition. */
@@ -85,6 +134,15 @@ record BaseDefinitions(ReleaseManifest base) {
                 ? null
                 : parseDefinition(getSimpleName(table), definition, ManifestParser.TABLE_KEYS)
                         .findText("nested_column");
+    }
+
+    /** Returns the nested columns that entries of {@code files} named. Version 0.4.0 stored none. */
+    List<String> listEntryNestedColumns(TableSchema table) {
+        return getDefinition(getSimpleName(table))
+                .lines()
+                .filter(line -> line.startsWith(NESTED_COLUMN_PREFIX))
+                .map(line -> URLDecoder.decode(line.substring(NESTED_COLUMN_PREFIX.length()), StandardCharsets.UTF_8))
+                .toList();
     }
 
     List<Node> listColumnDeclarations(String simpleName, List<String> allowedKeys) {

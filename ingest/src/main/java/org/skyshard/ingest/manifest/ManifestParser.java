@@ -269,7 +269,9 @@ public final class ManifestParser {
         List<LoadManifest.Column> columns = new ArrayList<>();
         boolean inheritsColumns = parseMode(table) == LoadManifest.Mode.REPLACE && table.isInherited("columns");
         table.findItems("columns").forEach(item -> columns.add(parseColumn(item, inheritsColumns)));
-        String definition = columnDefaults == null ? table.formatYaml(BaseDefinitions.UNSTORED_KEYS) : "";
+        String definition = columnDefaults == null
+                ? BaseDefinitions.formatDefinition(table, inputs.listEntryNestedColumns(table))
+                : "";
         if (definitions != null && parseMode(table) == LoadManifest.Mode.APPEND) {
             String name = table.getScalar("name").text();
             definition = definitions.getDefinition(name);
@@ -317,8 +319,19 @@ public final class ManifestParser {
 
     private void resolveNestedChild(YamlMapping table, Map<String, YamlMapping> tablesByName, String tablePrefix) {
         String parentName = Objects.requireNonNullElse(table.findText("parent"), "");
-        YamlMapping parent =
-                tablesByName.get(parentName.substring(parentName.startsWith(tablePrefix) ? tablePrefix.length() : 0));
+        String simpleName = parentName.substring(parentName.startsWith(tablePrefix) ? tablePrefix.length() : 0);
+        YamlMapping parent = tablesByName.get(simpleName);
+        if (definitions != null && parseMode(table) == LoadManifest.Mode.REPLACE) {
+            if (parent == null) {
+                parent = definitions
+                        .findTable(simpleName)
+                        .map(definitions::describeTable)
+                        .orElse(null);
+            }
+            if (parent != null) {
+                definitions.checkInheritedParentId(table, parent);
+            }
+        }
         if (parent != null) {
             TableInputs.inheritKeys(table, parent);
             if (inputs.hasNestedColumn(table)) {

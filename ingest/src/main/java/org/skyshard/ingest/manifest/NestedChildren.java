@@ -16,15 +16,36 @@ public final class NestedChildren {
 
     /** Returns the nested column that has the rows of {@code child}, a table of {@code base}, if {@code parent} has it and the base's parent does not. */
     public static Optional<String> findUnloadedColumn(ReleaseManifest base, TableSchema child, TableSchema parent) {
-        String declaredName = new BaseDefinitions(base).findNestedColumn(child);
+        BaseDefinitions definitions = new BaseDefinitions(base);
+        String declaredName = definitions.findNestedColumn(child);
         TableSchema baseParent = base.getSchema().getTable(child.parent());
-        return (declaredName != null ? Stream.of(declaredName) : findColumnsWithAllFields(child, parent))
+        return Stream.concat(
+                        definitions.listEntryNestedColumns(child).stream(),
+                        declaredName != null
+                                ? Stream.of(declaredName)
+                                : inferNestedColumns(child, base.getSchema().getSimpleName(child.name()), parent))
                 .filter(name -> hasColumn(parent, name) && !hasColumn(baseParent, name))
                 .findFirst();
     }
 
-    /** A base stores no {@code nested_column} that an entry of {@code files} gave, and before version 0.4.0 none at all. */
-    private static Stream<String> findColumnsWithAllFields(TableSchema child, TableSchema parent) {
+    /** Returns the column whose values the rows of a nested {@code child} of {@code base} refer to, if {@code parent} still has it but has another ID. */
+    public static Optional<String> findFormerIdColumn(ReleaseManifest base, TableSchema child, TableSchema parent) {
+        TableSchema baseParent = base.getSchema().getTable(child.parent());
+        String formerId = baseParent.columns().get(baseParent.idColumn()).name();
+        int index = ColumnNames.find(ColumnNames.getNames(parent.columns()), formerId);
+        return index >= 0
+                        && index != parent.idColumn()
+                        && child.columns().get(child.idColumn()).name().equalsIgnoreCase(formerId)
+                        && new BaseDefinitions(base).findNestedColumn(child) != null
+                ? Optional.of(formerId)
+                : Optional.empty();
+    }
+
+    /**
+     * Returns the nested columns that have all the child's fields, or some of them and the name {@code childName}, as in a HATS export.
+     * Version 0.4.0 stored no {@code nested_column} that an entry of {@code files} gave, and an append stores none.
+     */
+    private static Stream<String> inferNestedColumns(TableSchema child, String childName, TableSchema parent) {
         List<String> parentNames = ColumnNames.getNames(parent.columns());
         List<String> fieldNames = BoundsColumns.getVisibleColumns(child).stream()
                 .filter(column -> !column.equals(child.columns().get(child.idColumn())))
@@ -35,9 +56,12 @@ public final class NestedChildren {
                 .filter(column -> column.type().isArray() && column.name().contains("."))
                 .map(column -> column.name().substring(0, column.name().lastIndexOf('.')))
                 .distinct()
-                .filter(name -> !fieldNames.isEmpty()
-                        && fieldNames.stream()
-                                .allMatch(field -> ColumnNames.find(parentNames, name + "." + field) >= 0));
+                .filter(name -> {
+                    long matchCount = fieldNames.stream()
+                            .filter(field -> ColumnNames.find(parentNames, name + "." + field) >= 0)
+                            .count();
+                    return matchCount > 0 && (matchCount == fieldNames.size() || name.equalsIgnoreCase(childName));
+                });
     }
 
     private static boolean hasColumn(TableSchema table, String name) {

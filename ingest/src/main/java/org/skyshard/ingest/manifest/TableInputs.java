@@ -49,8 +49,11 @@ final class TableInputs {
         String parentIdColumn = Strings.nullToEmpty(table.findText("parent_id_column"));
         List<TableFile> files = new ArrayList<>();
         Multimaps.index(entries, Entry::nestedColumn).asMap().forEach((nestedColumn, group) -> {
-            ColumnSelection selection =
-                    new ColumnSelection(nestedColumn, nestedColumn.isEmpty() ? "" : parentIdColumn, excludedColumns);
+            ColumnSelection selection = new ColumnSelection(
+                    nestedColumn,
+                    nestedColumn.isEmpty() ? "" : parentIdColumn,
+                    excludedColumns,
+                    table.isInherited("exclude_columns"));
             patterns.findFiles(group.stream().map(Entry::pattern).toList())
                     .forEach(file -> files.add(file.withSelection(selection)));
         });
@@ -70,7 +73,8 @@ final class TableInputs {
                             .filter(name -> !name.isEmpty())
                             .forEach(names::add);
                     return file.selection().nestedColumn().isEmpty()
-                            ? file.withSelection(selections.intern(new ColumnSelection("", "", names)))
+                            ? file.withSelection(selections.intern(new ColumnSelection(
+                                    "", "", names, file.selection().inheritsExclusions())))
                             : file;
                 })
                 .toList();
@@ -79,6 +83,15 @@ final class TableInputs {
     boolean hasNestedColumn(YamlMapping table) {
         return table.findItems("files").stream()
                 .anyMatch(item -> !parseEntry(table, item).nestedColumn.isEmpty());
+    }
+
+    /** Returns the nested columns that the entries of {@code files} name, other than the table's {@code nested_column}. */
+    List<String> listEntryNestedColumns(YamlMapping table) {
+        return table.findItems("files").stream()
+                .map(item -> parseEntry(table, item).nestedColumn)
+                .filter(name -> !name.isEmpty() && !name.equals(table.findText("nested_column")))
+                .distinct()
+                .toList();
     }
 
     private Entry parseEntry(YamlMapping table, Node item) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import java.io.StringWriter;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +27,9 @@ final class YamlMapping {
     private final ManifestValue subject;
     private final Map<String, Node> values = new HashMap<>();
     private final Set<String> ownKeys;
+
+    /** The keys whose values {@link #inheritValue} derived from another table. No manifest declared them. */
+    private final Set<String> derivedKeys = new HashSet<>();
 
     /** {@code description} names the mapping in errors, for example "a table". */
     YamlMapping(String fileName, Node node, String description, List<String> allowedKeys) {
@@ -69,7 +73,10 @@ final class YamlMapping {
 
     /** Gives an absent {@code key} the value of {@code sourceKey} in {@code source}, if that has one. */
     void inheritValue(String key, YamlMapping source, String sourceKey) {
-        values.computeIfAbsent(key, _ -> source.values.get(sourceKey));
+        Node value = source.values.get(sourceKey);
+        if (value != null && values.putIfAbsent(key, value) == null) {
+            derivedKeys.add(key);
+        }
     }
 
     boolean isList(String key) {
@@ -139,12 +146,13 @@ final class YamlMapping {
         return values.containsKey(key);
     }
 
-    /** Returns the mapping as a YAML document with sorted keys. */
+    /** Returns the mapping as a YAML document with sorted keys, without {@code derivedKeys}. */
     String formatYaml(Collection<String> excludedKeys) {
         Yaml yaml = new Yaml();
         List<NodeTuple> entries = new TreeMap<>(values)
                 .entrySet().stream()
-                        .filter(entry -> !excludedKeys.contains(entry.getKey()))
+                        .filter(entry ->
+                                !excludedKeys.contains(entry.getKey()) && !derivedKeys.contains(entry.getKey()))
                         .map(entry -> new NodeTuple(yaml.represent(entry.getKey()), entry.getValue()))
                         .toList();
         StringWriter text = new StringWriter();

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.ingest.reader.input.ColumnSelection;
 import org.skyshard.ingest.reader.input.ReadOptions.Format;
 import org.skyshard.ingest.reader.input.TableFile;
 
@@ -41,7 +42,7 @@ final class FormatDetector {
         Format format = binary != null ? binary : declared != null ? declared : detectTextFormat(file, text);
         boolean isNested = !file.selection().nestedColumn().isEmpty();
         if (isNested && format != Format.PARQUET) {
-            throw file.createError("nested_column applies only to Parquet files");
+            throw file.createError("nested_column applies only to Parquet files" + ColumnSelection.FLAT_FILE_HINT);
         }
         TableFormat reader = switch (format) {
             case PARQUET -> isNested ? new NestedParquetFormat() : new ParquetFormat();

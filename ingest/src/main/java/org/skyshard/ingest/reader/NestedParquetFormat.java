@@ -181,7 +181,7 @@ final class NestedParquetFormat implements TableFormat {
                         .sum()))
                 .orElseThrow(() -> file.createError("nested_column '" + nestedName
                         + "' is no struct of lists or list of structs in this file; its columns are "
-                        + String.join(", ", names)));
+                        + String.join(", ", names) + ColumnSelection.FLAT_FILE_HINT));
         List<ColumnSchema> columns = new ArrayList<>();
         List<Integer> leafIndexes = new ArrayList<>();
         String parentIdName = file.selection().parentIdColumn();

@@ -59,6 +59,7 @@ public final class InputSplits {
                     .setNestedColumn(file.selection().nestedColumn())
                     .setParentIdColumn(file.selection().parentIdColumn())
                     .addAllExcludedColumns(file.selection().excludedColumns())
+                    .setInheritsExclusions(file.selection().inheritsExclusions())
                     .setFileSize(attributes.size())
                     .setModifiedMillis(attributes.lastModifiedTime().toMillis())
                     .setChangedNanos(Math.max(
@@ -105,7 +106,10 @@ public final class InputSplits {
         return new TableFile(Path.of(split.getPath()), split.getName())
                 .withOptions(options)
                 .withSelection(new ColumnSelection(
-                        split.getNestedColumn(), split.getParentIdColumn(), split.getExcludedColumnsList()));
+                        split.getNestedColumn(),
+                        split.getParentIdColumn(),
+                        split.getExcludedColumnsList(),
+                        split.getInheritsExclusions()));
     }
 
     public static FileSplit toFileSplit(InputSplit split) {

@@ -296,6 +296,112 @@ class AppendTest {
         assertThat(client.fetchRows("SELECT flux FROM detection")).hasToString("[[2]]");
     }
 
+    @Test
+    void linksAReplacedNestedChildByTheNewIdOfItsParent() throws IOException, SQLException {
+        loadNestedBase("default_id", "", "nested_column: lc");
+        writeParquet(
+                "new_id.parquet",
+                "SELECT i id, 3 - i new_id, i ra, 5 AS dec, [{'mjd': 8, 'flux': i}] lc FROM range(1, 3) t(i)");
+        String prefix =
+                "base: default_id\ntables: [{name: object, mode: replace, id_column: new_id, files: new_id.parquet";
+
+        loadManifest("release: new_id\n" + prefix + "}, {name: detection, mode: replace}]", null);
+        assertThat(client.fetchRows("SELECT * FROM detection ORDER BY flux")).hasToString("[[2, 8, 1], [1, 8, 2]]");
+        assertThatThrownBy(() -> loadManifest("release: former_id\n" + prefix + ", exclude_columns: [lc]}]", null))
+                .hasMessageContainingAll("parent_id_column 'id'", "replace or drop the child");
+
+        loadManifest(
+                "release: child_replaced\nbase: new_id\ntables: "
+                        + formatTable("detection", "mode: replace", "new_id.parquet"),
+                null);
+        writeParquet("next_night.parquet", "SELECT 1::BIGINT new_id, [{'mjd': 9, 'flux': 3::BIGINT}] lc");
+        loadManifest(
+                "release: child_appended\nbase: child_replaced\ntables: "
+                        + formatTable("detection", "mode: append", "next_night.parquet"),
+                null);
+        assertThat(client.fetchRows("SELECT new_id FROM detection ORDER BY flux"))
+                .hasToString("[[2], [1], [1]]");
+    }
+
+    /** The base has the definition that version 0.4.0 stored for the default {@code parent_id_column}. */
+    @Test
+    void refusesAnInheritedParentIdThatMayBeAFormerDefault() throws IOException, SQLException {
+        loadNestedBase("stored_id", "", "nested_column: lc, parent_id_column: id");
+        writeParquet("other_id.parquet", "SELECT 1 id, 2 new_id, 5 ra, 5 AS dec, [{'flux': 3}] lc");
+        String template =
+                "release: %s\nbase: stored_id\ntables: [{name: object, mode: replace, files: other_id.parquet%s}, {name: detection, mode: replace%s}]";
+
+        assertThatThrownBy(() -> loadManifest(template.formatted("ambiguous_id", ", id_column: new_id", ""), null))
+                .hasMessageContainingAll("'id'", "'new_id'", "its own parent_id_column");
+        loadManifest(template.formatted("same_id", "", ""), null);
+        assertThat(client.fetchRows("SELECT * FROM detection")).hasToString("[[1, 3]]");
+        loadManifest(template.formatted("declared_id", ", id_column: new_id", ", parent_id_column: new_id"), null);
+        assertThat(client.fetchRows("SELECT * FROM detection")).hasToString("[[2, 3]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lc", "detection"})
+    void refusesToReplaceOnlyAParentWhoseNestedColumnLacksAField(String column) throws IOException, SQLException {
+        String base = "fields_" + column;
+        loadNestedBase(base, "", "parent_id_column: id, files: [{path: " + base + ".parquet, nested_column: lc}]");
+        writeParquet("fewer_fields.parquet", "SELECT 1 id, 5 ra, 5 AS dec, [{'flux': 3}] " + column);
+
+        assertThatThrownBy(() -> loadManifest(
+                        "release: fewer_" + base + "\nbase: " + base + "\ntables: "
+                                + formatTable("object", "mode: replace", "fewer_fields.parquet"),
+                        null))
+                .hasMessageContaining("nested column " + column);
+    }
+
+    @Test
+    void appendsFlatFilesWithoutTheColumnsOfAnInheritedExclusion() throws IOException, SQLException {
+        loadNestedBase("excluding", ", exclude_columns: [lc.mjd]", "nested_column: lc");
+        Files.writeString(directory.resolve("flat_object.csv"), "id,ra,dec\n3,5,5\n");
+        Files.writeString(directory.resolve("flat_detection.csv"), "id,mjd,flux\n3,8,3\n");
+        String template =
+                "release: %s\nbase: excluding\ntables: [{name: object, mode: append, files: flat_object.csv%s}, {name: detection, mode: append, files: flat_detection.csv%s}]";
+        String definition = ", kind: child, parent: object, parent_id_column: id";
+
+        loadManifest(template.formatted("flat", "", definition), null);
+        assertThat(client.fetchRows("SELECT flux FROM object JOIN detection USING (id) ORDER BY flux"))
+                .hasToString("[[1], [2], [3]]");
+        assertThatThrownBy(() -> loadManifest(
+                        template.formatted("own_exclusion", ", exclude_columns: [note]", definition), null))
+                .hasMessageContaining("has no column 'note'");
+    }
+
+    @Test
+    void explainsHowToAppendFlatFilesToANestedChild() throws IOException, SQLException {
+        loadNestedBase("nested_child", "", "nested_column: lc");
+        Files.writeString(directory.resolve("flat_rows.csv"), "id,mjd,flux\n2,8,3\n");
+        writeParquet("flat_rows.parquet", "SELECT 2 id, 8 mjd, 3 flux");
+
+        for (String file : List.of("flat_rows.csv", "flat_rows.parquet")) {
+            assertThatThrownBy(() -> loadManifest(
+                            "release: flat_rows\nbase: nested_child\ntables: "
+                                    + formatTable("detection", "mode: append", file),
+                            null))
+                    .hasMessageContainingAll(file, "full definition with 'kind'");
+        }
+    }
+
+    private static void loadNestedBase(String name, String parentKeys, String childKeys)
+            throws IOException, SQLException {
+        writeParquet(
+                name + ".parquet", "SELECT i id, i ra, 5 AS dec, [{'mjd': 7, 'flux': i}] lc FROM range(1, 3) t(i)");
+        loadManifest(
+                "release: " + name + "\ntables: [" + formatTable("object", OBJECT + parentKeys, name + ".parquet")
+                        + ", {name: detection, kind: child, parent: object, " + childKeys + "}]",
+                null);
+    }
+
+    private static void writeParquet(String name, String query) throws SQLException {
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement()) {
+            statement.execute("COPY (" + query + ") TO '" + directory.resolve(name) + "'");
+        }
+    }
+
     private String writeRows(String name, IntStream ids) throws IOException {
         return writeRows(name, ids, "", _ -> "");
     }

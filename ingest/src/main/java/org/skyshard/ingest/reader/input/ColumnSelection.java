@@ -13,9 +13,15 @@ import org.skyshard.common.schema.ColumnSchema;
  *
  * @param nestedColumn the column whose elements are the table's rows, or empty for the file's own rows
  * @param parentIdColumn with {@code nestedColumn}, the file's column that is repeated for each element
+ * @param inheritsExclusions true if the table inherits {@code exclude_columns} from a base, so the file need not have {@code excludedColumns}
  */
-public record ColumnSelection(String nestedColumn, String parentIdColumn, List<String> excludedColumns) {
-    public static final ColumnSelection ALL = new ColumnSelection("", "", List.of());
+public record ColumnSelection(
+        String nestedColumn, String parentIdColumn, List<String> excludedColumns, boolean inheritsExclusions) {
+    public static final ColumnSelection ALL = new ColumnSelection("", "", List.of(), false);
+
+    /** The end of the error for a file that lacks {@code nestedColumn}. */
+    public static final String FLAT_FILE_HINT =
+            "; to append flat files to a nested child of a base, or replace it with them, give its full definition with 'kind' and without nested_column";
 
     public ColumnSelection {
         excludedColumns = List.copyOf(excludedColumns);
@@ -26,7 +32,7 @@ public record ColumnSelection(String nestedColumn, String parentIdColumn, List<S
         return (columnName + ".").regionMatches(true, 0, name + ".", 0, name.length() + 1);
     }
 
-    /** Returns {@code layout} without {@code excludedColumns}, each of which {@code file} must have. */
+    /** Returns {@code layout} without {@code excludedColumns}, each of which {@code file} must have unless {@code inheritsExclusions}. */
     public FileLayout excludeColumns(TableFile file, FileLayout layout) {
         List<String> names = layout.columns().stream().map(ColumnSchema::name).toList();
         Set<String> excludedNames = new HashSet<>();
@@ -36,7 +42,7 @@ public record ColumnSelection(String nestedColumn, String parentIdColumn, List<S
                     : names.stream()
                             .filter(name -> matchesColumn(excluded, name))
                             .toList();
-            if (matches.isEmpty()) {
+            if (matches.isEmpty() && !inheritsExclusions) {
                 throw file.createError("has no column '" + excluded + "'; its columns are " + String.join(", ", names));
             }
             excludedNames.addAll(matches);
@@ -58,5 +64,16 @@ public record ColumnSelection(String nestedColumn, String parentIdColumn, List<S
             columns.add(layout.columns().get(index));
         }
         return new FileLayout(columns, untypedColumns, typeErrors, layout.splits(), layout.derivedColumn());
+    }
+
+    /** This text is part of the fingerprint of a stored load, so it omits {@code inheritsExclusions}, which version 0.4.0 lacks, unless that is set. */
+    @Override
+    public String toString() {
+        return "ColumnSelection[nestedColumn=%s, parentIdColumn=%s, excludedColumns=%s%s]"
+                .formatted(
+                        nestedColumn,
+                        parentIdColumn,
+                        excludedColumns,
+                        inheritsExclusions ? ", inheritsExclusions=true" : "");
     }
 }
