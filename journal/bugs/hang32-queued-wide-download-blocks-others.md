@@ -16,6 +16,7 @@ With three readers at 1 MB/s, two narrow downloads took 0.5 s and two more wide 
 
 **Cost.** Two downloads of between a quarter and half of the budget no longer encode in parallel. Each slice reopens the result. Up to 32 downloads hold 256 KiB of unreserved heap and a few segments on disk, and together up to 32 MiB of Parquet footers.
 A Parquet file with a larger footer, from about 300,000 rows of 900 columns without stored row groups, keeps its own reservation, so its slow reader still blocks other wide downloads and those of its user.
+`completesAWideDownloadBesideAStalledOneWithAVeryLargeFooter` is expected to fail.
 Many slow readers of narrow results still make further downloads queue, including the first wide one.
 
 **Tests.** `ResultStreamerTest.admitsANarrowResultWhileASecondWideOneIsQueued`, `completesOtherDownloadsBesideAStalledWideOne` and `completesOtherDownloadsBesideAStalledOneOfLongRows`;

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.ArrayEncoder;
@@ -249,6 +251,28 @@ class ResultStreamerTest {
     @Test
     void completesOtherDownloadsBesideAStalledWideOneWithALargeFooter() throws IOException {
         verifyDownloadsBesideStalledClient(createWideResult(16), ResultFormat.PARQUET);
+    }
+
+    @Test
+    @ExpectedToFail(value = "HANG32", withExceptions = AssertionError.class)
+    void completesAWideDownloadBesideAStalledOneWithAVeryLargeFooter() throws Exception {
+        CompletableFuture<Void> reading = new CompletableFuture<>();
+        CompletableFuture<Void> stalled = new CompletableFuture<>();
+        MemoryPool downloads = MemoryPool.createStandalone(72 << 20);
+        try (ResultStreamer streamer = createStreamer(downloads);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            var _ = executor.submit(() -> computeChecksum(streamer, "alice", createWideResult(1000), ResultFormat.PARQUET, () -> {
+                stalled.complete(null);
+                reading.join();
+            }));
+            try {
+                stalled.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+                assertThat(executor.submit(() -> computeChecksum(streamer, "bob", createWideResult(), ResultFormat.VOTABLE, () -> {})))
+                        .succeedsWithin(TIMEOUT);
+            } finally {
+                reading.cancel(false);
+            }
+        }
     }
 
     private void verifyDownloadsBesideStalledClient(FakeResult result, ResultFormat format) throws IOException {
