@@ -261,13 +261,15 @@ class ResultStreamerTest {
         MemoryPool downloads = MemoryPool.createStandalone(72 << 20);
         try (ResultStreamer streamer = createStreamer(downloads);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            var _ = executor.submit(() -> computeChecksum(streamer, "alice", createWideResult(1000), ResultFormat.PARQUET, () -> {
-                stalled.complete(null);
-                reading.join();
-            }));
+            var _ = executor.submit(
+                    () -> computeChecksum(streamer, "alice", createWideResult(1000), ResultFormat.PARQUET, () -> {
+                        stalled.complete(null);
+                        reading.join();
+                    }));
             try {
                 stalled.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-                assertThat(executor.submit(() -> computeChecksum(streamer, "bob", createWideResult(), ResultFormat.VOTABLE, () -> {})))
+                assertThat(executor.submit(() ->
+                                computeChecksum(streamer, "bob", createWideResult(), ResultFormat.VOTABLE, () -> {})))
                         .succeedsWithin(TIMEOUT);
             } finally {
                 reading.cancel(false);
