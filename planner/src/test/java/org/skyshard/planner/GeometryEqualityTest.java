@@ -13,7 +13,7 @@ import org.skyshard.common.geometry.ShapeText;
 import org.skyshard.common.schema.GeometryType;
 import org.skyshard.common.sky.SkyFrame;
 
-/** Tests the equality of geometries (WRONG54). */
+/** Tests the equality of geometries (WRONG56). */
 class GeometryEqualityTest {
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """

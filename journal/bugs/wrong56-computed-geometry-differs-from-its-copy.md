@@ -1,4 +1,4 @@
-# WRONG54: a computed geometry differed from its uploaded or loaded copy
+# WRONG56: a computed geometry differed from its uploaded or loaded copy
 
 - **Found by:** an independent model-run test of the clients.
 - **Symptom:** `CIRCLE(x, 20, 1.0/3600)` was unequal to its own upload in joins, set operations and `=`, as was any geometry with a number below 0.001.
