@@ -24,7 +24,7 @@ public interface ColumnReader {
         return null;
     }
 
-    /** Returns how many of the rows, at least 1, have arrays of about {@code Batch.TARGET_ARRAY_BYTES}. */
+    /** Returns how many of the rows, at least 1, have arrays or long texts of about {@code Batch.TARGET_ARRAY_BYTES}. */
     default int limitRowCount(int firstRow, int rowCount) {
         return rowCount;
     }

@@ -10,6 +10,9 @@ public record Batch(int rowCount, List<ColumnVector> columns) {
     /** A batch of long arrays has fewer rows, so that its arrays take about this many bytes. */
     public static final int TARGET_ARRAY_BYTES = 1 << 20;
 
+    /** From this mean size for each row on, texts count toward {@link #TARGET_ARRAY_BYTES} as arrays do. */
+    public static final int LONG_TEXT_BYTES = 256;
+
     public ColumnVector getColumn(int index) {
         return columns.get(index);
     }

@@ -104,7 +104,7 @@ record DimensionTable(Operation rowLookup, List<ColumnVector> columns) {
         ColumnReader reader = data.openColumn(columnIndex);
         for (int firstRow = 0, count; firstRow < rowCount; firstRow += count) {
             count = Math.min(Batch.TARGET_ROW_COUNT, rowCount - firstRow);
-            count = type.isArray() ? reader.limitRowCount(firstRow, count) : count;
+            count = type.isBytes() ? reader.limitRowCount(firstRow, count) : count;
             builder.appendRange(reader.read(firstRow, count), 0, count);
             Preemption.countSteps(count);
             // A dictionary that grows is copied to an array of up to twice its size.

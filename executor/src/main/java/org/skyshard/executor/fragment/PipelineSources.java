@@ -62,15 +62,15 @@ final class PipelineSources {
         pushRanges(
                 new TableRowBatch(table, TableSchema.NO_COLUMN),
                 ScanKeys.findRows(scan, table, context),
-                TableRowBatch.findArrayColumns(source),
+                TableRowBatch.findBytesColumns(source),
                 context,
                 head);
     }
 
     private static void pushRanges(
-            TableRowBatch batch, RowRanges rows, List<Integer> arrayColumns, FragmentContext context, Operator head) {
+            TableRowBatch batch, RowRanges rows, List<Integer> bytesColumns, FragmentContext context, Operator head) {
         rows.visitBatches(
-                row -> batch.limitRowCount(arrayColumns, row, Batch.TARGET_ROW_COUNT), (firstRow, rowCount) -> {
+                row -> batch.limitRowCount(bytesColumns, row, Batch.TARGET_ROW_COUNT), (firstRow, rowCount) -> {
                     if (head.isSatisfied()) {
                         return false;
                     }

@@ -104,21 +104,21 @@ public final class TableRowBatch implements RowBatch {
         uncodedColumns.and(largeDictionaryColumns);
     }
 
-    /** Returns the table's indexes of the array columns that {@code scan} reads. */
-    public static List<Integer> findArrayColumns(PlanNode scan) {
+    /** Returns the table's indexes of the text and array columns that {@code scan} reads. */
+    public static List<Integer> findBytesColumns(PlanNode scan) {
         List<Integer> columns = new ArrayList<>(0);
         for (int index = 0; index < scan.getScan().getColumnsCount(); index++) {
-            if (PlanTypes.toDataType(scan.getOutputTypes(index)).isArray()) {
+            if (PlanTypes.toDataType(scan.getOutputTypes(index)).isBytes()) {
                 columns.add(scan.getScan().getColumns(index));
             }
         }
         return columns;
     }
 
-    /** Returns the row count of a range from {@code rangeFirstRow}: {@code maximumRowCount}, or less if its arrays are long. */
-    public int limitRowCount(Collection<Integer> arrayColumns, int rangeFirstRow, int maximumRowCount) {
+    /** Returns the row count of a range from {@code rangeFirstRow}: {@code maximumRowCount}, or less if its texts or arrays are long. */
+    public int limitRowCount(Collection<Integer> bytesColumns, int rangeFirstRow, int maximumRowCount) {
         int rowCount = maximumRowCount;
-        for (int column : arrayColumns) {
+        for (int column : bytesColumns) {
             int candidateCount = Math.min(rowCount, getTableRowCount() - rangeFirstRow);
             if (candidateCount > 0) {
                 rowCount = decodeColumn(column, reader -> reader.limitRowCount(rangeFirstRow, candidateCount));

@@ -66,8 +66,8 @@ final class ScanPass {
         final Coalescer coalescer = new Coalescer();
         final List<Consumer> compiledConsumers = new ArrayList<>();
 
-        /** The array columns that {@link #consumers} read. */
-        final Set<Integer> arrayColumns = new HashSet<>();
+        /** The text and array columns that {@link #consumers} read. */
+        final Set<Integer> bytesColumns = new HashSet<>();
 
         /** Those of active instances, in the order of execution. */
         final List<Consumer> consumers = new ArrayList<>();
@@ -87,11 +87,11 @@ final class ScanPass {
     private record TableKey(String name, int idColumn) {}
 
     private record Consumer(
-            PipelineAddress address, AdaptiveView view, List<Integer> columns, List<Integer> arrayColumns) {}
+            PipelineAddress address, AdaptiveView view, List<Integer> columns, List<Integer> bytesColumns) {}
 
     private record ChildCursor(TableScan table, ParentMapping mapping, TableRowBatch batch) {
         int limitRowCount(int firstRow) {
-            return batch.limitRowCount(table.arrayColumns, firstRow, table.batchRowCount);
+            return batch.limitRowCount(table.bytesColumns, firstRow, table.batchRowCount);
         }
     }
 
@@ -138,7 +138,7 @@ final class ScanPass {
                                 table.idColumn,
                                 pipeline.source().getOutputTypesCount()),
                 pipeline.source().getScan().getColumnsList(),
-                TableRowBatch.findArrayColumns(pipeline.source())));
+                TableRowBatch.findBytesColumns(pipeline.source())));
     }
 
     /** Selects the pipelines that {@link #execute} runs, by their instance indexes. */
@@ -152,11 +152,11 @@ final class ScanPass {
             table.firstViewIndex = views.size();
             table.compiledConsumers.sort(COLUMN_ORDER);
             table.consumers.clear();
-            table.arrayColumns.clear();
+            table.bytesColumns.clear();
             for (Consumer consumer : table.compiledConsumers) {
                 if (instanceIndexes.get(consumer.address().instanceIndex())) {
                     table.consumers.add(consumer);
-                    table.arrayColumns.addAll(consumer.arrayColumns());
+                    table.bytesColumns.addAll(consumer.bytesColumns());
                 }
             }
             table.consumers.forEach(consumer -> views.add(consumer.view().getView()));
@@ -205,7 +205,7 @@ final class ScanPass {
         int endRow = execution.slice.endRow();
         for (int firstRow = execution.slice.firstRow(), rowCount; firstRow < endRow; firstRow += rowCount) {
             rowCount = parentBatch.limitRowCount(
-                    parent.arrayColumns, firstRow, Math.min(parent.batchRowCount, endRow - firstRow));
+                    parent.bytesColumns, firstRow, Math.min(parent.batchRowCount, endRow - firstRow));
             parentBatch.setRange(firstRow, rowCount, null);
             pushBatch(execution, parent, parentBatch);
             for (ChildCursor child : children) {

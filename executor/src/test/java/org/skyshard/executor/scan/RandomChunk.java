@@ -57,6 +57,7 @@ final class RandomChunk implements ChunkData, FragmentContext {
     final Map<String, Integer> readCounts = new HashMap<>();
 
     int largestReadCount;
+    int textRowLimit = Integer.MAX_VALUE;
     int codedReadCount;
     boolean hasCodeMasks;
     String corruptColumn = "";
@@ -225,6 +226,11 @@ final class RandomChunk implements ChunkData, FragmentContext {
                         largestReadCount = Math.max(largestReadCount, rowCount);
                         readCounts.merge(column, rowCount, Integer::sum);
                         return data.openColumn(columnIndex).read(firstRow, rowCount);
+                    }
+
+                    @Override
+                    public int limitRowCount(int firstRow, int rowCount) {
+                        return DATA_TYPES.get(columnIndex).isBytes() ? Math.min(rowCount, textRowLimit) : rowCount;
                     }
 
                     @Override

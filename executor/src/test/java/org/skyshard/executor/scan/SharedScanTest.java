@@ -193,6 +193,20 @@ class SharedScanTest {
         query.close();
     }
 
+    @Test
+    void limitsBatchesToTheRowCountOfTextReaders() {
+        RandomChunk chunk = new RandomChunk(new Random(1), 1500);
+        chunk.textRowLimit = 5;
+        PlanNode root = createScan(PARENT);
+        Query query = Query.start(chunk, Stage.Kind.CHUNKS, root);
+
+        new SharedScanExecutor(64).execute(chunk, new Slice(PARENT, 0, 1500, true), List.of(query.instance()));
+
+        assertThat(chunk.largestReadCount).isEqualTo(5);
+        query.verifyOutput(new ReferenceExecutor(chunk).execute(root));
+        query.close();
+    }
+
     /** A value-added table can be loaded again with its columns in another order, while its release's convoy goes on. */
     @Test
     void usesNoIdColumnOfAnEarlierTableWithTheSameName() {

@@ -110,7 +110,7 @@ final class MergedColumnReader implements ColumnReader {
     @Override
     public int limitRowCount(int firstRow, int rowCount) {
         int limit = rowCount;
-        while (limit > 1 && type.isArray() && exceedsFileLimit(firstRow, limit)) {
+        while (limit > 1 && type.isBytes() && exceedsFileLimit(firstRow, limit)) {
             limit /= 2;
         }
         return limit;

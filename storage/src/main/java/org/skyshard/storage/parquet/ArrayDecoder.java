@@ -34,7 +34,7 @@ final class ArrayDecoder extends ColumnDecoder {
 
     @Override
     public int limitRowCount(int firstRow, int rowCount) {
-        return page.limitRowCount(firstRow, rowCount, Batch.TARGET_ARRAY_BYTES);
+        return page.limitRowCount(firstRow, rowCount, Batch.TARGET_ARRAY_BYTES, 0);
     }
 
     @Override

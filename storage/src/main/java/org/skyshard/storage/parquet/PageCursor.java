@@ -54,6 +54,11 @@ final class PageCursor {
         endRow = 0;
     }
 
+    /** Frees the page buffer of a cursor that is attached to no column. */
+    void releaseBody() {
+        body = NO_BYTES;
+    }
+
     void checkRange(int row, int rowCount) {
         Objects.checkFromIndexSize(row, rowCount, getTable().getRowCount());
     }
@@ -89,6 +94,10 @@ final class PageCursor {
     /** Returns the index, among the page's non-NULL values, of the span's first one. */
     int getFirstValue() {
         return spanFirstValue;
+    }
+
+    int getPageRowCount() {
+        return endRow - firstRow;
     }
 
     int getValueCount() {
@@ -184,8 +193,11 @@ final class PageCursor {
                 && !directory.getDictionaryPage(column, firstRowGroup).hasRange();
     }
 
-    /** Estimates, from the sizes of their pages, how many of the rows take {@code byteLimit} bytes. It loads no page. */
-    int limitRowCount(int row, int rowCount, long byteLimit) {
+    /**
+     * Estimates, from the sizes of their pages, how many of the rows take {@code byteLimit} bytes. Pages with less than
+     * {@code minimumRowBytes} for each row do not count. It loads no page.
+     */
+    int limitRowCount(int row, int rowCount, long byteLimit, int minimumRowBytes) {
         PageDirectory directory = getTable().getDirectory();
         long remainingBytes = byteLimit;
         int count = 0;
@@ -193,8 +205,11 @@ final class PageCursor {
             int pageEndRow = directory.getFirstRow(page + 1);
             int rowBytes =
                     Math.ceilDiv(directory.getPage(column, page).length(), pageEndRow - directory.getFirstRow(page));
-            int spanCount = (int) Math.min(pageEndRow - row - count, Math.ceilDiv(remainingBytes, rowBytes));
-            remainingBytes -= (long) spanCount * rowBytes;
+            int spanCount = pageEndRow - row - count;
+            if (rowBytes >= minimumRowBytes) {
+                spanCount = (int) Math.min(spanCount, Math.ceilDiv(remainingBytes, rowBytes));
+                remainingBytes -= (long) spanCount * rowBytes;
+            }
             count += spanCount;
         }
         return Math.min(count, rowCount);

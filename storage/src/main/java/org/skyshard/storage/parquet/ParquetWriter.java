@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnOrder;
@@ -28,6 +29,8 @@ import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
 import org.skyshard.common.vector.BatchBuilder;
 import org.skyshard.common.vector.Batches;
+import org.skyshard.common.vector.BytesColumn;
+import org.skyshard.common.vector.BytesDictionary;
 import org.skyshard.common.vector.ColumnVector;
 import org.skyshard.storage.parquet.ColumnChunkWriter.WrittenChunk;
 import org.skyshard.storage.parquet.directory.DirectoryRoot;
@@ -44,7 +47,8 @@ public final class ParquetWriter {
     static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
     private static final int MAX_ROW_GROUP_ROW_COUNT = 1 << 20;
     private static final int OUTPUT_BUFFER_BYTES = 256 << 10;
-    /** Long strings end a row group early, once its buffers reach this multiple of their nominal size. */
+    private static final long MIN_BUFFER_BYTES = 16 << 20;
+    /** Short strings end a row group early, once its buffers reach this multiple of their nominal size. */
     private static final int MAX_BUFFER_RATIO = 3;
 
     /**
@@ -73,6 +77,7 @@ public final class ParquetWriter {
     private final Map<String, String> metadata;
     private final Layout layout;
     private final List<DataType> types;
+    private final int[] textColumns;
     private final int bufferRowCount;
     private final long maximumBufferBytes;
     private final BatchBuilder buffer;
@@ -105,8 +110,11 @@ public final class ParquetWriter {
         int rows = Math.min(MAX_ROW_GROUP_ROW_COUNT, layout.bufferBytes / Math.max(1, rowWidth));
         bufferRowCount = Math.max(1, rows / layout.pageRowCount) * layout.pageRowCount;
         types = columns.stream().map(ColumnSchema::type).toList();
+        textColumns = IntStream.range(0, types.size())
+                .filter(column -> types.get(column) == DataType.VARCHAR)
+                .toArray();
         boolean hasArrays = types.stream().anyMatch(DataType::isArray);
-        maximumBufferBytes = Math.max(1L << 24, (hasArrays ? 1L : MAX_BUFFER_RATIO) * layout.bufferBytes);
+        maximumBufferBytes = Math.max(MIN_BUFFER_BYTES, (hasArrays ? 1L : MAX_BUFFER_RATIO) * layout.bufferBytes);
         buffer = new BatchBuilder(types);
         rowCopyWriter = new RowCopyWriter(this.output, types);
         chunkWriter = new ColumnChunkWriter(this.output, layout.pageRowCount);
@@ -160,7 +168,7 @@ public final class ParquetWriter {
             if (buffer.getRowCount() == bufferRowCount) {
                 writeFullBuffer();
                 buffer.clear();
-            } else if (buffer.getRetainedBytes() > maximumBufferBytes) {
+            } else if (buffer.getRetainedBytes() > maximumBufferBytes || isFullOfLongTexts()) {
                 writeRowGroup(buffer.build());
             }
         }
@@ -197,6 +205,24 @@ public final class ParquetWriter {
         return entry.setSize(output.getCount());
     }
 
+    /** Long texts get half of the nominal buffer, since they are copied as it grows and again for their page. */
+    private boolean isFullOfLongTexts() {
+        long textBytes = 0;
+        for (int column : textColumns) {
+            BytesDictionary texts = ((BytesColumn) buffer.getColumn(column).getVector()).dictionary();
+            textBytes += texts.offsets()[texts.size()];
+        }
+        return textBytes >= Math.max(MIN_BUFFER_BYTES, layout.bufferBytes / 2)
+                && textBytes >= (long) Batch.LONG_TEXT_BYTES * buffer.getRowCount();
+    }
+
+    /** Counts a text for each row that repeats it, as a PLAIN page does. */
+    private boolean hasLongTexts(Batch rows) {
+        long byteLimit = (long) Batch.LONG_TEXT_BYTES * rows.rowCount();
+        return Batches.limitRowCount(rows, types, DataType.VARCHAR::equals, 0, rows.rowCount(), byteLimit)
+                < rows.rowCount();
+    }
+
     private void writeFullBuffer() throws IOException {
         Batch rows = buffer.getBatch();
         if (spill == null || spill.getRowCount() + rows.rowCount() >= rowGroupRowCount || spill.isFull()) {
@@ -217,12 +243,13 @@ public final class ParquetWriter {
         }
     }
 
-    /** Halves the layout's page size until each page's arrays fit a batch, or no multiple of 64 would remain. */
+    /** Halves the layout's page size until each page's arrays and long texts fit a batch, or no multiple of 64 would remain. */
     private int choosePageRowCount(Batch rows) {
+        Predicate<DataType> isCounted = hasLongTexts(rows) ? DataType::isBytes : DataType::isArray;
         int pageRowCount = layout.pageRowCount;
         for (int row = 0; row < rows.rowCount() && pageRowCount % (2 * Long.SIZE) == 0; ) {
             int count = Math.min(pageRowCount, rows.rowCount() - row);
-            if (Batches.limitRowCount(rows, types, row, count, Batch.TARGET_ARRAY_BYTES) < count) {
+            if (Batches.limitRowCount(rows, types, isCounted, row, count, Batch.TARGET_ARRAY_BYTES) < count) {
                 pageRowCount /= 2;
             } else {
                 row += count;

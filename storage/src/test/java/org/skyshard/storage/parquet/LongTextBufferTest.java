@@ -8,7 +8,6 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.DataType;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batch;
@@ -20,7 +19,6 @@ class LongTextBufferTest {
 
     /** The heap of a load's unit is sized for one nominal buffer and its growth. */
     @Test
-    @ExpectedToFail(value = "CRASH30", withExceptions = AssertionError.class)
     void writesLongTextsBeforeTheyTakeTwiceTheNominalBuffer() throws IOException {
         CountingOutputStream output = new CountingOutputStream(OutputStream.nullOutputStream());
         ParquetWriter writer = new ParquetWriter(
