@@ -8,6 +8,7 @@
   A reader copies only the requested rows of a page of long texts, limits its batches as for arrays, and frees the page when it is detached. That also serves files of earlier versions.
 - **Cost:** Files with long texts have more row groups and pages, in the same format. A scan looks up the page sizes of its text columns for each batch.
   A generated release and tables with texts of about 200 bytes have the same files as before, and a stored job has the same downloads.
-- **Limits:** A page is read whole, so each scan thread holds one page for each column: up to about 144 MiB in all for a file of an earlier version, until its table is loaded again.
-  The same holds for a few long texts in a row group whose mean is short. Long texts that repeat share a dictionary page, which is read whole too.
-- **Tests:** `LongTextBufferTest`, `LongTextPageTest`, `SharedScanTest.limitsBatchesToTheRowCountOfTextReaders`.
+- **Still open:** A page is read whole to verify its checksum, so each scan thread holds one page for each column: up to about 144 MiB in all for a file of an earlier version, until its table is loaded again.
+  Over such files, the three jobs pass on 1 GB with two cores; with four, the one with 200 columns still fails. Over new files, they pass with four too.
+  By reading, large pages also remain for a few long texts in a row group whose mean is short. Long texts that repeat share a dictionary page, which is read whole too.
+- **Tests:** `LongTextBufferTest`, `LongTextPageTest`, `SharedScanTest.limitsBatchesToTheRowCountOfTextReaders`. The open part is `LongTextPageTest.allocatesLessThanHalfOfALargePageForThreeRows`, which is expected to fail.

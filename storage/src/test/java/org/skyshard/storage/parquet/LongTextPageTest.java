@@ -2,7 +2,9 @@ package org.skyshard.storage.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.common.DataType;
 import org.skyshard.common.chunk.ColumnReader;
 import org.skyshard.common.schema.ColumnSchema;
@@ -63,6 +66,19 @@ class LongTextPageTest {
         assertThat(texts.dictionary().data().length).isEqualTo(30_000);
     }
 
+    /** Each scan thread holds a page of each column, outside any memory budget. */
+    @Test
+    @ExpectedToFail(value = "CRASH30", withExceptions = AssertionError.class)
+    void allocatesLessThanHalfOfALargePageForThreeRows() throws IOException {
+        ColumnReader reader = openSinglePage(createTexts(10_000));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        var _ = reader.read(1000, 3);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(ROW_COUNT * 10_000L / 2);
+    }
+
     @Test
     void readsRangesOfLongTextsAndNullsInAnyOrder() throws IOException {
         SplittableRandom random = new SplittableRandom(1);
@@ -86,7 +102,8 @@ class LongTextPageTest {
     /** Stores all rows in one page, as large as those of files whose writer did not count texts. */
     private static ColumnReader openSinglePage(Batch rows) throws IOException {
         IndexedRowGroup rowGroup = IndexedRowGroup.encodeRows(TYPES, List.of(rows));
-        return IndexedRowGroup.openTable(rowGroup.bytes().asReadOnlyByteBuffer()).openColumn(0);
+        return IndexedRowGroup.openTable(rowGroup.bytes().asReadOnlyByteBuffer())
+                .openColumn(0);
     }
 
     private static Batch createTexts(int textBytes) {
