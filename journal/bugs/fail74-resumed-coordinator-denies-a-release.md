@@ -6,3 +6,12 @@
 - **Cost:** Without a quorum, a misspelled release gets 503 after 8 s.
 - **Tests:** `CatalogLeaseTest.awaitsTheFirstRenewalOfAnExpiredLeaseWithoutASession`, `ReleaseCatalogTest.servesNamedReleaseWithoutQuorum`, `PlanCacheTest.confirmsTheNamesBeforeItReportsAnUnknownRelease`.
   Four scripted pauses did not repeat the race on real processes.
+
+## WRONG57: a reused name after a pause
+
+- **Found by:** an independent model-run test of that fix. It also showed before the fix.
+- **Symptom:** A coordinator was paused during a short loss of the quorum, and a release was dropped and loaded again. On resuming, it answered `COUNT(*)` from the dropped release's manifest.
+- **Cause:** The pause counted as time in which renewals had failed, if one had failed or was pending before it.
+- **Fix:** `PauseDetector` restarts that time after a pause of over a second.
+- **Cost:** If a coordinator resumes during a loss of the quorum, queries that name their release in the next 5 s wait for 8 s.
+- **Test:** `CatalogLeaseTest.countsNoPauseAsATimeOfFailedRenewals`.

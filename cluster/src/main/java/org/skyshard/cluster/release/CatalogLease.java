@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.concurrent.PauseDetector;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
@@ -49,6 +50,7 @@ final class CatalogLease implements AutoCloseable {
     private final Runnable changeListener;
     private final Predicate<ReleaseRecord> isLoaded;
     private final BackgroundTask renewal;
+    private final PauseDetector pauses;
     private final Subscription watch;
     private final Map<String, AtomicInteger> pinCountsByHash = new ConcurrentHashMap<>();
 
@@ -75,7 +77,9 @@ final class CatalogLease implements AutoCloseable {
             String nodeId,
             Duration duration,
             Runnable changeListener,
-            Predicate<ReleaseRecord> isLoaded) {
+            Predicate<ReleaseRecord> isLoaded,
+            PauseDetector pauses) {
+        this.pauses = pauses;
         this.isLoaded = isLoaded;
         this.metadata = metadata;
         this.nodeId = nodeId;
@@ -106,9 +110,10 @@ final class CatalogLease implements AutoCloseable {
         return startNanos != null && System.nanoTime() - startNanos >= timeout.toNanos();
     }
 
-    /** Returns whether renewals have failed for half of the duration. A lease expires without that while its process is paused. */
+    /** Returns whether renewals have failed for half of the duration while this process ran. A pause says nothing about the quorum. */
     boolean isRenewalFailing() {
-        return isRenewalStalled(duration.dividedBy(2));
+        Duration timeout = duration.dividedBy(2);
+        return isRenewalStalled(timeout) && pauses.hasRunFor(timeout);
     }
 
     /**

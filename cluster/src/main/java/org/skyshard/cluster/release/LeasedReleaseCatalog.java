@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
+import org.skyshard.cluster.concurrent.PauseDetector;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.MetadataOperation;
@@ -71,12 +72,14 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
                 _ -> false,
                 _ -> {});
         transitions = new ReleaseTransitions(services.metadata(), flags, unknownManifests);
+        PauseDetector pauses = new PauseDetector(System::nanoTime);
         lease = new CatalogLease(
                 services.metadata(),
                 services.localNode().id(),
                 services.settings().getValue(NodeSettings.RELEASE_LEASE),
                 loader::requestRun,
-                this::isLoaded);
+                this::isLoaded,
+                pauses);
         visibleCatalog = new VisibleCatalog(lease, flags);
         ReplicaMonitor monitor = new ReplicaMonitor(services);
         damageReports = services.replicatedFiles().addDamageListener(monitor::reportDamage);
@@ -85,6 +88,7 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
         ReplicationManager replication = new ReplicationManager(services, catalogFiles, monitor, reporter, roles);
         tasks = List.of(
                 loader,
+                new BackgroundTask("pause-detection", PauseDetector.TICK_INTERVAL, pauses::recordTick),
                 new BackgroundTask("release-cleanup", MAINTENANCE_INTERVAL, this::deleteUnusedFiles),
                 new BackgroundTask(
                         "unknown-manifests", UNKNOWN_MANIFEST_INTERVAL, unknownManifests::deleteObsoleteEntries),

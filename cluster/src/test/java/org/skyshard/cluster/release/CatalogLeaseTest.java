@@ -8,6 +8,7 @@ import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.skyshard.cluster.concurrent.PauseDetector;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.metadata.MetadataStore;
 import org.skyshard.cluster.metadata.VersionedValue;
@@ -20,6 +21,8 @@ class CatalogLeaseTest {
 
     private volatile String currentName = "dr2";
     private volatile boolean hasQuorum = true;
+    private long nanos;
+    private final PauseDetector pauses = new PauseDetector(() -> nanos);
 
     @Test
     void readsAnotherCatalogOfTheSameVersionAfterAnOutage() {
@@ -30,7 +33,7 @@ class CatalogLeaseTest {
             return createReply(method);
         });
         try (CatalogLease lease =
-                new CatalogLease(metadata, "coordinator-0", Duration.ofSeconds(2), () -> {}, _ -> true)) {
+                new CatalogLease(metadata, "coordinator-0", Duration.ofSeconds(2), () -> {}, _ -> true, pauses)) {
             await().atMost(TIMEOUT).until(lease::isValid);
             hasQuorum = false;
             await().atMost(TIMEOUT).until(() -> lease.isRenewalStalled(Duration.ofSeconds(2)));
@@ -53,9 +56,39 @@ class CatalogLeaseTest {
             return createReply(method);
         });
         try (CatalogLease lease =
-                new CatalogLease(metadata, "coordinator-0", Duration.ofHours(1), () -> {}, _ -> true)) {
+                new CatalogLease(metadata, "coordinator-0", Duration.ofHours(1), () -> {}, _ -> true, pauses)) {
             new VisibleCatalog(lease, null).refreshCatalog(false);
             assertThat(lease.getSnapshot().catalog().getCurrentName()).isEqualTo("dr3");
+        }
+    }
+
+    @Test
+    void countsNoPauseAsATimeOfFailedRenewals() {
+        MetadataStore metadata = Reflection.newProxy(MetadataStore.class, (_, method, _) -> {
+            if (method.getName().equals("commit")) {
+                throw new SkyshardException(ErrorCode.UNAVAILABLE, "no quorum");
+            }
+            return createReply(method);
+        });
+        try (CatalogLease lease =
+                new CatalogLease(metadata, "coordinator-0", Duration.ofSeconds(1), () -> {}, _ -> true, pauses)) {
+            recordTicks(2);
+            await().pollInSameThread().atMost(TIMEOUT).until(lease::isRenewalFailing);
+
+            nanos += Duration.ofSeconds(10).toNanos();
+
+            assertThat(lease.isRenewalFailing()).isFalse();
+            recordTicks(2);
+            assertThat(lease.isRenewalFailing()).isFalse();
+            recordTicks(1);
+            assertThat(lease.isRenewalFailing()).isTrue();
+        }
+    }
+
+    private void recordTicks(int tickCount) {
+        for (int index = 0; index < tickCount; index++) {
+            nanos += PauseDetector.TICK_INTERVAL.toNanos();
+            pauses.recordTick();
         }
     }
 
