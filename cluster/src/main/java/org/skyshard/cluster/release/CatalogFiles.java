@@ -9,7 +9,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -323,30 +322,17 @@ public final class CatalogFiles {
         return response.build();
     }
 
-    /** Stores no local copy. */
-    byte[] readFileWithoutCopy(FileReferenceMessage reference) {
-        return readLocalCopy(FileInfo.fromMessage(reference)).orElseGet(() -> fetchContents(reference));
-    }
-
-    private Optional<byte[]> readLocalCopy(FileInfo file) {
+    /** A node whose disk is full or has failed works without a local copy. */
+    byte[] readFile(FileReferenceMessage reference) {
+        FileInfo file = FileInfo.fromMessage(reference);
         try {
             byte[] data = Files.readAllBytes(services.files().resolvePath(file.name()));
             if (FileInfo.describeBytes(file.name(), data).equals(file)) {
-                return Optional.of(data);
+                return data;
             }
         } catch (IOException failure) {
             LOG.debug("cannot read the local copy of {}: {}", file.name(), failure.toString());
         }
-        return Optional.empty();
-    }
-
-    /** A node whose disk is full or has failed works without a local copy. */
-    private byte[] readFile(FileReferenceMessage reference) {
-        return readLocalCopy(FileInfo.fromMessage(reference)).orElseGet(() -> fetchAndStoreCopy(reference));
-    }
-
-    private byte[] fetchAndStoreCopy(FileReferenceMessage reference) {
-        FileInfo file = FileInfo.fromMessage(reference);
         byte[] data = fetchContents(reference);
         if (services.localNode().role() == NodeRole.COORDINATOR) {
             // Queries wait for the contents, and the cluster does not need a coordinator's copy.

@@ -1,9 +1,7 @@
 package org.skyshard.cluster.release;
 
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
-import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.HashMap;
@@ -34,7 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class DroppedFileCollector {
     private static final Logger LOG = LoggerFactory.getLogger(DroppedFileCollector.class);
 
-    private final MetadataStore metadata;
     private final CatalogStore store;
     private final LocalFileStore files;
     private final Function<ReleaseRecord, ReleaseManifest> manifestLoader;
@@ -50,9 +47,6 @@ public final class DroppedFileCollector {
     /** For each lineage with such a manifest, the dropped files that it is known to list, which saves reading it in each pass. */
     private final Map<String, Set<String>> retainedNamesByLineage = new HashMap<>();
 
-    /** The recorded manifests that each value of {@link #retainedNamesByLineage} depends on. */
-    private final SetMultimap<String, String> recordedHashesByLineage = HashMultimap.create();
-
     /**
      * @param unknownManifestLoader see {@link UnknownManifests#fetchManifests}
      * @param isInUse accepts names of files that are known to be needed, which saves the search of the manifests
@@ -65,7 +59,6 @@ public final class DroppedFileCollector {
             Function<String, List<ReleaseManifest>> unknownManifestLoader,
             Predicate<String> isInUse,
             Consumer<String> deletionListener) {
-        this.metadata = metadata;
         store = new CatalogStore(metadata);
         this.files = files;
         this.manifestLoader = manifestLoader;
@@ -108,11 +101,6 @@ public final class DroppedFileCollector {
     }
 
     private void collectLineage(CatalogSnapshot snapshot, String lineage, Set<String> directories) {
-        if (recordedHashesByLineage.containsKey(lineage)
-                && !UnknownManifests.listHashes(metadata, lineage).containsAll(recordedHashesByLineage.get(lineage))) {
-            recordedHashesByLineage.removeAll(lineage);
-            retainedNamesByLineage.remove(lineage);
-        }
         Set<String> names = directories.stream()
                 .flatMap(directory -> files.listFiles(directory).stream())
                 .filter(name -> !isInUse.test(name) && !name.startsWith(CatalogFiles.getPlacementDirectory(lineage)))
@@ -127,10 +115,8 @@ public final class DroppedFileCollector {
         for (ReleaseRecord version : versions) {
             manifestLoader.apply(version).streamFiles().forEach(file -> names.remove(file.name()));
         }
-        List<ReleaseManifest> recordedManifests = unknownManifestLoader.apply(lineage);
-        recordedManifests.forEach(manifest -> recordedHashesByLineage.put(lineage, manifest.getHash()));
-        for (ReleaseManifest manifest :
-                Iterables.concat(Iterables.transform(unknownManifestNames, this::readManifest), recordedManifests)) {
+        for (ReleaseManifest manifest : Iterables.concat(
+                Iterables.transform(unknownManifestNames, this::readManifest), unknownManifestLoader.apply(lineage))) {
             if (manifest.getLineage().equals(lineage)) {
                 Set<String> retainedNames = retainedNamesByLineage.computeIfAbsent(lineage, _ -> new HashSet<>());
                 manifest.streamFiles()

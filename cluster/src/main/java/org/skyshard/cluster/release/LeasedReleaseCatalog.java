@@ -37,7 +37,6 @@ import org.slf4j.LoggerFactory;
 public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeasedReleaseCatalog.class);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
-    private static final Duration UNKNOWN_MANIFEST_INTERVAL = Duration.ofSeconds(5);
 
     private final ReleaseServices services;
     private final CatalogFiles catalogFiles;
@@ -90,8 +89,6 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
                 loader,
                 new BackgroundTask("pause-detection", PauseDetector.TICK_INTERVAL, pauses::recordTick),
                 new BackgroundTask("release-cleanup", MAINTENANCE_INTERVAL, this::deleteUnusedFiles),
-                new BackgroundTask(
-                        "unknown-manifests", UNKNOWN_MANIFEST_INTERVAL, unknownManifests::deleteObsoleteEntries),
                 new BackgroundTask("maintenance-roles", MAINTENANCE_INTERVAL, roles::updateFlags),
                 new BackgroundTask(
                         "release-maintenance",

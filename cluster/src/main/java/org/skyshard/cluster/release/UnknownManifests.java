@@ -13,19 +13,15 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.file.FileInfo;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.metadata.CommitConflictException;
 import org.skyshard.cluster.metadata.MetadataOperation;
-import org.skyshard.cluster.metadata.MetadataStore;
-import org.skyshard.cluster.proto.FileListing;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.cluster.proto.FileServiceGrpc;
 import org.skyshard.cluster.proto.ListFilesRequest;
 import org.skyshard.cluster.proto.ReleaseRecord;
-import org.skyshard.cluster.registry.KnownWorkers;
 import org.skyshard.cluster.rpc.PriorityClass;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -36,8 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The manifests in directories that have neither a record nor a tombstone, whose releases only newer metadata may have. They are
- * recorded before each tombstone of their lineage, so that a worker that missed their staging keeps the files that they share.
- * An entry is deleted once the workers have been emptied; journal/bugs/fail71-forgotten-manifest-keeps-dropped-files.md shows why that is safe. Thread-safe.
+ * recorded before each tombstone of their lineage, so that a worker that missed their staging keeps the files that they share. Thread-safe.
  */
 public record UnknownManifests(ReleaseServices services, CatalogFiles catalogFiles) {
     private static final Logger LOG = LoggerFactory.getLogger(UnknownManifests.class);
@@ -71,94 +66,27 @@ public record UnknownManifests(ReleaseServices services, CatalogFiles catalogFil
         }
     }
 
-    /**
-     * Returns the recorded manifests of {@code lineage}. Fails if no live node has one of them. It stores no local copy, which
-     * would make an emptied worker look like one that has files of that release.
-     */
+    /** Returns the recorded manifests of {@code lineage}, and stores local copies. Fails if no node has one of them. */
     public List<ReleaseManifest> fetchManifests(String lineage) {
-        return listHashes(services.metadata(), lineage).stream()
-                .flatMap(hash -> readEntry(getLineagePath(lineage) + "/" + hash).stream())
-                .map(reference -> ReleaseManifest.parse(catalogFiles.readFileWithoutCopy(reference)))
+        return services.metadata().listChildren(getLineagePath(lineage)).stream()
+                .map(hash -> services.metadata().getValue(getLineagePath(lineage) + "/" + hash))
+                .flatMap(Optional::stream)
+                .map(value -> ReleaseManifest.parse(catalogFiles.readFile(parseReference(value.data()))))
                 .toList();
     }
 
-    /** Returns the hashes of the recorded manifests of {@code lineage}. */
-    static List<String> listHashes(MetadataStore metadata, String lineage) {
-        return metadata.listChildren(getLineagePath(lineage));
-    }
-
-    /** Deletes each entry in whose release directory no worker has a file. */
-    void deleteObsoleteEntries() {
-        for (String child : services.metadata().listChildren(ROOT)) {
-            for (String hash : services.metadata().listChildren(ROOT + "/" + child)) {
-                String path = ROOT + "/" + child + "/" + hash;
-                if (readEntry(path)
-                        .map(reference -> MANIFEST_NAME.matcher(reference.getName()))
-                        .filter(matcher -> matcher.matches() && isAbsentFromAllWorkers(matcher.group(1)))
-                        .isPresent()) {
-                    deleteEntry(path);
-                }
-            }
-        }
-    }
-
-    /** Returns false while a worker that is not drained is down. */
-    private boolean isAbsentFromAllWorkers(String directory) {
-        List<NodeInfo> workers = services.membership().getWorkers();
-        // The manifest's listing comes first, because it is short.
-        return !workers.isEmpty()
-                && Stream.of(CatalogFiles.getManifestDirectory(directory), directory)
-                        .allMatch(name -> workers.stream().allMatch(worker -> hasNoFiles(worker, name)))
-                // This read follows the listings, so that it has every worker that registered during them.
-                && Set.copyOf(new CatalogStore(services.metadata())
-                                .readLatestCatalog()
-                                .catalog()
-                                .getDrainingWorkerIdsList())
-                        .containsAll(KnownWorkers.listAbsentIds(services.metadata(), workers));
-    }
-
-    /** Returns false if {@code worker} does not answer, or if its listing omits a failed disk. */
-    private boolean hasNoFiles(NodeInfo worker, String directory) {
-        return fetchListing(
-                        worker,
-                        ListFilesRequest.newBuilder().setDirectory(directory).build())
-                .filter(listing -> listing.getNamesCount() == 0 && !listing.getHasFailedDisk())
-                .isPresent();
-    }
-
-    private void deleteEntry(String path) {
-        try {
-            services.metadata().commit(new MetadataOperation.Delete(path, MetadataOperation.ANY_VERSION));
-            LOG.info("deleted {}, since no worker has a file of that release", path);
-        } catch (CommitConflictException _) {
-            // Another coordinator has deleted it.
-        }
-    }
-
-    private Optional<FileReferenceMessage> readEntry(String path) {
-        return services.metadata().getValue(path).map(value -> parseReference(value.data()));
-    }
-
     private List<String> fetchManifestNames(NodeInfo worker) {
-        return fetchListing(
-                        worker,
-                        ListFilesRequest.newBuilder()
-                                .setDirectory(CatalogStore.RELEASES_DIRECTORY)
-                                .setChildSubdirectory(".manifests")
-                                .build())
-                .orElse(FileListing.getDefaultInstance())
-                .getNamesList();
-    }
-
-    private Optional<FileListing> fetchListing(NodeInfo worker, ListFilesRequest request) {
         try {
-            return Optional.of(
-                    FileServiceGrpc.newBlockingStub(services.channels().getChannel(worker, PriorityClass.BULK))
-                            .withDeadlineAfter(LISTING_TIMEOUT)
-                            .listFiles(request));
+            return FileServiceGrpc.newBlockingStub(services.channels().getChannel(worker, PriorityClass.BULK))
+                    .withDeadlineAfter(LISTING_TIMEOUT)
+                    .listFiles(ListFilesRequest.newBuilder()
+                            .setDirectory(CatalogStore.RELEASES_DIRECTORY)
+                            .setChildSubdirectory(".manifests")
+                            .build())
+                    .getNamesList();
         } catch (StatusRuntimeException | SkyshardException failure) {
-            LOG.info("cannot list {} on {}: {}", request.getDirectory(), worker.id(), failure.getMessage());
-            return Optional.empty();
+            LOG.info("cannot list the manifests of {}: {}", worker.id(), failure.getMessage());
+            return List.of();
         }
     }
 

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cluster.ClusterAdministration;
 import org.skyshard.cluster.ClusterRuntime;
 import org.skyshard.cluster.InProcessCluster;
@@ -234,76 +235,59 @@ class SharedFileTest {
                         assertThat(getFirstFilePath("worker-0", base, unit)).exists());
     }
 
+    /** A drained worker may return with its directory, and the operator may then restore the newer metadata. */
     @Test
+    void keepsSharedFilesWhileTheHolderOfANewerManifestIsDrainedAndStopped() throws IOException {
+        startCluster(2, 2, Map.of());
+        ReleaseManifest base = versions.getFirst();
+        MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
+        byte[] olderCatalog =
+                metadata.getValue(CatalogStore.CATALOG_PATH).orElseThrow().data();
+        deriveVersion("v1", base, unit -> unit == 1);
+        metadata.commit(
+                new MetadataOperation.Update(CatalogStore.CATALOG_PATH, olderCatalog, MetadataOperation.ANY_VERSION));
+        ReleaseManifest forgotten = versions.removeLast();
+        LocalFileStore.deleteTree(directory.resolve("worker-0/files").resolve(forgotten.getDirectory()));
+        dropVersion(0);
+        await().atMost(TIMEOUT).until(() -> Files.notExists(getFirstFilePath("worker-0", base, 1)));
+
+        stopWorker("worker-1");
+        new CatalogStore(metadata).setDraining("worker-1", true);
+
+        String entriesPath = base.getLineage().replace(CatalogStore.RELEASES_DIRECTORY, "/releases/unknown-manifests");
+        await().during(Duration.ofSeconds(10)).atMost(TIMEOUT).untilAsserted(() -> {
+            assertThat(metadata.listChildren(entriesPath)).containsExactly(forgotten.getHash());
+            assertThat(getFirstFilePath("worker-0", base, 2)).exists();
+        });
+    }
+
+    /** After the workers have been emptied in turn, only copies of the forgotten release's manifest are left. */
+    @Test
+    @ExpectedToFail(value = "FAIL71", withExceptions = AssertionError.class)
     void deletesADroppedBaseOnceTheReleaseOfNewerMetadataHasNoFiles() throws IOException {
         startCluster(2, 2, Map.of());
         deriveVersion("v1", versions.getFirst(), unit -> unit == 0);
         ReleaseManifest base = versions.getLast();
-        ReleaseManifest forgotten = deriveForgottenVersion(base, 1);
-        dropVersion(0);
-        deleteDirectory("worker-0", forgotten.getDirectory());
-        deleteDirectory("worker-1", forgotten.getDirectory());
-
-        dropVersion(0);
-
-        await().atMost(TIMEOUT).until(() -> Files.notExists(getFirstFilePath("worker-0", base, 2)));
-        assertThat(directory.resolve("worker-0/files").resolve(forgotten.getDirectory()))
-                .doesNotExist();
-    }
-
-    @Test
-    void keepsSharedFilesWhileAnyWorkerMayHaveAFileOfTheReleaseOfNewerMetadata() throws IOException {
-        startCluster(2, 2, Map.of());
-        ReleaseManifest base = versions.getFirst();
-        ReleaseManifest forgotten = deriveForgottenVersion(base, 1);
-        deleteDirectory("worker-0", forgotten.getDirectory());
-        dropVersion(0);
-        await().atMost(TIMEOUT).until(() -> Files.notExists(getFirstFilePath("worker-0", base, 1)));
-        ClusterRuntime coordinator = cluster.getNode("coordinator-0");
-        ReleaseServices services = new ReleaseServices(
-                coordinator.getLocalNode(),
-                null,
-                null,
-                coordinator.getMetadataStore(),
-                coordinator.getMembership(),
-                coordinator.getChannels(),
-                null,
-                null,
-                null,
-                null);
-        Runnable assertEntryStays = () -> {
-            new UnknownManifests(services, new CatalogFiles(services)).deleteObsoleteEntries();
-            assertThat(UnknownManifests.listHashes(coordinator.getMetadataStore(), base.getLineage()))
-                    .containsExactly(forgotten.getHash());
-            assertThat(getFirstFilePath("worker-0", base, 2)).exists();
-        };
-
-        assertEntryStays.run();
-        stopWorker("worker-1");
-        assertEntryStays.run();
-        deleteDirectory("worker-1", CatalogFiles.getManifestDirectory(forgotten.getDirectory()));
-        cluster.startNode("worker-1");
-        await().atMost(TIMEOUT).until(() -> catalog.getPlacementWorkers().size() == 2);
-        assertEntryStays.run();
-
-        stopWorker("worker-1");
-        new CatalogStore(coordinator.getMetadataStore()).setDraining("worker-1", true);
-        await().atMost(TIMEOUT).until(() -> Files.notExists(getFirstFilePath("worker-0", base, 2)));
-    }
-
-    /** Stages a version that replaces {@code replacedUnit}, and then restores the catalog from before it. */
-    private ReleaseManifest deriveForgottenVersion(ReleaseManifest base, int replacedUnit) throws IOException {
         MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
         byte[] olderCatalog =
                 metadata.getValue(CatalogStore.CATALOG_PATH).orElseThrow().data();
-        deriveVersion("forgotten", base, unit -> unit == replacedUnit);
+        deriveVersion("v2", base, unit -> unit == 1);
         metadata.commit(
                 new MetadataOperation.Update(CatalogStore.CATALOG_PATH, olderCatalog, MetadataOperation.ANY_VERSION));
-        return versions.removeLast();
-    }
+        ReleaseManifest forgotten = versions.removeLast();
+        dropVersion(0);
+        for (StoredFile file : forgotten.streamFiles().toList()) {
+            if (forgotten.isOwnFile(file.name())) {
+                Files.deleteIfExists(directory.resolve("worker-0/files").resolve(file.name()));
+                Files.deleteIfExists(directory.resolve("worker-1/files").resolve(file.name()));
+            }
+        }
 
-    private void deleteDirectory(String workerId, String name) throws IOException {
-        LocalFileStore.deleteTree(directory.resolve(workerId + "/files").resolve(name));
+        dropVersion(0);
+
+        await().atMost(TIMEOUT).until(() -> Files.notExists(getFirstFilePath("worker-0", base, 1)));
+        cluster.stopNode("worker-0");
+        assertThat(getFirstFilePath("worker-0", base, 2)).doesNotExist();
     }
 
     @Test
