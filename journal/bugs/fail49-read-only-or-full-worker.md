@@ -17,3 +17,13 @@
 - **Fix:** A worker's listing of its units says whether its disk is full. A load that shares its base's units treats such a worker as down, if the others have a replica of each unit and a failure domain for each replica.
 - **Limit:** A worker that has some space, but too little for its unit, still fails the load. So does a full one in a load with a placement of its own.
 - **Test:** `DrainedWorkerLoadTest.runsNoUnitOfAnAppendOnAWorkerWithAFullDisk`.
+
+## A new file of a replicated table
+
+- **Found by:** an independent model-run test of the previous fix.
+- **Symptom:** An append that also changed a replicated table still failed beside a full disk.
+- **Cause:** Staging copied that table to the manifest's holders. A manifest may use the disk's reserve, so those could include the omitted worker.
+- **Fix:** A load that shares its base's units replaces an unusable holder with a usable worker of another failure domain, if one exists.
+  Its other writes were already limited to usable workers (verification, new files of units), optional (inherited files), or allowed in the reserve (manifest, placements).
+- **Cost:** None.
+- **Test:** `DrainedWorkerLoadTest.copiesNoReplicatedTableToAWorkerWithAFullDisk`.

@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -176,7 +178,9 @@ final class ReleaseStager {
         List<NodeInfo> sources = services.membership().getWorkers().stream()
                 .sorted(Comparator.comparing(worker -> !likelyHolderIds.contains(worker.id())))
                 .toList();
-        services.iteratePeers(manifestReference.getHolderIdsList().stream())
+        List<String> holderIds = manifestReference.getHolderIdsList();
+        services.iteratePeers(
+                        base.getSharesUnits() ? replaceUnusableHolders(holderIds, usableWorkers.get()) : holderIds.stream())
                 .forEachRemaining(holder -> manifest.getReplicatedFiles().stream()
                         .filter(file -> manifest.isOwnFile(file.name()))
                         .forEach(file ->
@@ -217,6 +221,18 @@ final class ReleaseStager {
                         : ErrorCode.UNAVAILABLE,
                 "release " + manifest.getName() + " is not durable on all replicas: "
                         + String.join("; ", problems.subList(0, Math.min(problems.size(), MAX_REPORTED_PROBLEMS))));
+    }
+
+    /**
+     * Returns up to {@code holderIds.size()} of {@code usableWorkers} in distinct failure domains, preferring {@code holderIds}.
+     * A manifest may use a disk's reserve, so its holders can include a worker that has no space for a replicated table.
+     */
+    private static Stream<String> replaceUnusableHolders(List<String> holderIds, List<NodeInfo> usableWorkers) {
+        Map<String, String> workerIdsByDomain = new LinkedHashMap<>();
+        usableWorkers.stream()
+                .sorted(Comparator.comparing(worker -> !holderIds.contains(worker.id())))
+                .forEachOrdered(worker -> workerIdsByDomain.putIfAbsent(worker.failureDomain(), worker.id()));
+        return workerIdsByDomain.values().stream().limit(holderIds.size());
     }
 
     /** The placement is checked against the catalog version that the commit replaces, so no drain or move can intervene. */
