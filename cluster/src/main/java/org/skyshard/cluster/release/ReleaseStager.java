@@ -180,7 +180,9 @@ final class ReleaseStager {
                 .toList();
         List<String> holderIds = manifestReference.getHolderIdsList();
         services.iteratePeers(
-                        base.getSharesUnits() ? replaceUnusableHolders(holderIds, usableWorkers.get()) : holderIds.stream())
+                        base.getSharesUnits()
+                                ? replaceUnusableHolders(holderIds, usableWorkers.get())
+                                : holderIds.stream())
                 .forEachRemaining(holder -> manifest.getReplicatedFiles().stream()
                         .filter(file -> manifest.isOwnFile(file.name()))
                         .forEach(file ->

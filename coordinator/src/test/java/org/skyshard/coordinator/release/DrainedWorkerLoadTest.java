@@ -93,7 +93,11 @@ class DrainedWorkerLoadTest {
             cluster.getReleases().startLoad(new LoadRequest(manifest.toString(), new LoadOptions(2, null, null)));
 
             assertThat(cluster.waitForLoad("v2").state()).isEqualTo(LoadStatus.State.STAGED);
-            String fileName = cluster.readRelease("v2").manifest().getReplicatedFiles().getFirst().name();
+            String fileName = cluster.readRelease("v2")
+                    .manifest()
+                    .getReplicatedFiles()
+                    .getFirst()
+                    .name();
             for (String workerId : List.of("worker-0", "worker-2")) {
                 assertThat(cluster.getFileRoot(workerId).resolve(fileName)).isRegularFile();
             }

@@ -32,11 +32,30 @@ record BaseDefinitions(ReleaseManifest base) {
     /** Starts a line with the URL-encoded nested column of an entry of {@code files}. It is a comment because version 0.4.0 refuses an unknown key. */
     private static final String NESTED_COLUMN_PREFIX = "# nested_column of files: ";
 
-    /** Returns the definition that a release stores for {@code table}, whose entries of {@code files} name {@code entryNestedColumns}. */
-    static String formatDefinition(YamlMapping table, List<String> entryNestedColumns) {
-        return entryNestedColumns.stream()
+    /** Returns the definition that a release stores for {@code table}, whose files are read from {@code nestedColumns}. */
+    static String formatDefinition(YamlMapping table, List<String> nestedColumns) {
+        return addNestedColumns(table.formatYaml(UNSTORED_KEYS), table.findText("nested_column"), nestedColumns);
+    }
+
+    /** Returns the stored definition plus the {@code nestedColumns} of an append. An empty one stays empty, because comments alone are no YAML mapping. */
+    String extendDefinition(String simpleName, List<String> nestedColumns) {
+        String definition = getDefinition(simpleName);
+        return definition.isEmpty()
+                ? definition
+                : addNestedColumns(
+                        definition,
+                        parseDefinition(simpleName, definition, ManifestParser.TABLE_KEYS)
+                                .findText("nested_column"),
+                        nestedColumns);
+    }
+
+    private static String addNestedColumns(
+            String definition, @Nullable String declaredName, List<String> nestedColumns) {
+        return nestedColumns.stream()
+                .filter(name -> !name.equals(declaredName))
                 .map(name -> NESTED_COLUMN_PREFIX + URLEncoder.encode(name, StandardCharsets.UTF_8) + "\n")
-                .collect(Collectors.joining("", table.formatYaml(UNSTORED_KEYS), ""));
+                .filter(line -> !definition.contains(line))
+                .collect(Collectors.joining("", definition, ""));
     }
 
     /** Finds a table by its name without that of the catalog, ignoring case. */
@@ -136,7 +155,7 @@ record BaseDefinitions(ReleaseManifest base) {
                         .findText("nested_column");
     }
 
-    /** Returns the nested columns that entries of {@code files} named. Version 0.4.0 stored none. */
+    /** Returns the nested columns that entries of {@code files} or appends named. Version 0.4.0 stored none. */
     List<String> listEntryNestedColumns(TableSchema table) {
         return getDefinition(getSimpleName(table))
                 .lines()

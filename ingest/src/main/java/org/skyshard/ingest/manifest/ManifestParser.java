@@ -269,12 +269,11 @@ public final class ManifestParser {
         List<LoadManifest.Column> columns = new ArrayList<>();
         boolean inheritsColumns = parseMode(table) == LoadManifest.Mode.REPLACE && table.isInherited("columns");
         table.findItems("columns").forEach(item -> columns.add(parseColumn(item, inheritsColumns)));
-        String definition = columnDefaults == null
-                ? BaseDefinitions.formatDefinition(table, inputs.listEntryNestedColumns(table))
-                : "";
+        String definition =
+                columnDefaults == null ? BaseDefinitions.formatDefinition(table, inputs.listNestedColumns(table)) : "";
         if (definitions != null && parseMode(table) == LoadManifest.Mode.APPEND) {
             String name = table.getScalar("name").text();
-            definition = definitions.getDefinition(name);
+            definition = definitions.extendDefinition(name, inputs.listNestedColumns(table));
             definitions.listColumnDeclarations(name, TABLE_KEYS).forEach(item -> columns.add(parseColumn(item, true)));
         }
         return new LoadManifest.Table(

@@ -43,7 +43,7 @@ public final class NestedChildren {
 
     /**
      * Returns the nested columns that have all the child's fields, or some of them and the name {@code childName}, as in a HATS export.
-     * Version 0.4.0 stored no {@code nested_column} that an entry of {@code files} gave, and an append stores none.
+     * Version 0.4.0 stored no {@code nested_column} that an entry of {@code files} gave, and none of an append.
      */
     private static Stream<String> inferNestedColumns(TableSchema child, String childName, TableSchema parent) {
         List<String> parentNames = ColumnNames.getNames(parent.columns());

@@ -85,11 +85,11 @@ final class TableInputs {
                 .anyMatch(item -> !parseEntry(table, item).nestedColumn.isEmpty());
     }
 
-    /** Returns the nested columns that the entries of {@code files} name, other than the table's {@code nested_column}. */
-    List<String> listEntryNestedColumns(YamlMapping table) {
+    /** Returns the nested columns from which the entries of {@code files} are read. */
+    List<String> listNestedColumns(YamlMapping table) {
         return table.findItems("files").stream()
                 .map(item -> parseEntry(table, item).nestedColumn)
-                .filter(name -> !name.isEmpty() && !name.equals(table.findText("nested_column")))
+                .filter(name -> !name.isEmpty())
                 .distinct()
                 .toList();
     }

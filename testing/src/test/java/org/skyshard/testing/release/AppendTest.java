@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cli.release.ReleaseExporter;
 import org.skyshard.cluster.release.ReleaseStatus;
@@ -351,6 +352,49 @@ class AppendTest {
                                 + formatTable("object", "mode: replace", "fewer_fields.parquet"),
                         null))
                 .hasMessageContaining("nested column " + column);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "files: [{path: curve.parquet, nested_column: curve}]",
+                "files: curve.parquet, nested_column: curve"
+            })
+    void refusesToReplaceOnlyAParentWithTheNestedColumnOfAnAppend(String inputKeys) throws IOException, SQLException {
+        String base = "curve" + inputKeys.length();
+        loadNestedBase(base, "", "nested_column: lc");
+        writeParquet("curve.parquet", "SELECT 1::BIGINT id, [{'mjd': 8, 'flux': 3::BIGINT}] curve");
+        writeParquet("second_lc.parquet", "SELECT 2::BIGINT id, [{'mjd': 9, 'flux': 5::BIGINT}] lc");
+        writeParquet("curve_flux.parquet", "SELECT 1 id, 5 ra, 5 AS dec, [{'flux': 4}] curve");
+        String template = "release: %s_%s\nbase: %s\ntables: [{name: %s}]";
+        loadManifest(template.formatted(base, "first", base, "detection, mode: append, " + inputKeys), null);
+        // The second append must inherit the base's nested_column, and retain the record of the first.
+        loadManifest(
+                template.formatted(
+                        base, "second", base + "_first", "detection, mode: append, files: second_lc.parquet"),
+                null);
+        assertThat(client.fetchRows("SELECT flux FROM detection ORDER BY flux")).hasToString("[[1], [2], [3], [5]]");
+
+        assertThatThrownBy(() -> loadManifest(
+                        template.formatted(
+                                base, "stale", base + "_second", "object, mode: replace, files: curve_flux.parquet"),
+                        null))
+                .hasMessageContaining("nested column curve");
+    }
+
+    /** The flat file gives the child the rows and the definition that version 0.4.0 stored for an entry of {@code files} with {@code nested_column: lc}. */
+    @Test
+    @ExpectedToFail(value = "INPUT37", withExceptions = AssertionError.class)
+    void refusesToReplaceOnlyAParentWithAnUnrecordedNestedColumn() throws IOException, SQLException {
+        writeParquet("unnested.parquet", "SELECT 1::BIGINT id, 7 mjd, 1::BIGINT flux");
+        loadNestedBase("unrecorded", ", exclude_columns: [lc]", "parent_id_column: id, files: unnested.parquet");
+        writeParquet("lc_flux.parquet", "SELECT 1 id, 5 ra, 5 AS dec, [{'flux': 3}] lc");
+
+        assertThatThrownBy(() -> loadManifest(
+                        "release: unrecorded_stale\nbase: unrecorded\ntables: "
+                                + formatTable("object", "mode: replace, " + OBJECT, "lc_flux.parquet"),
+                        null))
+                .hasMessageContaining("nested column lc");
     }
 
     @Test
