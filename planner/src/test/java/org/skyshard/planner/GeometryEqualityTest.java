@@ -70,6 +70,21 @@ class GeometryEqualityTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "($a = CAST(NULL AS POINT)) IS NULL",
+                "(CAST(NULL AS POINT) <> $a) IS NULL",
+                "$a IS DISTINCT FROM CAST(NULL AS POINT)",
+                "$a IN (CAST(NULL AS POINT), $a)",
+                "NULLIF($a, CAST(NULL AS POINT)) IS NOT NULL",
+                "POLYGON('GALACTIC', 1, 1, 2, 1, 2, 2) IS DISTINCT FROM CAST(NULL AS POLYGON)"
+            })
+    void comparesAnyFrameWithATypedNull(String condition) {
+        assertThat(executeQuery("SELECT 1 WHERE " + condition.replace("$a", "POINT('GALACTIC', 10, 20)")))
+                .hasSize(1);
+    }
+
     @Test
     void comparesAPointWithoutASystemInTheFrameOfTheOtherColumns() {
         assertThat(executeQuery("SELECT POINT(glon, glat) = POINT(10, 20) FROM (SELECT 10 AS glon, 20 AS glat) t"))

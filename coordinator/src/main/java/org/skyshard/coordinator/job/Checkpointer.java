@@ -60,10 +60,11 @@ final class Checkpointer {
             return new SavedState(query.plan(), snapshot, query.sources().getHash());
         }
 
-        /** A checkpoint of an earlier version has no hash, but its job's pins fix every source other than TAP_SCHEMA. */
+        /** A checkpoint of an earlier version has no hash, but its job's pins fix every source other than TAP_SCHEMA and the text of stored geometries. */
         boolean hasSourcesOf(PreparedQuery query) {
             return sourcesHash.isEmpty()
                     ? query.sources().listSchemaTables().isEmpty()
+                            && !query.sources().hasStoredGeometries()
                     : sourcesHash.equals(query.sources().getHash());
         }
     }

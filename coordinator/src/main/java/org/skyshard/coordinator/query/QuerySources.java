@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.placement.Placement;
 import org.skyshard.cluster.release.PinnedRelease;
+import org.skyshard.common.geometry.StoredGeometries;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.common.schema.TableSchema;
@@ -88,7 +89,19 @@ public final class QuerySources implements AutoCloseable {
         listSchemaTables()
                 .forEach(
                         table -> hasher.putUnencodedChars(table.schema().name()).putLong(hashRows(table)));
+        if (hasStoredGeometries()) {
+            // The plan and the partial results in a checkpoint of version 0.4.0 have the unconverted text.
+            hasher.putUnencodedChars("reformatted geometries");
+        }
         return ByteString.copyFrom(hasher.hash().asBytes());
+    }
+
+    /** Returns true if a table of mydb or myjobs has a column that {@link StoredGeometries} converts. */
+    public boolean hasStoredGeometries() {
+        return userTables.values().stream()
+                .map(table -> table.getTable().schema().columns())
+                .anyMatch(
+                        columns -> !StoredGeometries.findColumnIndexes(columns).isEmpty());
     }
 
     private static long hashRows(AttachedTable table) {

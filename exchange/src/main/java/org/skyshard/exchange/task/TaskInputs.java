@@ -2,6 +2,7 @@ package org.skyshard.exchange.task;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.common.geometry.StoredGeometries;
 import org.skyshard.common.vector.BatchSource;
 import org.skyshard.exchange.partial.PartialFetcher;
 import org.skyshard.exchange.partial.RetryPolicy;
@@ -48,6 +49,6 @@ final class TaskInputs {
         StoredRows rows = task.getRequest().getStoredRowsOrThrow(unit);
         rows.getBlocksList()
                 .forEach(block -> task.addBytesRead(block.getFrames().getByteCount()));
-        return fetcher.openStoredRows(rows);
+        return StoredGeometries.reformatRows(fetcher.openStoredRows(rows), rows.getGeometryColumnIndexesList());
     }
 }

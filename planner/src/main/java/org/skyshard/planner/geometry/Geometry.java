@@ -115,9 +115,18 @@ public record Geometry(
 
     /** Rejects a comparison of the texts of two geometries in different frames. An operand that is no geometry is null. */
     public static void checkComparable(@Nullable Geometry first, @Nullable Geometry second) {
-        if (first != null && second != null) {
+        if (first != null && second != null && !first.isNullText() && !second.isNullText()) {
             first.system.checkComparable(second.system);
         }
+    }
+
+    /** Returns true for a conversion of the constant NULL, such as {@code CAST(NULL AS POINT)}, which has no frame. */
+    private boolean isNullText() {
+        Scalar text = components.getFirst();
+        Call longitude = Scalars.matchCall(text, Function.BOUNDING_RA);
+        Call conversion =
+                Scalars.matchCall(longitude == null ? text : longitude.getArgument(0), Function.NORMALIZE_GEOMETRY);
+        return conversion != null && conversion.getArgument(0) instanceof Constant constant && constant.isNull();
     }
 
     public Geometry computeCentroid() {

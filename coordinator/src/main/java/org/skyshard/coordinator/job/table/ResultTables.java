@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import org.skyshard.cluster.concurrent.Subscription;
 import org.skyshard.cluster.proto.FileReferenceMessage;
 import org.skyshard.common.SkyshardException;
+import org.skyshard.common.geometry.StoredGeometries;
 import org.skyshard.common.schema.AttachedTable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.schema.ColumnStatistics;
@@ -86,7 +87,10 @@ final class ResultTables {
 
         @Override
         public StoredRows locateRows(long firstRow, long rowCount) {
-            return blocks.get().selectRows(firstRow, rowCount);
+            return blocks.get().selectRows(firstRow, rowCount).toBuilder()
+                    .addAllGeometryColumnIndexes(
+                            StoredGeometries.findColumnIndexes(table.schema().columns()))
+                    .build();
         }
 
         @Override
@@ -202,13 +206,16 @@ final class ResultTables {
     private AttachedTable readTable(JobRecord record, String qualifiedName) {
         JobResult result = readMovedResult(record);
         List<Batch> batches = new ArrayList<>();
-        try (BatchSource rows = ResultBlocks.openRows(
-                new ResultLocations(store, files, record.getId()), result, 0, record.getRowCount())) {
+        List<ColumnSchema> columns = decodeColumns(result);
+        try (BatchSource rows = StoredGeometries.reformatRows(
+                ResultBlocks.openRows(
+                        new ResultLocations(store, files, record.getId()), result, 0, record.getRowCount()),
+                StoredGeometries.findColumnIndexes(columns))) {
             for (Batch batch; (batch = rows.readBatch()) != null; ) {
                 batches.add(Batches.copy(batch));
             }
         }
-        return AttachedTables.createTable(qualifiedName, decodeColumns(result), batches);
+        return AttachedTables.createTable(qualifiedName, columns, batches);
     }
 
     /** A query may have waited for hours since it read {@code record}, and a repair replaces the list of parts. */
