@@ -22,6 +22,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -238,16 +239,9 @@ class SharedFileTest {
     /** A drained worker may return with its directory, and the operator may then restore the newer metadata. */
     @Test
     void keepsSharedFilesWhileTheHolderOfANewerManifestIsDrainedAndStopped() throws IOException {
-        startCluster(2, 2, Map.of());
+        ReleaseManifest forgotten = deriveForgottenVersion();
         ReleaseManifest base = versions.getFirst();
         MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
-        byte[] olderCatalog =
-                metadata.getValue(CatalogStore.CATALOG_PATH).orElseThrow().data();
-        deriveVersion("v1", base, unit -> unit == 1);
-        metadata.commit(
-                new MetadataOperation.Update(CatalogStore.CATALOG_PATH, olderCatalog, MetadataOperation.ANY_VERSION));
-        ReleaseManifest forgotten = versions.removeLast();
-        LocalFileStore.deleteTree(directory.resolve("worker-0/files").resolve(forgotten.getDirectory()));
         dropVersion(0);
         await().atMost(TIMEOUT).until(() -> Files.notExists(getFirstFilePath("worker-0", base, 1)));
 
@@ -259,6 +253,35 @@ class SharedFileTest {
             assertThat(metadata.listChildren(entriesPath)).containsExactly(forgotten.getHash());
             assertThat(getFirstFilePath("worker-0", base, 2)).exists();
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "LOSS45", withExceptions = AssertionError.class)
+    void keepsSharedFilesIfTheHolderOfANewerManifestIsDownAtTheDrop() throws IOException {
+        deriveForgottenVersion();
+        Path sharedFile = getFirstFilePath("worker-0", versions.getFirst(), 2);
+        stopWorker("worker-1");
+        new CatalogStore(cluster.getNode("coordinator-0").getMetadataStore()).setDraining("worker-1", true);
+
+        dropVersion(0);
+
+        assertThatThrownBy(() -> await().atMost(TIMEOUT).until(() -> Files.notExists(sharedFile)))
+                .isInstanceOf(ConditionTimeoutException.class);
+    }
+
+    /** Starts two workers, stages a version that replaces unit 1, and restores the older catalog. Only worker-1 retains that version's files. */
+    private ReleaseManifest deriveForgottenVersion() throws IOException {
+        startCluster(2, 2, Map.of());
+        ReleaseManifest base = versions.getFirst();
+        MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
+        byte[] olderCatalog =
+                metadata.getValue(CatalogStore.CATALOG_PATH).orElseThrow().data();
+        deriveVersion("v1", base, unit -> unit == 1);
+        metadata.commit(
+                new MetadataOperation.Update(CatalogStore.CATALOG_PATH, olderCatalog, MetadataOperation.ANY_VERSION));
+        ReleaseManifest forgotten = versions.removeLast();
+        LocalFileStore.deleteTree(directory.resolve("worker-0/files").resolve(forgotten.getDirectory()));
+        return forgotten;
     }
 
     /** After the workers have been emptied in turn, only copies of the forgotten release's manifest are left. */
