@@ -16,14 +16,25 @@
 - **Causes:** A row kept 8 MiB in memory, and could have 64 MiB, whatever the heap. Each thread retained up to 16 MiB for each projection, and a copy of its last output row, outside any reservation.
   A large partition holds about 40 rows, and its excerpt grew to twelve blocks before it spilled. `DENSE_RANK` copied a whole row to compare its keys. Stacked projections escaped the limit of one row.
 - **Fix:** A sorted row keeps at most 1/256 of the heap in memory, and larger frames are merged two at a time if memory is refused. The retained copies are gone, and an excerpt of wide rows spills by its bytes.
-  A row that is sorted or leaves a stage is limited to an eighth of the heap, and `WideRowLimit` limits the rows of a window. With 256 MiB, rows of 8 to 32 MB now sort, and larger ones are refused within 1 s.
-- **Cost:** Sorts write arrays to disk from 2.5 MiB with a heap of 640 MiB; not measured. The limits also refuse some inputs that could fit, such as three rows of 16 MB in one partition, or a stored row above an eighth of the heap.
-  Detaching the arrays that a window does not read would lift its limit for them, and was not tried.
-- **Tests:** `LargeValueTest.refusesToSortRowsOfWhichTheHeapHoldsFewerThanFour`, `evaluatesALongFrameOverRowsOfMegabytes`, `refusesAWindowWhoseRowsWouldExhaustTheHeap`.
+  A row that is sorted or leaves a stage is limited to a third of the heap, since it exists in about three copies.
+- **Cost:** Sorts write arrays to disk from 2.5 MiB with a heap of 640 MiB; not measured.
+- **Tests:** `LargeValueTest.refusesToSortRowsOfWhichTheHeapHoldsFewerThanThree`, `evaluatesALongFrameOverRowsOfMegabytes`.
   The changes for retained copies, the merge width and the limit between stages were checked only on real workers.
+
+## Limits that refused valid queries
+
+- **Found by** an independent model-run test of the previous fix, of which it is a regression. No release has it.
+- **Symptom:** A worker of 1 GB refused a window over six rows of 9.6 MB, which 0.4.0 answers in 1 to 2 s. The limits also excluded a window over one row of 72 MB and a sort of one of 88 MB, which 0.4.0 answers too.
+- **Cause:** That fix limited a window's wide rows to a twentieth of the heap in total, and a sorted row to an eighth. Both assumed the worst frame and thread count, not the memory that the query holds.
+- **Fix:** The limit for windows is removed, because their memory depends on the frame: 60 rows of 9.6 MB fit a heap of 640 MiB with `ROW_NUMBER`. The other limit is now a third of the heap; the largest row that was seen to sort had a quarter.
+  Of 24 sorts and windows on workers of 1 GB and 512 MB, all that 0.4.0 or the build before these limits answers are answered again, and three more.
+- **Cost:** A query that does not fit fails after three attempts that exhaust the heap, as in 0.4.0, instead of being refused at once.
+- **Test:** `LargeValueTest.evaluatesAWindowOverWideRowsThatFitTheHeap`.
 
 ## Open
 
 - `SELECT DISTINCT` of several rows of 40 MB exhausts a heap of 640 MiB. `LargeValueTest.removesDuplicatesOfWideRowsWithinASmallHeap` is expected to fail.
-- A window that is partitioned by arrays can still exhaust the heap before its limit applies: three such queries at once with rows of 80 MB on 640 MiB, and one with rows of 6 or 32 MB on 256 MiB and four cores.
+- A window exhausts a heap of 640 MiB with six rows of 64 MB, and one of 256 MiB with twelve rows of 8 MB. So does a sort of five rows of 64 MB on 256 MiB.
+  `evaluatesAWindowOverWideRowsWithinASmallHeap` and `partitionsAWindowByLargeArraysWithinASmallHeap` are expected to fail. Detaching the arrays that a window does not read was not tried.
+- A window that is partitioned by arrays can exhaust the heap too: three such queries at once with rows of 80 MB on 640 MiB, and one with rows of 6 or 32 MB on 256 MiB and four cores.
   The rows of 6 MB ended that worker. The cause was not traced; arrays below 4 MiB are in no reservation.

@@ -75,7 +75,7 @@ class LargeValueTest {
     /** Each of the five rows has 19 arrays of 3.2 MB, which is within the limit of one row. */
     @Test
     @Tag("process")
-    void refusesToSortRowsOfWhichTheHeapHoldsFewerThanFour() throws IOException, InterruptedException {
+    void refusesToSortRowsOfWhichTheHeapHoldsFewerThanThree() throws IOException, InterruptedException {
         assertThat(assertStaysWithinHeap(160, createWideRowSort(LargeValueQueries.WIDE_ROW_ALIAS)))
                 .contains("the arrays of a sorted row exceed the limit");
     }
@@ -91,19 +91,31 @@ class LargeValueTest {
     @Tag("process")
     void evaluatesALongFrameOverRowsOfMegabytes() throws IOException, InterruptedException {
         assertStaysWithinHeap(
-                540, createWideRowWindow(2, "ORDER BY n ROWS BETWEEN 30 PRECEDING AND 30 FOLLOWING", "wide"));
+                540, createWideRowWindow(2, 70, "ORDER BY n ROWS BETWEEN 30 PRECEDING AND 30 FOLLOWING", "wide"));
     }
 
+    /** Each array has 3.2 MB. */
     @ParameterizedTest
     @Tag("process")
-    @CsvSource(
-            delimiter = ';',
-            value = {"3; ORDER BY n", "4; PARTITION BY a1, a2, a3, a4"})
-    void refusesAWindowWhoseRowsWouldExhaustTheHeap(int arrayCount, String window)
+    @CsvSource({"3, 6", "3, 70", "12, 1"})
+    void evaluatesAWindowOverWideRowsThatFitTheHeap(int arrayCount, int rowCount)
             throws IOException, InterruptedException {
-        assertThat(assertStaysWithinHeap(
-                        200, createWideRowWindow(arrayCount, window, LargeValueQueries.WIDE_ROW_ALIAS)))
-                .contains("the rows of a window partition");
+        assertStaysWithinHeap(640, createWideRowWindow(arrayCount, rowCount, "ORDER BY n", "wide"));
+    }
+
+    @Test
+    @Tag("process")
+    @ExpectedToFail(value = "CRASH24", withExceptions = AssertionError.class)
+    void evaluatesAWindowOverWideRowsWithinASmallHeap() throws IOException, InterruptedException {
+        assertStaysWithinHeap(200, createWideRowWindow(3, 70, "ORDER BY n", LargeValueQueries.WIDE_ROW_ALIAS));
+    }
+
+    @Test
+    @Tag("process")
+    @ExpectedToFail(value = "CRASH24", withExceptions = AssertionError.class)
+    void partitionsAWindowByLargeArraysWithinASmallHeap() throws IOException, InterruptedException {
+        assertStaysWithinHeap(
+                200, createWideRowWindow(4, 70, "PARTITION BY a1, a2, a3, a4", LargeValueQueries.WIDE_ROW_ALIAS));
     }
 
     /** Each row has 13 arrays of 3.2 MB, a seventh of the heap. */
@@ -117,9 +129,9 @@ class LargeValueTest {
                         .formatted(sumFirstElements(13), listSlices(13), LONG_ARRAY, LargeValueQueries.WIDE_ROW_ALIAS));
     }
 
-    private static String createWideRowWindow(int arrayCount, String window, String alias) {
-        return "SELECT SUM(total + %s) FROM (SELECT slices.*, SUM(n) OVER (%s) AS total FROM (SELECT n, %s FROM %s, measurement WHERE n < 70) AS slices) AS %s"
-                .formatted(sumFirstElements(arrayCount), window, listSlices(arrayCount), LONG_ARRAY, alias);
+    private static String createWideRowWindow(int arrayCount, int rowCount, String window, String alias) {
+        return "SELECT SUM(total + %s) FROM (SELECT slices.*, SUM(n) OVER (%s) AS total FROM (SELECT n, %s FROM %s, measurement WHERE n < %d) AS slices) AS %s"
+                .formatted(sumFirstElements(arrayCount), window, listSlices(arrayCount), LONG_ARRAY, rowCount, alias);
     }
 
     private static String createWideRowSort(String alias) {

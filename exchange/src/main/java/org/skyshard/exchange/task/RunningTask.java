@@ -299,12 +299,6 @@ public final class RunningTask implements FragmentContext {
         permits.wideRows.runWithRow(rowBytes, work);
     }
 
-    /** The task's other threads, and its output, hold further copies. */
-    @Override
-    public long getRowLimitBytes() {
-        return Runtime.getRuntime().maxMemory() / 8;
-    }
-
     @Override
     public DimensionCache getDimensionCache() {
         return executor.dimensionCache;

@@ -15,9 +15,9 @@ public interface ExecutionContext {
         work.run();
     }
 
-    /** Returns the limit of the arrays of one row in a sort or an output, where it exists in about three copies. The default assumes no other work in the process. */
+    /** Returns the limit of the arrays of one row in a sort or an output, where three copies of a larger row would exceed the heap. */
     default long getRowLimitBytes() {
-        return Runtime.getRuntime().maxMemory() * 2 / 9;
+        return Runtime.getRuntime().maxMemory() / 3;
     }
 
     /** Returns the path of a new spill file. The caller deletes it. */

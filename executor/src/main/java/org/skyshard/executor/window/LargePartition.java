@@ -51,7 +51,6 @@ final class LargePartition implements AutoCloseable {
 
     private final int blockRowCount;
     private final PartitionBlocks blocks;
-    private final WideRowLimit wideRowLimit;
     private BatchBuilder buffer;
 
     /** A block ends at {@code blockRowCount} rows, or once its texts and arrays exceed {@code maximumBlockBytes}. */
@@ -67,7 +66,6 @@ final class LargePartition implements AutoCloseable {
         this.blockRowCount = blockRowCount;
         this.maximumBlockBytes = maximumBlockBytes;
         types = PlanTypes.getOutputTypes(node.getInputs(0));
-        wideRowLimit = new WideRowLimit(types);
         blocks = new PartitionBlocks(types, context);
         memory = new MemoryReservation(context.getMemory());
         buffer = new BatchBuilder(types);
@@ -75,7 +73,6 @@ final class LargePartition implements AutoCloseable {
 
     /** Appends the rows [start, end) of a batch, in window order. */
     void appendRows(Batch batch, int start, int end) {
-        wideRowLimit.addPartitionRows(batch, start, end);
         for (int row = start, count; row < end; row += count) {
             count = limitRowCount(batch, row, Math.min(end - row, blockRowCount - buffer.getRowCount()));
             buffer.appendRange(batch, row, count);

@@ -46,7 +46,6 @@ final class SortingWindowOperator extends ForwardingOperator {
     /** The growth of the aligner's texts and arrays, and then the cached blocks of a large partition. */
     private final MemoryReservation dictionaryMemory;
 
-    private final WideRowLimit wideRowLimit;
     private final ExternalSorter sorter;
     private final ClusterAligner aligner;
     private final ExecutionContext context;
@@ -62,7 +61,6 @@ final class SortingWindowOperator extends ForwardingOperator {
         }
         partitionComparator = new RowComparator(keys);
         keys.addAll(window.getOrderKeysList());
-        wideRowLimit = new WideRowLimit(types);
         sorter = new ExternalSorter(types, keys, context);
         this.node = node;
         dictionaryMemory = new MemoryReservation(context.getMemory());
@@ -79,7 +77,6 @@ final class SortingWindowOperator extends ForwardingOperator {
 
     @Override
     public void consume(RowBatch batch) {
-        wideRowLimit.checkRows(batch);
         sorter.add(batch);
     }
 
