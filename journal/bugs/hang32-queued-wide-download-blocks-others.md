@@ -14,6 +14,9 @@ The second was first in the `AdmissionQueue`, which let no lighter request overt
 
 With three readers at 1 MB/s, two narrow downloads took 0.5 s and two more wide ones 1.4 and 2.2 s. Before, none of the four got a response within 20 or 40 s.
 
+A later model-run test found that measuring a Parquet file for a range or `HEAD` request still queued for a reservation of its own, and all later wide downloads behind it.
+It now takes a lease without a time slice, which covers its footer (`measuresAWideParquetFileBesideAStalledWideDownload`).
+
 **Cost.** Two downloads of between a quarter and half of the budget no longer encode in parallel. Each slice reopens the result. Up to 32 downloads hold 256 KiB of unreserved heap and a few segments on disk, and together up to 32 MiB of Parquet footers.
 A Parquet file with a larger footer, from about 300,000 rows of 900 columns without stored row groups, keeps its own reservation, so its slow reader still blocks other wide downloads and those of its user.
 `completesAWideDownloadBesideAStalledOneWithAVeryLargeFooter` is expected to fail.

@@ -210,12 +210,10 @@ class ResultStreamerTest {
     @Test
     void admitsANarrowResultWhileASecondWideOneIsQueued() throws Exception {
         BufferBudget budget = new BufferBudget(MemoryPool.createStandalone(72 << 20));
-        try (ResultStreamer streamer = new ResultStreamer(
-                        1, budget, MemoryPool.createStandalone(192 << 20), spillDirectory, Duration.ofDays(1));
-                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-                var _ = streamer.reserveMemory("alice", createWideResult(), ResultFormat.VOTABLE);
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+                var _ = budget.reserveBytes("alice", 48 << 20);
                 var quarter = budget.reserveBytes("bob", 12 << 20)) {
-            var _ = executor.submit(() -> streamer.reserveMemory("carol", createWideResult(), ResultFormat.VOTABLE));
+            var _ = executor.submit(() -> budget.reserveBytes("carol", 48 << 20));
             await().atMost(TIMEOUT).until(quarter::isContended);
             quarter.close();
             assertThat(budget.tryReserveBytes("bob", 12 << 20, Duration.ZERO)).isNotNull();
@@ -245,6 +243,35 @@ class ResultStreamerTest {
                         rows.getFirst().columns(),
                         rows.stream().map(row -> row.batches().getFirst()).toList()),
                 format);
+    }
+
+    /** The first client reads nothing, and the measurement does not end, until the second download is complete. */
+    @Test
+    void measuresAWideParquetFileBesideAStalledWideDownload() {
+        MemoryPool downloads = MemoryPool.createStandalone(72 << 20);
+        CompletableFuture<Void> reading = new CompletableFuture<>();
+        CompletableFuture<Void> stalled = new CompletableFuture<>();
+        FakeResult result = createWideResult(3);
+        try (ResultStreamer streamer = createStreamer(downloads);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            var _ = executor.submit(() -> computeChecksum(streamer, "alice", result, ResultFormat.VOTABLE, () -> {
+                stalled.complete(null);
+                reading.join();
+            }));
+            try {
+                assertThat(stalled).succeedsWithin(TIMEOUT);
+                assertThat(executor.submit(() -> {
+                            try (var _ = streamer.reserveMemory("bob", result, ResultFormat.PARQUET)) {
+                                return computeChecksum(streamer, "carol", result, ResultFormat.VOTABLE, () -> {});
+                            }
+                        }))
+                        .succeedsWithin(TIMEOUT);
+            } finally {
+                reading.complete(null);
+                var _ = executor.shutdownNow();
+            }
+        }
+        assertThat(downloads.getReservedBytes()).isZero();
     }
 
     /** The estimated footer exceeds 1 MiB. */

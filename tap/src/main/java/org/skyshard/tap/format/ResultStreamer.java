@@ -80,9 +80,9 @@ public final class ResultStreamer implements AutoCloseable {
         return memory.hasFreeBytes(EncodingPlan.createPlan(result, format).getRequiredBytes());
     }
 
-    /** Blocks until the memory for encoding the result is reserved. */
+    /** Blocks until the memory of a download is reserved. The caller may use only that of the footer, since it gets no time slice. */
     public Closeable reserveMemory(String user, QueryResult result, ResultFormat format) {
-        return pipeline.reservePlan(user, EncodingPlan.createPlan(result, format))::close;
+        return pipeline.reserveFooter(user, EncodingPlan.createPlan(result, format));
     }
 
     /** Writes the whole result, and returns its layout. */

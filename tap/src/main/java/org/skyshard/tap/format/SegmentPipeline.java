@@ -1,6 +1,7 @@
 package org.skyshard.tap.format;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -83,11 +84,25 @@ final class SegmentPipeline implements AutoCloseable {
         return new Run(user, plan, output);
     }
 
+    /** Reserves memory as {@link #reserveRun} does, but starts no time slice, so other downloads continue meanwhile. */
+    Closeable reserveFooter(String user, EncodingPlan plan) {
+        TimeSlicedMemory.Lease lease = acquireLeaseIfNeeded(user, plan);
+        return lease == null ? reservePlan(user, plan)::close : lease::close;
+    }
+
+    /** Returns null if the plan needs a reservation of its own. */
+    private TimeSlicedMemory.@Nullable Lease acquireLeaseIfNeeded(String user, EncodingPlan plan) {
+        long byteCount = limitToShare(plan.getRequiredBytes());
+        return !plan.interactive() && needsTimeSlices(plan, byteCount)
+                ? timeSlicedMemory.acquireLease(user, byteCount, plan.footerBytes())
+                : null;
+    }
+
     /**
      * Blocks until the plan's memory is free. A plan with enlarged row groups is refused instead if it could exhaust the heap,
      * or would keep all later downloads queued for the hours that another such download takes.
      */
-    BufferBudget.Reservation reservePlan(String user, EncodingPlan plan) {
+    private BufferBudget.Reservation reservePlan(String user, EncodingPlan plan) {
         long requiredBytes = plan.getRequiredBytes();
         if (!plan.hasEnlargedRowGroups()) {
             return plan.interactive()
@@ -160,9 +175,9 @@ final class SegmentPipeline implements AutoCloseable {
             this.plan = plan;
             this.output = new TimeSlicedOutput(clientOutput, spillDirectory, stallTimeout);
             this.taskCount = plan.minTaskCount();
-            long byteCount = limitToShare(plan.getRequiredBytes());
-            if (!plan.interactive() && needsTimeSlices(plan, byteCount)) {
-                output.attachLease(timeSlicedMemory.acquireLease(user, byteCount, plan.footerBytes()));
+            TimeSlicedMemory.Lease lease = acquireLeaseIfNeeded(user, plan);
+            if (lease != null) {
+                output.attachLease(lease);
                 return;
             }
             reservation = reservePlan(user, plan);

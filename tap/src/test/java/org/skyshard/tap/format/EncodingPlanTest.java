@@ -3,6 +3,7 @@ package org.skyshard.tap.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -48,7 +49,7 @@ class EncodingPlanTest {
     }
 
     @Test
-    void refusesRowGroupsThatExceedTheFreeMemory() {
+    void refusesRowGroupsThatExceedTheFreeMemory() throws IOException {
         EncodingPlan plan = EncodingPlan.createPlan(250_000_000, 1000, ResultFormat.PARQUET);
         try (SegmentPipeline small = new SegmentPipeline(
                         1,
@@ -62,10 +63,10 @@ class EncodingPlanTest {
                         MemoryPool.createStandalone(768 << 20),
                         spillDirectory,
                         Duration.ofMillis(1));
-                BufferBudget.Reservation _ = large.reservePlan("alice", plan)) {
-            assertThatThrownBy(() -> small.reservePlan("alice", plan))
+                SegmentPipeline.Run _ = large.reserveRun("alice", plan, (_, _) -> {})) {
+            assertThatThrownBy(() -> small.reserveRun("alice", plan, (_, _) -> {}))
                     .hasMessageContainingAll("more than download_memory_bytes", "results/parts");
-            assertThatThrownBy(() -> large.reservePlan("alice", plan)).hasMessageContaining("other downloads");
+            assertThatThrownBy(() -> large.reserveRun("alice", plan, (_, _) -> {})).hasMessageContaining("other downloads");
         }
     }
 }
