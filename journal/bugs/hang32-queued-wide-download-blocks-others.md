@@ -16,6 +16,8 @@ With three readers at 1 MB/s, two narrow downloads took 0.5 s and two more wide 
 
 A later model-run test found that measuring a Parquet file for a range or `HEAD` request still queued for a reservation of its own, and all later wide downloads behind it.
 It now takes a lease without a time slice, which covers its footer (`measuresAWideParquetFileBesideAStalledWideDownload`).
+It also found that a spill to a hung disk kept the only time slice. A spill now fails after 5 s, as on a full disk (`completesWideDownloadsWhileTheSpillDirectoryIsBlocked`).
+A download that has already spilled bytes in that slice must still read them back, so a disk that also blocks reads can keep the slice.
 
 **Cost.** Two downloads of between a quarter and half of the budget no longer encode in parallel. Each slice reopens the result. Up to 32 downloads hold 256 KiB of unreserved heap and a few segments on disk, and together up to 32 MiB of Parquet footers.
 A Parquet file with a larger footer, from about 300,000 rows of 900 columns without stored row groups, keeps its own reservation, so its slow reader still blocks other wide downloads and those of its user.

@@ -3,6 +3,7 @@ package org.skyshard.tap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -272,6 +273,43 @@ class ResultStreamerTest {
             }
         }
         assertThat(downloads.getReservedBytes()).isZero();
+    }
+
+    /** The first client reads nothing until its download tries to spill. */
+    @Test
+    void completesWideDownloadsWhileTheSpillDirectoryIsBlocked() throws IOException {
+        CompletableFuture<Void> stalled = new CompletableFuture<>();
+        CompletableFuture<Void> spillStarted = new CompletableFuture<>();
+        CompletableFuture<Void> diskResponse = new CompletableFuture<>();
+        Path directory = spillDirectory;
+        spillDirectory = Reflection.newProxy(Path.class, (_, method, arguments) -> {
+            if (!method.getName().equals("toString")) {
+                spillStarted.complete(null);
+                diskResponse.join();
+            }
+            return method.invoke(directory, arguments);
+        });
+        FakeResult result = createWideResult(3);
+        try (ResultStreamer streamer = createStreamer(MemoryPool.createStandalone(72 << 20));
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            long expectedChecksum = computeChecksum(streamer, "alice", result, ResultFormat.VOTABLE, () -> {});
+            try {
+                Future<Long> firstDownload =
+                        executor.submit(() -> computeChecksum(streamer, "alice", result, ResultFormat.VOTABLE, () -> {
+                            stalled.complete(null);
+                            spillStarted.join();
+                        }));
+                assertThat(stalled).succeedsWithin(TIMEOUT);
+                assertThat(executor.submit(
+                                () -> computeChecksum(streamer, "bob", result, ResultFormat.VOTABLE, () -> {})))
+                        .succeedsWithin(TIMEOUT)
+                        .isEqualTo(expectedChecksum);
+                assertThat(firstDownload).succeedsWithin(TIMEOUT).isEqualTo(expectedChecksum);
+            } finally {
+                spillStarted.complete(null);
+                diskResponse.cancel(false);
+            }
+        }
     }
 
     /** The estimated footer exceeds 1 MiB. */

@@ -5,14 +5,19 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.rpc.DiskBoundCalls;
 import org.slf4j.Logger;
@@ -27,6 +32,9 @@ final class SpillingOutput implements AutoCloseable {
     private static final int BUFFER_BYTES = 256 << 10;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    /** A spill that takes longer counts as failed, since its download holds the only time slice meanwhile. */
+    private static final Duration SPILL_TIMEOUT = Duration.ofSeconds(5);
+
     private final ResultStreamer.Output output;
     private final TimeSlicedMemory.Lease lease;
     private final Path directory;
@@ -35,7 +43,8 @@ final class SpillingOutput implements AutoCloseable {
     /** A blocked write retains only this copy. */
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
 
-    private @Nullable FileChannel file;
+    private @Nullable CompletableFuture<FileChannel> file;
+    private CompletableFuture<?> lastSpill = CompletableFuture.completedFuture(true);
     private volatile long spilledBytes;
     private boolean spillFailed;
 
@@ -69,18 +78,18 @@ final class SpillingOutput implements AutoCloseable {
     }
 
     private boolean trySpillBytes(ByteBuffer bytes) {
+        if (file == null) {
+            file = CompletableFuture.supplyAsync(this::openFile, DiskBoundCalls::startAction);
+        }
+        long offset = spilledBytes;
+        // A write that times out must not retain the encoder's buffer.
+        ByteBuffer copy =
+                ByteBuffer.allocate(bytes.remaining()).put(bytes.slice()).flip();
+        lastSpill = file.thenAcceptAsync(channel -> writeFile(channel, copy, offset), DiskBoundCalls::startAction);
         try {
-            spilledBytes = DiskBoundCalls.executeCall(() -> {
-                if (file == null) {
-                    Path path = Files.createDirectories(directory).resolve(UUID.randomUUID() + ".spill");
-                    file = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
-                }
-                for (ByteBuffer remainder = bytes.slice(); remainder.hasRemaining(); ) {
-                    file.write(remainder, spilledBytes + remainder.position());
-                }
-                return spilledBytes + bytes.remaining();
-            });
-        } catch (IOException e) {
+            Uninterruptibles.getUninterruptibly(lastSpill, SPILL_TIMEOUT);
+            spilledBytes = offset + bytes.remaining();
+        } catch (ExecutionException | TimeoutException e) {
             LOG.warn(
                     "cannot spill a download to {}, so it keeps its memory until the client has read: {}",
                     directory,
@@ -90,6 +99,25 @@ final class SpillingOutput implements AutoCloseable {
         return !spillFailed;
     }
 
+    private FileChannel openFile() {
+        try {
+            Path path = Files.createDirectories(directory).resolve(UUID.randomUUID() + ".spill");
+            return FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void writeFile(FileChannel channel, ByteBuffer bytes, long offset) {
+        try {
+            while (bytes.hasRemaining()) {
+                channel.write(bytes, offset + bytes.position());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     boolean hasSpilledBytes() {
         return spilledBytes > 0;
     }
@@ -97,7 +125,7 @@ final class SpillingOutput implements AutoCloseable {
     /** Blocks until the client has received all bytes, or throws the failure of a write. */
     void flushBytes() throws IOException {
         writer.waitForWrites(0);
-        FileChannel channel = file;
+        FileChannel channel = file != null && hasSpilledBytes() ? file.resultNow() : null;
         for (long offset = 0; channel != null && offset < spilledBytes; ) {
             long position = offset;
             buffer.clear().limit((int) Math.min(BUFFER_BYTES, spilledBytes - offset));
@@ -111,24 +139,26 @@ final class SpillingOutput implements AutoCloseable {
         deleteFile();
     }
 
-    /** As {@link #flushBytes}, for a download that holds no time slice. Its next slice may spill again. */
+    /** As {@link #flushBytes}, for a download that holds no time slice. Its next slice may spill again, unless a spill is still blocked. */
     void flushBetweenSlices() throws IOException {
         flushBytes();
-        spillFailed = false;
+        spillFailed = !lastSpill.isDone();
     }
 
     private void deleteFile() {
-        FileChannel channel = file;
+        CompletableFuture<FileChannel> previousFile = file;
         file = null;
         spilledBytes = 0;
-        if (channel != null) {
-            DiskBoundCalls.startAction(() -> {
-                try {
-                    channel.close();
-                } catch (IOException e) {
-                    LOG.warn("cannot close a spill file in {}: {}", directory, e.toString());
-                }
-            });
+        if (previousFile != null) {
+            var _ = previousFile.thenAcceptAsync(
+                    channel -> {
+                        try {
+                            channel.close();
+                        } catch (IOException e) {
+                            LOG.warn("cannot close a spill file in {}: {}", directory, e.toString());
+                        }
+                    },
+                    DiskBoundCalls::startAction);
         }
     }
 

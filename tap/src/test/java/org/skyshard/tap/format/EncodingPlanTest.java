@@ -66,7 +66,8 @@ class EncodingPlanTest {
                 SegmentPipeline.Run _ = large.reserveRun("alice", plan, (_, _) -> {})) {
             assertThatThrownBy(() -> small.reserveRun("alice", plan, (_, _) -> {}))
                     .hasMessageContainingAll("more than download_memory_bytes", "results/parts");
-            assertThatThrownBy(() -> large.reserveRun("alice", plan, (_, _) -> {})).hasMessageContaining("other downloads");
+            assertThatThrownBy(() -> large.reserveRun("alice", plan, (_, _) -> {}))
+                    .hasMessageContaining("other downloads");
         }
     }
 }
