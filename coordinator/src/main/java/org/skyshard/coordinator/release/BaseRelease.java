@@ -132,7 +132,7 @@ final class BaseRelease {
 
     /**
      * Throws if the files of a replaced {@code parent} have new rows of a child that the manifest does not name, which would keep its old ones,
-     * or if the retained rows of a nested child refer to a column that is no longer the parent's ID.
+     * or if the retained rows of any child refer to a column that is no longer the parent's ID.
      */
     void checkNestedChildren(TableSchema parent) {
         LoadManifest.Table loaded = loadedTables.get(parent.name());
@@ -159,9 +159,11 @@ final class BaseRelease {
                             manifest, manifest.getSchema().getTable(getBaseName(child.name())), parent)
                     .ifPresent(column -> {
                         throw loaded.name()
-                                .createError("the nested child " + child.name() + " has the parent_id_column '" + column
+                                .createError("the rows of the child " + child.name()
+                                        + " refer to the parent_id_column '" + column
                                         + "', which is a column of table " + parent.name()
-                                        + " but no longer its id_column; replace or drop the child too");
+                                        + " but no longer its id_column; replace or drop the child too"
+                                        + " or, if the ID was only renamed, add the former column to exclude_columns");
                     });
         }
     }

@@ -32,9 +32,24 @@ record BaseDefinitions(ReleaseManifest base) {
     /** Starts a line with the URL-encoded nested column of an entry of {@code files}. It is a comment because version 0.4.0 refuses an unknown key. */
     private static final String NESTED_COLUMN_PREFIX = "# nested_column of files: ";
 
+    /** Starts a line with the URL-encoded {@code id_column} that the parent had when a nested child was loaded with another {@code parent_id_column}. */
+    private static final String PARENT_ID_PREFIX = "# id_column of parent: ";
+
     /** Returns the definition that a release stores for {@code table}, whose files are read from {@code nestedColumns}. */
-    static String formatDefinition(YamlMapping table, List<String> nestedColumns) {
-        return addNestedColumns(table.formatYaml(UNSTORED_KEYS), table.findText("nested_column"), nestedColumns);
+    static String formatDefinition(YamlMapping table, @Nullable YamlMapping parent, List<String> nestedColumns) {
+        String definition = table.formatYaml(UNSTORED_KEYS);
+        String nestedColumn = table.findText("nested_column");
+        String parentId = parent == null ? null : parent.findText("id_column");
+        if (nestedColumn != null
+                && parentId != null
+                && !parentId.equalsIgnoreCase(table.findText("parent_id_column"))) {
+            definition += formatComment(PARENT_ID_PREFIX, parentId);
+        }
+        return addNestedColumns(definition, nestedColumn, nestedColumns);
+    }
+
+    private static String formatComment(String prefix, String value) {
+        return prefix + URLEncoder.encode(value, StandardCharsets.UTF_8) + "\n";
     }
 
     /** Returns the stored definition plus the {@code nestedColumns} of an append. An empty one stays empty, because comments alone are no YAML mapping. */
@@ -53,7 +68,7 @@ record BaseDefinitions(ReleaseManifest base) {
             String definition, @Nullable String declaredName, List<String> nestedColumns) {
         return nestedColumns.stream()
                 .filter(name -> !name.equals(declaredName))
-                .map(name -> NESTED_COLUMN_PREFIX + URLEncoder.encode(name, StandardCharsets.UTF_8) + "\n")
+                .map(name -> formatComment(NESTED_COLUMN_PREFIX, name))
                 .filter(line -> !definition.contains(line))
                 .collect(Collectors.joining("", definition, ""));
     }
@@ -115,24 +130,27 @@ record BaseDefinitions(ReleaseManifest base) {
     }
 
     /**
-     * Version 0.4.0 stored the default {@code parent_id_column} of a nested child like a declared one. Rejects a replaced {@code table} that inherits
-     * such a value from the base if it differs from the {@code id_column} of {@code parent}. Call this before the table gets the parent's keys.
+     * Rejects a replaced nested {@code table} that inherits a {@code parent_id_column} which may have the values of a former ID of {@code parent}.
+     * Version 0.4.0 stored the default like a declared value. Call this before the table gets the parent's keys.
      */
-    void checkInheritedParentId(YamlMapping table, YamlMapping parent) {
+    void checkInheritedParentId(YamlMapping table, YamlMapping parent, boolean hasNestedFiles) {
         TableSchema child = findTable(table.getScalar("name").text()).orElse(null);
         String parentId = parent.findText("id_column");
-        if (child == null
-                || child.parent().isEmpty()
-                || findNestedColumn(child) == null
-                || parentId == null
-                || !table.isInherited("parent_id_column")) {
+        if (child == null || child.parent().isEmpty() || parentId == null || !table.isInherited("parent_id_column")) {
             return;
         }
         String inheritedId = table.getScalar("parent_id_column").text();
-        List<String> baseParentNames =
-                ColumnNames.getNames(base.getSchema().getTable(child.parent()).columns());
-        if (!inheritedId.equalsIgnoreCase(parentId)
-                && (!table.containsKey("files") || ColumnNames.find(baseParentNames, inheritedId) >= 0)) {
+        TableSchema baseParent = base.getSchema().getTable(child.parent());
+        List<String> baseParentNames = ColumnNames.getNames(baseParent.columns());
+        String baseParentId = baseParentNames.get(baseParent.idColumn());
+        // In a base that is not derived, the child was loaded with the parent's present ID.
+        boolean isParentIdUnchanged = base.getEntry().hasBase()
+                ? listComments(child, PARENT_ID_PREFIX).stream().anyMatch(parentId::equalsIgnoreCase)
+                : baseParentId.equalsIgnoreCase(parentId);
+        boolean mayBeFormerId = findNestedColumn(child) == null
+                ? hasNestedFiles && inheritedId.equalsIgnoreCase(baseParentId)
+                : !table.containsKey("files") || ColumnNames.find(baseParentNames, inheritedId) >= 0;
+        if (mayBeFormerId && !isParentIdUnchanged && !inheritedId.equalsIgnoreCase(parentId)) {
             throw table.createError("table " + getSimpleName(child) + " has the parent_id_column '" + inheritedId
                     + "' in the base, which may be a former default, but its parent has the id_column '" + parentId
                     + "'; give the table its own parent_id_column");
@@ -148,19 +166,32 @@ record BaseDefinitions(ReleaseManifest base) {
 
     @Nullable
     String findNestedColumn(TableSchema table) {
+        return findStoredText(table, "nested_column");
+    }
+
+    /** Returns whether {@code table} is a nested child whose {@code parent_id_column} follows the {@code id_column} of its parent. */
+    boolean hasDefaultParentId(TableSchema table) {
+        return findNestedColumn(table) != null && findStoredText(table, "parent_id_column") == null;
+    }
+
+    private @Nullable String findStoredText(TableSchema table, String key) {
         String definition = getDefinition(getSimpleName(table));
         return definition.isEmpty()
                 ? null
                 : parseDefinition(getSimpleName(table), definition, ManifestParser.TABLE_KEYS)
-                        .findText("nested_column");
+                        .findText(key);
     }
 
     /** Returns the nested columns that entries of {@code files} or appends named. Version 0.4.0 stored none. */
     List<String> listEntryNestedColumns(TableSchema table) {
+        return listComments(table, NESTED_COLUMN_PREFIX);
+    }
+
+    private List<String> listComments(TableSchema table, String prefix) {
         return getDefinition(getSimpleName(table))
                 .lines()
-                .filter(line -> line.startsWith(NESTED_COLUMN_PREFIX))
-                .map(line -> URLDecoder.decode(line.substring(NESTED_COLUMN_PREFIX.length()), StandardCharsets.UTF_8))
+                .filter(line -> line.startsWith(prefix))
+                .map(line -> URLDecoder.decode(line.substring(prefix.length()), StandardCharsets.UTF_8))
                 .toList();
     }
 

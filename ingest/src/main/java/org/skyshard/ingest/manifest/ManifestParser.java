@@ -269,8 +269,10 @@ public final class ManifestParser {
         List<LoadManifest.Column> columns = new ArrayList<>();
         boolean inheritsColumns = parseMode(table) == LoadManifest.Mode.REPLACE && table.isInherited("columns");
         table.findItems("columns").forEach(item -> columns.add(parseColumn(item, inheritsColumns)));
-        String definition =
-                columnDefaults == null ? BaseDefinitions.formatDefinition(table, inputs.listNestedColumns(table)) : "";
+        String definition = columnDefaults == null
+                ? BaseDefinitions.formatDefinition(
+                        table, findParentKeys(table, tablesByName, tablePrefix), inputs.listNestedColumns(table))
+                : "";
         if (definitions != null && parseMode(table) == LoadManifest.Mode.APPEND) {
             String name = table.getScalar("name").text();
             definition = definitions.extendDefinition(name, inputs.listNestedColumns(table));
@@ -316,19 +318,39 @@ public final class ManifestParser {
         return generated == null ? table.getScalar("id_column") : generated;
     }
 
-    private void resolveNestedChild(YamlMapping table, Map<String, YamlMapping> tablesByName, String tablePrefix) {
+    private static String getParentName(YamlMapping table, String tablePrefix) {
         String parentName = Objects.requireNonNullElse(table.findText("parent"), "");
-        String simpleName = parentName.substring(parentName.startsWith(tablePrefix) ? tablePrefix.length() : 0);
-        YamlMapping parent = tablesByName.get(simpleName);
-        if (definitions != null && parseMode(table) == LoadManifest.Mode.REPLACE) {
-            if (parent == null) {
-                parent = definitions
-                        .findTable(simpleName)
+        return parentName.substring(parentName.startsWith(tablePrefix) ? tablePrefix.length() : 0);
+    }
+
+    /** Returns the keys of the parent of {@code table}, from the manifest or else from the base. */
+    private @Nullable YamlMapping findParentKeys(
+            YamlMapping table, Map<String, YamlMapping> tablesByName, String tablePrefix) {
+        String parentName = getParentName(table, tablePrefix);
+        YamlMapping parent = tablesByName.get(parentName);
+        return parent != null || definitions == null
+                ? parent
+                : definitions
+                        .findTable(parentName)
                         .map(definitions::describeTable)
                         .orElse(null);
-            }
-            if (parent != null) {
-                definitions.checkInheritedParentId(table, parent);
+    }
+
+    private void resolveNestedChild(YamlMapping table, Map<String, YamlMapping> tablesByName, String tablePrefix) {
+        YamlMapping parent = tablesByName.get(getParentName(table, tablePrefix));
+        YamlMapping parentKeys = findParentKeys(table, tablesByName, tablePrefix);
+        if (definitions != null && parentKeys != null) {
+            LoadManifest.Mode mode = parseMode(table);
+            if (mode == LoadManifest.Mode.REPLACE) {
+                parent = parentKeys;
+                definitions.checkInheritedParentId(table, parentKeys, inputs.hasNestedColumn(table));
+            } else if (mode == LoadManifest.Mode.APPEND
+                    && table.isInherited("parent_id_column")
+                    && definitions
+                            .findTable(table.getScalar("name").text())
+                            .filter(definitions::hasDefaultParentId)
+                            .isPresent()) {
+                TableInputs.inheritParentIdSource(table, parentKeys);
             }
         }
         if (parent != null) {

@@ -20,6 +20,9 @@ final class TableInputs {
 
     private static final List<String> ENTRY_KEYS = List.of("path", "nested_column");
 
+    /** A derived key, which no manifest can give: the column of the nested files that has the values of {@code parent_id_column}. */
+    private static final String PARENT_ID_SOURCE_KEY = "parent_id_source";
+
     private final String fileName;
     private final FilePatterns patterns;
 
@@ -36,6 +39,11 @@ final class TableInputs {
         }
     }
 
+    /** Makes an appended nested {@code table} read its {@code parent_id_column} from the current {@code id_column} of {@code parent}, which may have been renamed. */
+    static void inheritParentIdSource(YamlMapping table, YamlMapping parent) {
+        table.inheritValue(PARENT_ID_SOURCE_KEY, parent, "id_column");
+    }
+
     List<TableFile> findFiles(YamlMapping table) {
         List<Entry> entries = table.getItems("files").stream()
                 .map(item -> parseEntry(table, item))
@@ -47,11 +55,15 @@ final class TableInputs {
                 .map(item -> table.toScalar(item, "a column of exclude_columns").text())
                 .toList();
         String parentIdColumn = Strings.nullToEmpty(table.findText("parent_id_column"));
+        String sourceColumn = table.findText(PARENT_ID_SOURCE_KEY);
+        String fileIdColumn =
+                sourceColumn == null || sourceColumn.equalsIgnoreCase(parentIdColumn) ? parentIdColumn : sourceColumn;
         List<TableFile> files = new ArrayList<>();
         Multimaps.index(entries, Entry::nestedColumn).asMap().forEach((nestedColumn, group) -> {
             ColumnSelection selection = new ColumnSelection(
                     nestedColumn,
-                    nestedColumn.isEmpty() ? "" : parentIdColumn,
+                    nestedColumn.isEmpty() ? "" : fileIdColumn,
+                    nestedColumn.isEmpty() || fileIdColumn.equals(parentIdColumn) ? "" : parentIdColumn,
                     excludedColumns,
                     table.isInherited("exclude_columns"));
             patterns.findFiles(group.stream().map(Entry::pattern).toList())
@@ -74,7 +86,7 @@ final class TableInputs {
                             .forEach(names::add);
                     return file.selection().nestedColumn().isEmpty()
                             ? file.withSelection(selections.intern(new ColumnSelection(
-                                    "", "", names, file.selection().inheritsExclusions())))
+                                    "", "", "", names, file.selection().inheritsExclusions())))
                             : file;
                 })
                 .toList();

@@ -184,16 +184,26 @@ final class NestedParquetFormat implements TableFormat {
                         + String.join(", ", names) + ColumnSelection.FLAT_FILE_HINT));
         List<ColumnSchema> columns = new ArrayList<>();
         List<Integer> leafIndexes = new ArrayList<>();
-        String parentIdName = file.selection().parentIdColumn();
-        int parentIdLeaf = ColumnNames.find(names, parentIdName);
+        String sourceName = file.selection().parentIdColumn();
+        String storedName = file.selection().storedParentIdColumn();
+        String parentIdName = storedName.isEmpty() ? sourceName : storedName;
         PandasRangeIndex rangeIndex = ParquetFormat.findRangeIndex(reader, leaves);
-        if (parentIdLeaf >= 0 && !leaves.get(parentIdLeaf).isRepeated()) {
-            columns.add(new ColumnSchema(
-                    names.get(parentIdLeaf), leaves.get(parentIdLeaf).getType()));
-            leafIndexes.add(parentIdLeaf);
-        } else if (rangeIndex != null && rangeIndex.name().equalsIgnoreCase(parentIdName)) {
-            columns.add(rangeIndex.getColumn());
-            leafIndexes.add(RANGE_INDEX);
+        for (String name : List.of(sourceName, parentIdName)) {
+            int parentIdLeaf = ColumnNames.find(names, name);
+            if (parentIdLeaf >= 0 && !leaves.get(parentIdLeaf).isRepeated()) {
+                columns.add(new ColumnSchema(
+                        names.get(parentIdLeaf), leaves.get(parentIdLeaf).getType()));
+                leafIndexes.add(parentIdLeaf);
+                break;
+            }
+            if (rangeIndex != null && rangeIndex.name().equalsIgnoreCase(name)) {
+                columns.add(rangeIndex.getColumn());
+                leafIndexes.add(RANGE_INDEX);
+                break;
+            }
+        }
+        if (!storedName.isEmpty()) {
+            columns.replaceAll(column -> column.withName(storedName));
         }
         boolean hasParentId = !columns.isEmpty();
         for (int index : fieldIndexes) {

@@ -58,6 +58,7 @@ public final class InputSplits {
                     .addAllColumnNames(file.options().columnNames())
                     .setNestedColumn(file.selection().nestedColumn())
                     .setParentIdColumn(file.selection().parentIdColumn())
+                    .setStoredParentIdColumn(file.selection().storedParentIdColumn())
                     .addAllExcludedColumns(file.selection().excludedColumns())
                     .setInheritsExclusions(file.selection().inheritsExclusions())
                     .setFileSize(attributes.size())
@@ -108,6 +109,7 @@ public final class InputSplits {
                 .withSelection(new ColumnSelection(
                         split.getNestedColumn(),
                         split.getParentIdColumn(),
+                        split.getStoredParentIdColumn(),
                         split.getExcludedColumnsList(),
                         split.getInheritsExclusions()));
     }

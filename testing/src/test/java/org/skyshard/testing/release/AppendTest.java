@@ -429,6 +429,106 @@ class AppendTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"default", "entry", "flat"})
+    void refusesToRetainAChildWhoseParentIdBecomesAnOrdinaryColumn(String source) throws IOException, SQLException {
+        String base = "retained_" + source;
+        Files.writeString(directory.resolve("retained.csv"), "object_id,flux\n1,1\n2,2\n");
+        loadNestedBase(
+                base,
+                "",
+                switch (source) {
+                    case "default" -> "nested_column: lc";
+                    case "entry" -> "parent_id_column: id, files: [{path: " + base + ".parquet, nested_column: lc}]";
+                    default -> "parent_id_column: object_id, files: retained.csv";
+                });
+
+        assertThatThrownBy(() -> replaceParent(base + "_changed", base, "new_id", "i id, 3 - i new_id"))
+                .hasMessageContainingAll("'id'", "replace or drop the child");
+        replaceParent(base + "_same", base, "id", "i id, 3 - i new_id");
+        replaceParent(base + "_renamed", base, "renamed_id", "i renamed_id");
+        assertThatThrownBy(
+                        () -> replaceParent(base + "_later", base + "_renamed", "new_id", "i renamed_id, 3 - i new_id"))
+                .hasMessageContainingAll("'renamed_id'", "replace or drop the child");
+    }
+
+    @Test
+    void retainsAChildWhoseDeclaredParentIdColumnBecomesTheId() throws IOException, SQLException {
+        Files.writeString(directory.resolve("by_new_id.csv"), "new_id,flux\n2,1\n1,2\n");
+        loadNestedBase("wrong_id", "", "parent_id_column: new_id, files: by_new_id.csv");
+
+        replaceParent("corrected_id", "wrong_id", "new_id", "i id, 3 - i new_id");
+        assertThat(client.fetchRows("SELECT id, flux FROM object JOIN detection USING (new_id) ORDER BY id"))
+                .hasToString("[[1, 1], [2, 2]]");
+    }
+
+    @Test
+    void appendsToANestedChildByTheRenamedIdOfItsParent() throws IOException, SQLException {
+        loadNestedBase("before_rename", "", "nested_column: lc");
+        replaceParent("rename_0", "before_rename", "renamed_id", "i renamed_id");
+        List<String> idColumns = List.of("1 renamed_id, 2 id", "1 renamed_id", "1 id");
+        for (int index = 0; index < idColumns.size(); index++) {
+            String name = "rename_" + (index + 1);
+            writeParquet(
+                    name + ".parquet", "SELECT " + idColumns.get(index) + ", [{'mjd': 8, 'flux': " + index + "}] lc");
+            loadManifest(
+                    "release: " + name + "\nbase: rename_" + index + "\ntables: "
+                            + formatTable("detection", "mode: append", name + ".parquet"),
+                    null);
+        }
+        writeParquet("rename_both.parquet", "SELECT 3 renamed_id, 3 ra, 5 AS dec, [{'mjd': 8, 'flux': 3}] lc");
+        loadManifest(
+                "release: rename_both\nbase: rename_3\ntables: [{name: object, mode: append, files: rename_both.parquet}, {name: detection, mode: append}]",
+                null);
+
+        assertThat(
+                        client.fetchRows(
+                                "SELECT renamed_id FROM object o JOIN detection d ON o.renamed_id = d.id WHERE mjd = 8 ORDER BY flux"))
+                .hasToString("[[1], [1], [1], [3]]");
+    }
+
+    @Test
+    void inheritsADeclaredParentIdColumnWhileTheIdOfTheParentIsUnchanged() throws IOException, SQLException {
+        writeParquet("alias.parquet", "SELECT 1 id, 1 alias_id, 2 new_id, 5 ra, 5 AS dec, [{'flux': 3}] lc");
+        loadManifest(
+                "release: alias_0\ntables: [" + formatTable("object", OBJECT, "alias.parquet")
+                        + ", {name: detection, kind: child, parent: object, nested_column: lc, parent_id_column: alias_id}]",
+                null);
+        String template =
+                "release: alias_%d\nbase: alias_%d\ntables: [{name: object, mode: replace, files: alias.parquet%s}, {name: detection, mode: replace}]";
+
+        loadManifest(template.formatted(1, 0, ""), null);
+        loadManifest(
+                "release: alias_2\nbase: alias_1\ntables: "
+                        + formatTable("detection", "mode: replace", "alias.parquet"),
+                null);
+        assertThat(client.fetchRows("SELECT alias_id, flux FROM detection")).hasToString("[[1, 3]]");
+        assertThatThrownBy(() -> loadManifest(template.formatted(3, 2, ", id_column: new_id"), null))
+                .hasMessageContaining("its own parent_id_column");
+    }
+
+    /** Replaces only the table {@code object}, with two rows that have {@code idExpressions} of the row number {@code i}. */
+    private static void replaceParent(String name, String base, String idColumn, String idExpressions)
+            throws IOException, SQLException {
+        writeParquet(name + ".parquet", "SELECT " + idExpressions + ", i ra, 5 AS dec FROM range(1, 3) t(i)");
+        loadManifest(
+                "release: " + name + "\nbase: " + base + "\ntables: "
+                        + formatTable("object", "mode: replace, id_column: " + idColumn, name + ".parquet"),
+                null);
+    }
+
+    @Test
+    void refusesTheFormerIdAsTheInheritedParentIdOfANestedFileEntry() throws IOException, SQLException {
+        loadNestedBase("entry_id", "", "parent_id_column: id, files: [{path: entry_id.parquet, nested_column: lc}]");
+        writeParquet("entry_new_id.parquet", "SELECT 1 id, 2 new_id, 5 ra, 5 AS dec, [{'flux': 3}] lc");
+        String template =
+                "release: %s\nbase: entry_id\ntables: [{name: object, mode: replace, files: entry_new_id.parquet%s}, {name: detection, mode: replace, files: [{path: entry_new_id.parquet, nested_column: lc}]}]";
+
+        assertThatThrownBy(() -> loadManifest(template.formatted("entry_changed_id", ", id_column: new_id"), null))
+                .hasMessageContaining("its own parent_id_column");
+        loadManifest(template.formatted("entry_same_id", ""), null);
+    }
+
     private static void loadNestedBase(String name, String parentKeys, String childKeys)
             throws IOException, SQLException {
         writeParquet(

@@ -13,11 +13,16 @@ import org.skyshard.common.schema.ColumnSchema;
  *
  * @param nestedColumn the column whose elements are the table's rows, or empty for the file's own rows
  * @param parentIdColumn with {@code nestedColumn}, the file's column that is repeated for each element
+ * @param storedParentIdColumn the table's name for {@code parentIdColumn} if that differs, otherwise empty. A file without {@code parentIdColumn} may use this name.
  * @param inheritsExclusions true if the table inherits {@code exclude_columns} from a base, so the file need not have {@code excludedColumns}
  */
 public record ColumnSelection(
-        String nestedColumn, String parentIdColumn, List<String> excludedColumns, boolean inheritsExclusions) {
-    public static final ColumnSelection ALL = new ColumnSelection("", "", List.of(), false);
+        String nestedColumn,
+        String parentIdColumn,
+        String storedParentIdColumn,
+        List<String> excludedColumns,
+        boolean inheritsExclusions) {
+    public static final ColumnSelection ALL = new ColumnSelection("", "", "", List.of(), false);
 
     /** The end of the error for a file that lacks {@code nestedColumn}. */
     public static final String FLAT_FILE_HINT =
@@ -66,14 +71,15 @@ public record ColumnSelection(
         return new FileLayout(columns, untypedColumns, typeErrors, layout.splits(), layout.derivedColumn());
     }
 
-    /** This text is part of the fingerprint of a stored load, so it omits {@code inheritsExclusions}, which version 0.4.0 lacks, unless that is set. */
+    /** This text is part of the fingerprint of a stored load, so it omits the components that version 0.4.0 lacks, unless they are set. */
     @Override
     public String toString() {
-        return "ColumnSelection[nestedColumn=%s, parentIdColumn=%s, excludedColumns=%s%s]"
+        return "ColumnSelection[nestedColumn=%s, parentIdColumn=%s, excludedColumns=%s%s%s]"
                 .formatted(
                         nestedColumn,
                         parentIdColumn,
                         excludedColumns,
-                        inheritsExclusions ? ", inheritsExclusions=true" : "");
+                        inheritsExclusions ? ", inheritsExclusions=true" : "",
+                        storedParentIdColumn.isEmpty() ? "" : ", storedParentIdColumn=" + storedParentIdColumn);
     }
 }
