@@ -314,3 +314,20 @@ Both ran once on dcb85d77, with four workers and two coordinators of 1 GB, at a 
 | new, directly after a load of 20 million deep detections (N19) | 0 | not completed: the data was deleted by mistake during the check |
 
 Seed 801 of the fault test, with `--load-files --table-clients 1 --omit-keys`, had no violation in 70 faults on ed773562, the latency rule included.
+
+## Seed 813: a full test disk, a failed hedge and a resumed coordinator
+The run had 60 faults with `--append --omit-keys --table-clients 1`, and the kinds `STALE_FILES`, `SWAPPED_FILES`, `READ_ONLY_DISK`, `FAILED_DISK`, `FAILED_LINK`, `RESET_CONNECTIONS`, `KILL` and `PAUSE`. It failed twice, at load averages of 40 to 120, without a wrong answer or a loss.
+
+| violation | cause |
+| --- | --- |
+| Twelve after a disk of 690 MB had filled, in the first run | The workload keeps its results. After nine minutes of the second run, they were 224 of a worker's 251 MB, and 1,771 of its 1,781 job directories belonged to jobs in the record. |
+| A p99 of 5.1 and 5.3 s in one window | [FAIL73](bugs/fail73-failed-hedge-is-not-repeated.md), since fixed. |
+| Four "unknown release" errors | [FAIL74](bugs/fail74-resumed-coordinator-denies-a-release.md), since fixed. |
+| Three swapped result files were not repaired within 90 s | By then a pass over the worker's 1,800 results took about four minutes at the default `job.scrub_bytes_per_second`, which is the documented time to detect damage. The limit of 90 s was left unchanged. |
+
+## N19 again
+On c2b5db8a, four workers of two cores and two coordinators, with 1 GB each, ran the survey day directly after generating 20 million deep detections. The benchmark's own warm-up had 4,204 failed queries; the ten that it printed were lookups
+that were refused as overloaded. In the measured phase, the worst p99 was 121 ms. Workers had queued lookups for over 5 s, so those could not have been answered in time.
+At load averages of 26 to 78 on 32 cores, repeats failed 2,150 queries, 755 and 2,674 after 75 s without load, 1,235 on 1181f794, and 847 and 0 on 2c5af1cb. This stays open under K8.
+
+DuckDB confirmed the 1,000 interactive answers and 239 of the 240 scans. The other was a chi-squared of 1.08 from sums of 2.6e9, which differed by 1.1e-8 of its value. Python's `math.fsum` gives Skyshard's value in every digit.
