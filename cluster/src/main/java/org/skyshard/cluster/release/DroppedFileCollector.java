@@ -69,10 +69,7 @@ public final class DroppedFileCollector {
 
     /** Returns false if a lineage has failed, so that the call should be repeated. {@code snapshot} may be outdated. */
     public boolean deleteDroppedFiles(CatalogSnapshot snapshot) {
-        Set<String> directories = files.listDirectory(CatalogStore.RELEASES_DIRECTORY).stream()
-                .map(name -> CatalogStore.RELEASES_DIRECTORY + "/" + name)
-                .collect(Collectors.toCollection(HashSet::new));
-        snapshot.catalog().getReleasesList().forEach(release -> directories.remove(release.getDirectory()));
+        Set<String> directories = listUnrecordedDirectories(snapshot);
         lineagesByDirectory.keySet().retainAll(directories);
         directories.removeAll(lineagesByDirectory.keySet());
         directories.forEach(directory ->
@@ -98,6 +95,25 @@ public final class DroppedFileCollector {
             }
         }
         return isComplete;
+    }
+
+    /** Returns the files that a local manifest without a record or tombstone lists, among those that {@code isCandidate} accepts. For any thread. */
+    public Set<String> findFilesOfUnknownManifests(Predicate<String> isCandidate) {
+        return listUnrecordedDirectories(store.readLatestCatalog()).stream()
+                .filter(directory -> store.readTombstone(directory).isEmpty())
+                .flatMap(directory -> files.listFiles(CatalogFiles.getManifestDirectory(directory)).stream())
+                .flatMap(name -> readManifest(name).streamFiles())
+                .map(StoredFile::name)
+                .filter(isCandidate)
+                .collect(Collectors.toSet());
+    }
+
+    private Set<String> listUnrecordedDirectories(CatalogSnapshot snapshot) {
+        Set<String> directories = files.listDirectory(CatalogStore.RELEASES_DIRECTORY).stream()
+                .map(name -> CatalogStore.RELEASES_DIRECTORY + "/" + name)
+                .collect(Collectors.toCollection(HashSet::new));
+        snapshot.catalog().getReleasesList().forEach(release -> directories.remove(release.getDirectory()));
+        return directories;
     }
 
     private void collectLineage(CatalogSnapshot snapshot, String lineage, Set<String> directories) {

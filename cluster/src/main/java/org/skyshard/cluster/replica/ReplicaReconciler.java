@@ -115,7 +115,13 @@ final class ReplicaReconciler implements AutoCloseable {
                 this::recordDamage,
                 this::scrubCatalogFiles);
         deleter = new SurplusReplicaDeleter(
-                services, inventoriesByHash.values(), copies, hasFailedDisk, this::invalidateFile);
+                services,
+                inventoriesByHash.values(),
+                copies,
+                hasFailedDisk,
+                () -> collector.findFilesOfUnknownManifests(
+                        name -> findFile(name).isPresent()),
+                this::invalidateFile);
         service = new ReplicaService(services, catalogFiles, this, stagedFiles);
         task.start();
         task.requestRun();

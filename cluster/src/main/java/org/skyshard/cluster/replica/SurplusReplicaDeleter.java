@@ -1,11 +1,14 @@
 package org.skyshard.cluster.replica;
 
+import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.proto.VerifyUnitRequest;
 import org.skyshard.cluster.release.ReleaseServices;
@@ -19,16 +22,18 @@ final class SurplusReplicaDeleter implements AutoCloseable {
     private final Duration deletionDelay;
     private final BackgroundTask task;
 
-    /** {@code inventories} is a live view. */
+    /** {@code inventories} is a live view. The files of {@code retainedFileLoader} stay, since newer metadata may place them here. */
     SurplusReplicaDeleter(
             ReleaseServices services,
             Collection<ReplicaInventory> inventories,
             CopyScheduler copies,
             BooleanSupplier hasFailedDisk,
+            Supplier<Set<String>> retainedFileLoader,
             Consumer<String> deletionListener) {
         deletionDelay = services.settings().getValue(NodeSettings.REPAIR_DELETION_DELAY);
         Duration interval = Duration.ofSeconds(Math.clamp(deletionDelay.toSeconds() / 10, 1, 60));
         task = new BackgroundTask("replica-deleter", interval, () -> {
+            Supplier<Set<String>> retainedFiles = Suppliers.memoize(retainedFileLoader::get);
             for (ReplicaInventory inventory : inventories) {
                 for (LocalReplica replica : inventory.getReplicas()) {
                     if (replica.getUnit() != LocalReplica.REPLICATED_TABLES
@@ -44,7 +49,9 @@ final class SurplusReplicaDeleter implements AutoCloseable {
                         if (isAbsent(replica, hasFailedDisk)
                                 || isVerifiedElsewhere(inventory, replica.getUnit(), retainedNames)) {
                             inventory.deleteSurplusReplica(
-                                    replica, isShared.or(retainedNames::contains), deletionListener);
+                                    replica,
+                                    isShared.or(retainedNames::contains).or(retainedFiles.get()::contains),
+                                    deletionListener);
                         }
                     }
                 }

@@ -22,7 +22,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
-import org.awaitility.core.ConditionTimeoutException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -239,7 +239,9 @@ class SharedFileTest {
     /** A drained worker may return with its directory, and the operator may then restore the newer metadata. */
     @Test
     void keepsSharedFilesWhileTheHolderOfANewerManifestIsDrainedAndStopped() throws IOException {
-        ReleaseManifest forgotten = deriveForgottenVersion();
+        startCluster(2, 2, Map.of());
+        ReleaseManifest forgotten = deriveForgottenVersion(unit -> unit == 1);
+        LocalFileStore.deleteTree(directory.resolve("worker-0/files").resolve(forgotten.getDirectory()));
         ReleaseManifest base = versions.getFirst();
         MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
         dropVersion(0);
@@ -255,33 +257,34 @@ class SharedFileTest {
         });
     }
 
+    /** The successor has no such manifest, and deletes its copies if the base is dropped while the drained worker is down. */
     @Test
-    @ExpectedToFail(value = "LOSS45", withExceptions = AssertionError.class)
-    void keepsSharedFilesIfTheHolderOfANewerManifestIsDownAtTheDrop() throws IOException {
-        deriveForgottenVersion();
-        Path sharedFile = getFirstFilePath("worker-0", versions.getFirst(), 2);
-        stopWorker("worker-1");
-        new CatalogStore(cluster.getNode("coordinator-0").getMetadataStore()).setDraining("worker-1", true);
+    void keepsSharedFilesOnADrainedHolderOfANewerManifest() throws IOException {
+        startCluster(2, 2, Map.of("repair.deletion_delay", "0s"));
+        ReleaseManifest base = versions.getFirst();
+        deriveForgottenVersion(unit -> unit % 2 == 1);
+        cluster.startNode("worker-2");
 
-        dropVersion(0);
+        new CatalogStore(cluster.getNode("coordinator-0").getMetadataStore()).setDraining("worker-0", true);
 
-        assertThatThrownBy(() -> await().atMost(TIMEOUT).until(() -> Files.notExists(sharedFile)))
-                .isInstanceOf(ConditionTimeoutException.class);
+        await().atMost(TIMEOUT)
+                .until(() -> IntStream.range(0, UNIT_COUNT)
+                        .allMatch(unit -> unit % 2 == 0 || Files.notExists(getFirstFilePath("worker-0", base, unit))));
+        cluster.stopNode("worker-0");
+        for (int unit = 0; unit < UNIT_COUNT; unit += 2) {
+            assertThat(getFirstFilePath("worker-0", base, unit)).exists();
+        }
     }
 
-    /** Starts two workers, stages a version that replaces unit 1, and restores the older catalog. Only worker-1 retains that version's files. */
-    private ReleaseManifest deriveForgottenVersion() throws IOException {
-        startCluster(2, 2, Map.of());
-        ReleaseManifest base = versions.getFirst();
+    /** Stages a version of the only release, and restores the older catalog. */
+    private ReleaseManifest deriveForgottenVersion(IntPredicate isReplaced) throws IOException {
         MetadataStore metadata = cluster.getNode("coordinator-0").getMetadataStore();
         byte[] olderCatalog =
                 metadata.getValue(CatalogStore.CATALOG_PATH).orElseThrow().data();
-        deriveVersion("v1", base, unit -> unit == 1);
+        deriveVersion("v1", versions.getFirst(), isReplaced);
         metadata.commit(
                 new MetadataOperation.Update(CatalogStore.CATALOG_PATH, olderCatalog, MetadataOperation.ANY_VERSION));
-        ReleaseManifest forgotten = versions.removeLast();
-        LocalFileStore.deleteTree(directory.resolve("worker-0/files").resolve(forgotten.getDirectory()));
-        return forgotten;
+        return versions.removeLast();
     }
 
     /** After the workers have been emptied in turn, only copies of the forgotten release's manifest are left. */
