@@ -27,3 +27,16 @@ The same command and size ran `2c5af1cb` and `14454597` in three alternating pai
 
 DuckDB confirmed all 240 scans and 1,000 interactive answers of every run. Scans cost no more. The interactive p99 was higher in each pair, and stayed under the goal of 100 ms;
 a run has only about 1,400 such queries, and the cause was not traced.
+
+### With the later fixes
+
+Three more alternating pairs ran `2c5af1cb` and `baaccb37`. The commits after it change downloads, derived loads and the deletion of moved replicas.
+
+| | 2c5af1cb | baaccb37 | ratio of medians |
+| --- | --- | --- | --- |
+| scans per hour | 308,399, 313,641, 326,325 | 276,870, 299,271, 304,585 | 0.95 |
+| p99 of the worst interactive class, ms | 84, 38, 74 | 51, 63, 50 | 0.69 |
+| processor seconds of the nodes | 63, 65, 62 | 74, 68, 62 | 1.08 |
+| GB that scans read | 6.8, 6.9, 6.8 | 6.5, 6.7, 6.8 | 0.99 |
+
+DuckDB confirmed every answer. Scans were about 5% slower, and the ranges do not overlap; the cause was not traced. The other ranges overlap.

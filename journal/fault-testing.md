@@ -328,6 +328,7 @@ The run had 60 faults with `--append --omit-keys --table-clients 1`, and the kin
 ## N19 again
 On c2b5db8a, four workers of two cores and two coordinators, with 1 GB each, ran the survey day directly after generating 20 million deep detections. The benchmark's own warm-up had 4,204 failed queries; the ten that it printed were lookups
 that were refused as overloaded. In the measured phase, the worst p99 was 121 ms. Workers had queued lookups for over 5 s, so those could not have been answered in time.
-At load averages of 26 to 78 on 32 cores, repeats failed 2,150 queries, 755 and 2,674 after 75 s without load, 1,235 on 1181f794, and 847 and 0 on 2c5af1cb. This stays open under K8.
+At load averages of 26 to 78 on 32 cores, repeats failed 2,150 queries, 755 and 2,674 after 75 s without load, 1,235 on 1181f794, and 847 and 0 on 2c5af1cb. Beside 64 busy loops on an otherwise idle machine, four alternating pairs failed
+7,791, 4,500, 735 and 3,187 queries on 2c5af1cb, and 3,657, 183, 2,320 and 3,509 on dcc6efd4, so it is no regression. It stays open under K8.
 
 DuckDB confirmed the 1,000 interactive answers and 239 of the 240 scans. The other was a chi-squared of 1.08 from sums of 2.6e9, which differed by 1.1e-8 of its value. Python's `math.fsum` gives Skyshard's value in every digit.

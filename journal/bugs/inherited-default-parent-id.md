@@ -11,6 +11,6 @@
   It read an append by the child's column name, and refused a declared `parent_id_column` although no ID had changed.
 - **Cost.** After a change of the ID, a manifest must repeat a `parent_id_column` that the base did declare. Values are not compared, so a new ID that is a copy of the former one needs that one in `exclude_columns`.
   A coordinator of version 0.4.0 asks for the key when it loads only the child of a newer base.
-- **Limit.** The default that version 0.4.0 stored counts as declared in an append, which therefore reads the former name after a rename.
+- **Limit.** The default that version 0.4.0 stored counts as declared in an append, which therefore reads the former name after a rename. `refusesAnAppendByAFormerDefaultParentIdAfterARename` is expected to fail.
 - **Test.** `AppendTest.linksAReplacedNestedChildByTheNewIdOfItsParent`, `refusesAnInheritedParentIdThatMayBeAFormerDefault`, `refusesToRetainAChildWhoseParentIdBecomesAnOrdinaryColumn`,
   `appendsToANestedChildByTheRenamedIdOfItsParent`, `inheritsADeclaredParentIdColumnWhileTheIdOfTheParentIsUnchanged` and `refusesTheFormerIdAsTheInheritedParentIdOfANestedFileEntry`.

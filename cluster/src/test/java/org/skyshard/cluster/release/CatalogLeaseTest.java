@@ -57,6 +57,7 @@ class CatalogLeaseTest {
         });
         try (CatalogLease lease =
                 new CatalogLease(metadata, "coordinator-0", Duration.ofHours(1), () -> {}, _ -> true, pauses)) {
+            recordTicks(7200);
             new VisibleCatalog(lease, null).refreshCatalog(false);
             assertThat(lease.getSnapshot().catalog().getCurrentName()).isEqualTo("dr3");
         }

@@ -487,6 +487,19 @@ class AppendTest {
                 .hasToString("[[1], [1], [1], [3]]");
     }
 
+    /** Version 0.4.0 stored its default like this declaration. */
+    @Test
+    @ExpectedToFail(value = "INPUT36", withExceptions = AssertionError.class)
+    void refusesAnAppendByAFormerDefaultParentIdAfterARename() throws IOException, SQLException {
+        loadNestedBase("stored_default", "", "nested_column: lc, parent_id_column: id");
+        replaceParent("stored_renamed", "stored_default", "renamed_id", "i renamed_id");
+        writeParquet("both_ids.parquet", "SELECT 1 renamed_id, 2 id, [{'mjd': 8, 'flux': 3}] lc");
+        String manifest = "release: stored_appended\nbase: stored_renamed\ntables: "
+                + formatTable("detection", "mode: append", "both_ids.parquet");
+
+        assertThatThrownBy(() -> loadManifest(manifest, null)).hasMessageContaining("parent_id_column");
+    }
+
     @Test
     void inheritsADeclaredParentIdColumnWhileTheIdOfTheParentIsUnchanged() throws IOException, SQLException {
         writeParquet("alias.parquet", "SELECT 1 id, 1 alias_id, 2 new_id, 5 ra, 5 AS dec, [{'flux': 3}] lc");
