@@ -30,16 +30,12 @@ public final class NestedChildren {
 
     /**
      * Returns the former ID, to which the rows of a nested or flat {@code child} of {@code base} refer, if {@code parent} still has that column but has another ID.
-     * A child that declares the new ID's name as its {@code parent_id_column} refers to the new ID.
      */
     public static Optional<String> findFormerIdColumn(ReleaseManifest base, TableSchema child, TableSchema parent) {
         TableSchema baseParent = base.getSchema().getTable(child.parent());
         String formerId = baseParent.columns().get(baseParent.idColumn()).name();
         int index = ColumnNames.find(ColumnNames.getNames(parent.columns()), formerId);
-        String newId = parent.columns().get(parent.idColumn()).name();
-        boolean declaresNewId = child.columns().get(child.idColumn()).name().equalsIgnoreCase(newId)
-                && !new BaseDefinitions(base).hasDefaultParentId(child);
-        return index >= 0 && index != parent.idColumn() && !declaresNewId ? Optional.of(formerId) : Optional.empty();
+        return index >= 0 && index != parent.idColumn() ? Optional.of(formerId) : Optional.empty();
     }
 
     /**

@@ -452,14 +452,14 @@ class AppendTest {
                 .hasMessageContainingAll("'renamed_id'", "replace or drop the child");
     }
 
+    /** The name does not show which of the two columns the child's values are from. */
     @Test
-    void retainsAChildWhoseDeclaredParentIdColumnBecomesTheId() throws IOException, SQLException {
+    void refusesToRetainAChildWhoseColumnHasTheNameOfTheNewId() throws IOException, SQLException {
         Files.writeString(directory.resolve("by_new_id.csv"), "new_id,flux\n2,1\n1,2\n");
         loadNestedBase("wrong_id", "", "parent_id_column: new_id, files: by_new_id.csv");
 
-        replaceParent("corrected_id", "wrong_id", "new_id", "i id, 3 - i new_id");
-        assertThat(client.fetchRows("SELECT id, flux FROM object JOIN detection USING (new_id) ORDER BY id"))
-                .hasToString("[[1, 1], [2, 2]]");
+        assertThatThrownBy(() -> replaceParent("corrected_id", "wrong_id", "new_id", "i id, 3 - i new_id"))
+                .hasMessageContainingAll("'id'", "replace or drop the child");
     }
 
     @Test
