@@ -2,9 +2,9 @@
 
 - **Found by:** the fault test with seed 813. Four queries got "unknown release" as the user's error, within 30 ms after a pause of 18 s.
 - **Cause:** With an expired lease and no session, names were resolved from the cache, so that named releases work without a quorum. That also applied to absent names, and to a pause, which is no outage.
-- **Fix:** A coordinator waits for a renewal unless renewals have already failed for half of the lease. An absent name is reported only under a valid lease, and is otherwise `UNAVAILABLE`.
-- **Cost:** Without a quorum, a misspelled release gets 503 after 8 s.
-- **Tests:** `CatalogLeaseTest.awaitsTheFirstRenewalOfAnExpiredLeaseWithoutASession`, `ReleaseCatalogTest.servesNamedReleaseWithoutQuorum`, `PlanCacheTest.confirmsTheNamesBeforeItReportsAnUnknownRelease`.
+- **Fix:** A coordinator waits for a renewal unless renewals have already failed for half of the lease.
+- **Reverted:** At first, an absent name also needed a valid lease. The fault test's seed 902 then failed, because a dropped release got 503 after 8 s without a quorum. The fix of WRONG57 covers the pauses that this was for.
+- **Tests:** `CatalogLeaseTest.awaitsTheFirstRenewalOfAnExpiredLeaseWithoutASession`.
   Four scripted pauses did not repeat the race on real processes.
 
 ## WRONG57: a reused name after a pause

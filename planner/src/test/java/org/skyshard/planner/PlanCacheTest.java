@@ -3,9 +3,7 @@ package org.skyshard.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.reflect.Reflection;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
@@ -139,18 +137,6 @@ class PlanCacheTest {
                     .isTrue();
         }
         assertThat(hitCount.sum()).isOne();
-    }
-
-    @Test
-    void confirmsTheNamesBeforeItReportsAnUnknownRelease() {
-        List<String> releaseNames = new ArrayList<>(List.of("dr0"));
-        PlanningContext outdated =
-                Reflection.newProxy(PlanningContext.class, (_, method, arguments) -> switch (method.getName()) {
-                    case "confirmNames" -> releaseNames.add("dr1");
-                    case "getReleaseNames" -> List.copyOf(releaseNames);
-                    default -> method.invoke(context, arguments);
-                });
-        assertThat(cache.planQuery(LOOKUP, outdated).columns()).hasSize(1);
     }
 
     @ParameterizedTest

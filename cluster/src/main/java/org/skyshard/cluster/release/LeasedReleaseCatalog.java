@@ -112,10 +112,6 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
     public PinnedRelease pinRelease(@Nullable String name) {
         if (name != null) {
             refreshIfConnected();
-            if (findPublishedRelease(visibleCatalog.applySwitch(lease.getSnapshot()), name)
-                    .isEmpty()) {
-                confirmReleases(name);
-            }
         } else if (!visibleCatalog.confirmCurrentRelease()) {
             throw new SkyshardException(
                     ErrorCode.UNAVAILABLE,
@@ -128,14 +124,6 @@ public final class LeasedReleaseCatalog implements ReleaseCatalog, AutoCloseable
                         name == null
                                 ? "there is no current release; publish one with 'skyshard release publish'"
                                 : "there is no published release named " + name));
-    }
-
-    @Override
-    public void confirmReleases(String name) {
-        if (!visibleCatalog.confirmCatalog()) {
-            throw new SkyshardException(
-                    ErrorCode.UNAVAILABLE, "release " + name + " is unknown without a metadata quorum");
-        }
     }
 
     @Override

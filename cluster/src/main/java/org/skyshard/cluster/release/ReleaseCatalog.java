@@ -28,13 +28,6 @@ public interface ReleaseCatalog {
      */
     PinnedRelease pinRelease(@Nullable String name);
 
-    /**
-     * Brings the cache up to date before {@code name} is reported as unknown.
-     *
-     * @throws SkyshardException UNAVAILABLE if that needs a quorum, and there is none for a few seconds
-     */
-    void confirmReleases(String name);
-
     /** As {@link #pinRelease}, but the release may also be staged. */
     PinnedRelease pinStagedRelease(String name);
 

@@ -41,11 +41,6 @@ final class VisibleCatalog {
         }
     }
 
-    /** Returns true once {@link #applySwitch} includes every publish and drop that took effect before this call. */
-    boolean confirmCatalog() {
-        return (lease.isValid() || lease.awaitRenewal()) && Concurrency.waitUntil(this::resolveSwitch, SWITCH_TIMEOUT);
-    }
-
     /** Returns whether {@link #confirmCurrentRelease} needs no request. */
     boolean isCurrentReleaseKnown() {
         return lease.isValid() && !isCurrentReleaseSwitching();

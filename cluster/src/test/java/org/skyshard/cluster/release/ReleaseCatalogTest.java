@@ -378,6 +378,5 @@ class ReleaseCatalogTest {
         try (PinnedRelease pin = catalog.pinRelease("dr1")) {
             assertThat(pin.getPlacement().getUnitCount()).isEqualTo(UNIT_COUNT);
         }
-        assertThatThrownBy(() -> catalog.pinRelease("dr2")).hasMessageContaining("without a metadata quorum");
     }
 }

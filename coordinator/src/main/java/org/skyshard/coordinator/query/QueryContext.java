@@ -48,11 +48,6 @@ record QueryContext(
                 : List.copyOf(earlierVersions.catalogHashes().keySet());
     }
 
-    @Override
-    public void confirmNames(String name) {
-        catalog.confirmReleases(name);
-    }
-
     private List<String> listVisibleNames(boolean external) {
         return catalog.listReleases().stream()
                 .filter(release -> release.external() == external)

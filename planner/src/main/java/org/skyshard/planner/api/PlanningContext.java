@@ -13,9 +13,6 @@ public interface PlanningContext {
     /** Returns the names of the survey releases that the user may query. */
     List<String> getReleaseNames();
 
-    /** Brings the names of releases and catalogs up to date, since {@code name} is not among them. Throws if it cannot. */
-    default void confirmNames(String name) {}
-
     /** Pins and returns a release, the current one for a null name. Throws if there is none. One call for each query. */
     ReleaseSchema pinRelease(@Nullable String name);
 

@@ -100,11 +100,6 @@ final class TableResolver {
             return createScan(name, table.schema(), List.of(userSchema, name.names.getLast()), table.batches());
         }
         List<String> names = Relations.concatenate(releaseNames, context.getCatalogNames());
-        if (names.stream().noneMatch(schemaName::equalsIgnoreCase)) {
-            context.confirmNames(schemaName);
-            releaseNames = context.getReleaseNames();
-            names = Relations.concatenate(releaseNames, context.getCatalogNames());
-        }
         int index = findName(name, "release", schemaName, names);
         return bindStoredTable(
                 name,

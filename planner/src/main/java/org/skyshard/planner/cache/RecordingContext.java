@@ -45,11 +45,6 @@ final class RecordingContext implements PlanningContext {
     }
 
     @Override
-    public void confirmNames(String name) {
-        context.confirmNames(name);
-    }
-
-    @Override
     public ReleaseSchema pinRelease(@Nullable String name) {
         return recordCall(target -> target.pinRelease(name));
     }
