@@ -321,7 +321,7 @@ The run had 60 faults with `--append --omit-keys --table-clients 1`, and the kin
 | violation | cause |
 | --- | --- |
 | Twelve after a disk of 690 MB had filled, in the first run | The workload keeps its results. After nine minutes of the second run, they were 224 of a worker's 251 MB, and 1,771 of its 1,781 job directories belonged to jobs in the record. |
-| A p99 of 5.1 and 5.3 s in one window | [FAIL73](bugs/fail73-failed-hedge-is-not-repeated.md), since fixed. |
+| A p99 of 5.1 and 5.3 s in one window | Reading for the cause found [FAIL73](bugs/fail73-failed-hedge-is-not-repeated.md), but the window remained after its fix: [FAIL76](bugs/fail76-cone-waits-after-many-appends.md). |
 | Four "unknown release" errors | [FAIL74](bugs/fail74-resumed-coordinator-denies-a-release.md), since fixed. |
 | Three swapped result files were not repaired within 90 s | By then a pass over the worker's 1,800 results took about four minutes at the default `job.scrub_bytes_per_second`, which is the documented time to detect damage. The limit of 90 s was left unchanged. |
 
@@ -332,3 +332,32 @@ At load averages of 26 to 78 on 32 cores, repeats failed 2,150 queries, 755 and 
 7,791, 4,500, 735 and 3,187 queries on 2c5af1cb, and 3,657, 183, 2,320 and 3,509 on dcc6efd4, so it is no regression. It stays open under K8.
 
 DuckDB confirmed the 1,000 interactive answers and 239 of the 240 scans. The other was a chi-squared of 1.08 from sums of 2.6e9, which differed by 1.1e-8 of its value. Python's `math.fsum` gives Skyshard's value in every digit.
+
+## The audit of 0.5.0
+All three runs were on 20dee251. [The manual](../docs/fault-testing.md#results) has their totals.
+
+| seed | faults | options | violations |
+| --- | --- | --- | --- |
+| 901 | 70 | `--load-files --table-clients 1 --omit-keys` | none |
+| 902 | 70 | `--load-files --derive --templates STANDARD,NONDETERMINISTIC --result-parts 3` | Three errors from the first fix of FAIL74, which was then reverted. |
+| 813 | 60 | as above | One repair beyond 90 s, as above, and a p99 of 4.6 s in one window (FAIL76). |
+
+### Totals of earlier runs
+Five runs of 5 to 11 minutes, with 206 faults, on one shared 32-core machine at a load average of about 110. The data is small: 4,000 wide, or 6,000 or 15,000
+narrow objects in each release, and 10 lookups and cones per second. [The journal](fault-testing.md#the-sixth-audit) lists each run's commit, seed and options.
+
+| faults | count | answered and checked | count |
+| --- | --- | --- | --- |
+| kill, pause, power loss, overlap | 16, 28, 7, 8 | ID lookups, cones | 15,534, 7,693 |
+| empty disk, old disk, lost worker | 19, 14, 3 | synchronous scans | 3,055 |
+| flipped bytes, full disk | 28, 19 | jobs, aborts, result downloads | 2,538, 274, 11,339 |
+| partition, worker partition, clock jump | 13, 4, 14 | personal tables created, read, dropped | 459, 1,733, 419 |
+| drain, quorum loss, cluster restart | 1, 20, 12 | publishes, drops | 132, 127 |
+
+No answer was wrong, and nothing was lost. Two runs had forbidden errors: one job failed through [an error that is now retried](bugs/unmapped-file-fails-job.md), and five queries through a
+[redirection to a dead peer](bugs/fail33-fail34-errors-around-outages.md), since fixed, which also broke the latency rule. In the other four runs, the p99 of the lookups' worst 10 s was 0.7 to 1.2 s.
+
+Three runs with `--append --omit-keys` had 56 faults: 18 failed links, 9 resets, 7 read-only disks, 7 failed disks, 10 of stale or swapped files, and 5 kills and pauses.
+They checked 9,912 queries and 7,004 downloads on 43 releases. No answer was wrong, and nothing was lost. These runs and 30 more resets found two needless errors, of a
+[synchronous result](bugs/reset-connection-breaks-synchronous-result.md) and a [download](bugs/reset-connections-fail-result-download.md), both since fixed.
+In one run, the p99 of the lookups' worst 10 s was 3.5 s, through [lookups on a dropped release](bugs/fail55-dropped-release-marks-workers-unreachable.md), since fixed.
