@@ -129,7 +129,8 @@ class FailedSubmissionTest {
     @Test
     void deletesUploadAfterCrashOfCoordinator() throws Exception {
         try (NodeDebugger debugger = new NodeDebugger(cluster.getNode("coordinator-0"))) {
-            var _ = suspendRequest(debugger, () -> client.submitJob(query));
+            // A retry of the request could create a valid job after the restart.
+            var _ = suspendRequest(debugger, () -> client.submitJob(query, "single-attempt"));
             cluster.killNodes("coordinator-0");
         }
         expireRecordOfUpload();
