@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.skyshard</groupId>
   <artifactId>skyshard</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Skyshard</name>
   <description>A distributed SQL engine for sky catalogs.</description>

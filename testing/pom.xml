@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.skyshard</groupId>
     <artifactId>skyshard</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>skyshard-testing</artifactId>
   <description>Tests on clusters of real processes.</description>

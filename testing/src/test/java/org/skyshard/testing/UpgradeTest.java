@@ -50,7 +50,9 @@ class UpgradeTest {
         "295433e3, true",
         "295433e3, false",
         "2c5af1cb, true",
-        "2c5af1cb, false"
+        "2c5af1cb, false",
+        "68db5a18, true",
+        "68db5a18, false"
     })
     @Timeout(240)
     void opensTheReleaseAndJobsOfAReleasedCommit(String commit, boolean restoresBackup, @TempDir Path directory)

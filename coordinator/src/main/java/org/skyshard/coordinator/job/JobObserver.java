@@ -7,6 +7,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.node.NodeRole;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
@@ -222,7 +223,7 @@ final class JobObserver implements ExecutionObserver, AutoCloseable {
         long expandedByteCount = output.estimateExpandedByteCount();
         boolean prefersFile = tableChange != null || !storage.store().hasQuota(query.user());
         Payload result = storage.files().writeResult(lease.key().getId(), stored, prefersFile);
-        boolean hasOutdatedCoordinator = storage.membership().listRecentOutdatedNodes().stream()
+        boolean hasOutdatedCoordinator = storage.membership().listRecentNodesBelow(FormatLevel.VERSION_0_5_0).stream()
                 .anyMatch(node -> node.role() == NodeRole.COORDINATOR);
         Consumer<JobRecord.Builder> completion = record -> record.setPhase(JobRecord.Phase.COMPLETED)
                 .setResultEncodingVersion(hasOutdatedCoordinator ? 0 : RowGroupMeasurer.ENCODING_VERSION)

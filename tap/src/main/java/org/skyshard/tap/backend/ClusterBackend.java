@@ -135,7 +135,7 @@ public final class ClusterBackend implements TapBackend {
 
     @Override
     public List<NodeInfo> listOutdatedCoordinators() {
-        return membership.listUnstoppedNodesBelow(FormatLevel.CURRENT).stream()
+        return membership.listUnstoppedNodesBelow(FormatLevel.VERSION_0_5_0).stream()
                 .filter(node -> node.role() == NodeRole.COORDINATOR)
                 .toList();
     }
