@@ -22,6 +22,7 @@
     <module>benchmark</module>
     <module>cli</module>
     <module>testing</module>
+    <module>testrunner</module>
   </modules>
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
@@ -29,9 +30,10 @@
     <maven.compiler.target>25</maven.compiler.target>
     <protobuf.version>4.36.2</protobuf.version>
     <grpc.version>1.85.1</grpc.version>
-    <!-- Concurrent test JVMs: one for every 5 cores, since a test class may run a whole cluster. -->
+    <!-- Surefire's concurrent JVMs: one for every 5 cores, since a test class may run a whole cluster. -->
     <forkCount>0.2C</forkCount>
-    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:OperatorPrecedence:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:StringSplitter:OFF -Xep:ReferenceEquality:OFF -Xep:InlineMeSuggester:OFF -Xep:AddNullMarkedToPackageInfo:OFF -XepIgnoreUnknownCheckNames -XepOpt:NullAway:AnnotatedPackages=org.skyshard</errorprone.options>
+    <test.jvm.options>--add-modules=jdk.incubator.vector --add-opens=java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</test.jvm.options>
+    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/(static-analysis/)?generated-.* -Xep:ArrayRecordComponent:OFF -Xep:OperatorPrecedence:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:StringSplitter:OFF -Xep:ReferenceEquality:OFF -Xep:InlineMeSuggester:OFF -Xep:AddNullMarkedToPackageInfo:OFF -XepIgnoreUnknownCheckNames -XepOpt:NullAway:AnnotatedPackages=org.skyshard</errorprone.options>
   </properties>
   <dependencyManagement>
     <dependencies>
@@ -292,7 +294,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--add-modules=jdk.incubator.vector --add-opens=java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</argLine>
+          <argLine>${test.jvm.options}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>
@@ -311,4 +313,36 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <!-- Compiles into a directory of its own, so that bin/test can check the sources while the tests run. -->
+    <profile>
+      <id>static-analysis</id>
+      <build>
+        <directory>${project.basedir}/target/static-analysis</directory>
+      </build>
+    </profile>
+    <!-- Writes each module's class path for the module testrunner. -->
+    <profile>
+      <id>test-class-path</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>write-test-class-path</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test-class-path.txt</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

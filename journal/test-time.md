@@ -22,3 +22,33 @@ In the second run, one of 1,000 requests after a restart of the cluster failed w
 with a read whose timeout is 1 ms. JDK 25 throws that timeout without reading if the thread loses the processor for so long, and the closed
 connection then counts as open. With a server that restarts between bursts of 1,000 requests on three busy cores, 8 of 42 bursts had a
 failure. The client now discards connections that were idle for 2 s, and none of 42 had one.
+
+## One queue for all modules
+By version 0.5.0 the run took 31 minutes on 32 cores: 14 modules in turn, each compiled with static analysis and then tested in six JVMs.
+
+`bin/test` now compiles once without static analysis (57 s). The module `testrunner` then runs every `*Test.java` in a JVM of its own, from one queue,
+longest first. The static checks compile into `target/static-analysis` meanwhile. A separate directory also means that classes which were
+compiled without Error Prone can never pass for checked ones.
+
+| option | why not |
+| --- | --- |
+| `mvn --threads` | The modules form a chain, and a module's tests delay its dependents. |
+| One Maven process for each module, as `--fast` had | Each has its own pool of JVMs, so the total cannot be bounded, and `testing` has 72% of the work. |
+| Splitting long classes in the source | The runner assigns methods to shards instead, by a file of durations, so no test changes. Classes with `@TestMethodOrder` stay whole. |
+| Reusing JVMs | Not tried. It would save the start and warm-up of 380 JVMs, but a class's leftover threads and static state would affect a different successor in each run. |
+
+The run fails if a JVM ends without a report, a class has no test method, or a module has no passed test (`TestRunnerTest`).
+
+One run was measured, with 16 JVMs and guessed durations, on 32 cores that six other builds shared (load average 60 to 160):
+
+| | |
+| --- | --- |
+| Total | 18:45, with 5,432 tests passed and none failed |
+| Static checks | 9:27, beside the tests |
+| Sum of the classes' durations | 14,700 s, of which `testing` has 10,500 |
+| Processor time of the test JVMs and the processes that they waited for | 9,200 s, which is 4:47 on 32 cores |
+| Peak resident memory, sampled every 15 s | 36 GB |
+
+The tests thus used about 0.6 cores for each JVM, so the default became one JVM for 1.5 cores: 21 on this machine. That predicts at most
+13 minutes, even with the durations of the shared machine. It has not been measured on an idle one.
+Next, if needed: `LargePageLoadTest` (638 s) and `ThresholdFuzzTest` (365 s, one method) bound the run from below, and class data sharing would shorten the starts of the nodes.
