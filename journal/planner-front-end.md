@@ -21,6 +21,8 @@ by identity, so that rewrites never renumber. Calcite's rules and decorrelators 
 relational tree. The Calcite variant was a measurement only and was never part of the product.
 
 ## Grammar
+This section describes versions up to 0.5.0; [grammar.md](grammar.md) has what replaced it.
+
 Regenerating Calcite's parser from a patched template was the known way to get TOP, but needs three code generation steps
 in the build. Rewriting tokens between the stock lexer and parser needs none, and also turns about 400 reserved words
 (`dec`, `period`, `value`) into ordinary names. TOP travels as a hint.

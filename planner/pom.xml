@@ -8,6 +8,9 @@
   </parent>
   <artifactId>skyshard-planner</artifactId>
   <description>ADQL parsing, optimization and stage planning.</description>
+  <properties>
+    <antlr.version>4.13.2</antlr.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.skyshard</groupId>
@@ -18,6 +21,11 @@
       <groupId>org.apache.calcite</groupId>
       <artifactId>calcite-core</artifactId>
       <version>1.42.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.antlr</groupId>
+      <artifactId>antlr4-runtime</artifactId>
+      <version>${antlr.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>
@@ -36,6 +44,22 @@
   </dependencies>
   <build>
     <plugins>
+      <plugin>
+        <groupId>org.antlr</groupId>
+        <artifactId>antlr4-maven-plugin</artifactId>
+        <version>${antlr.version}</version>
+        <configuration>
+          <listener>false</listener>
+          <treatWarningsAsErrors>true</treatWarningsAsErrors>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>antlr4</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>

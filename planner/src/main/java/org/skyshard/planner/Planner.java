@@ -30,7 +30,6 @@ import org.skyshard.planner.syntax.AdqlParser;
 import org.skyshard.planner.syntax.ParsedStatement;
 import org.skyshard.planner.syntax.QueryText;
 import org.skyshard.planner.syntax.SqlErrors;
-import org.skyshard.planner.syntax.TableStatement;
 
 /** Turns ADQL text into a distributed plan. Thread-safe. */
 public final class Planner {
@@ -57,14 +56,14 @@ public final class Planner {
 
     public PlannedQuery plan(QueryText text, PlanningContext context) {
         try {
-            TableChange tableChange = TableStatement.extractChange(text);
+            ParsedStatement statement = parser.parse(text);
+            TableChange tableChange = statement.tableChange();
             if (tableChange != null
                     && context.getReleaseNames().stream().anyMatch(SchemaNames.MYDB::equalsIgnoreCase)) {
                 throw new SkyshardException(
                         ErrorCode.INVALID_QUERY,
                         "personal tables are unavailable while a release is named " + SchemaNames.MYDB);
             }
-            ParsedStatement statement = parser.parse(text);
             QueryBinder binder = new QueryBinder(text, statement, context);
             BoundQuery query = binder.bindStatement();
             Estimator estimator = new Estimator();

@@ -6,9 +6,9 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.schema.SchemaNames;
 import org.skyshard.planner.api.TableChange;
+import org.skyshard.planner.syntax.AdqlParser;
 import org.skyshard.planner.syntax.QueryText;
 import org.skyshard.planner.syntax.SqlErrors;
-import org.skyshard.planner.syntax.TableStatement;
 
 /** Recognizes CREATE TABLE and DROP TABLE without planning them. */
 public final class TableChanges {
@@ -43,7 +43,8 @@ public final class TableChanges {
         }
         try {
             return POSSIBLE_CHANGE.matcher(sql).lookingAt()
-                    ? Optional.ofNullable(TableStatement.extractChange(new QueryText(sql)))
+                    ? Optional.ofNullable(
+                            AdqlParser.parseStatement(new QueryText(sql)).tableChange())
                     : Optional.empty();
         } catch (SqlErrors.TokenException _) {
             return Optional.empty();
@@ -66,7 +67,7 @@ public final class TableChanges {
         try {
             return sql.length() <= MAXIMUM_LEXED_LENGTH
                     && SCHEMA_NAME.matcher(sql).find()
-                    && TableStatement.namesPersonalTable(new QueryText(sql));
+                    && new QueryText(sql).namesSchema(SchemaNames.MYDB);
         } catch (SkyshardException _) {
             return false;
         }

@@ -3,7 +3,6 @@ package org.skyshard.planner.binding;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlWindow;
 import org.skyshard.plan.WindowCall;
@@ -14,6 +13,7 @@ import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.syntax.SqlErrors;
+import org.skyshard.planner.syntax.WindowDefinition;
 import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.Intervals;
 
@@ -41,12 +41,7 @@ final class FrameBinder {
         if (lower == null) {
             return call;
         }
-        if (window.isRows()) {
-            boolean isGroups = window.getOperandList().stream()
-                    .anyMatch(operand -> operand instanceof SqlLiteral
-                            && expressions.getQueries().isGroupsKeyword(operand.getParserPosition()));
-            call.setFrameUnit(isGroups ? WindowCall.FrameUnit.GROUPS : WindowCall.FrameUnit.ROWS);
-        }
+        call.setFrameUnit(((WindowDefinition) window).getFrameUnit());
         boolean usesMicros = usesMicros(window, order);
         call.setStart(bindBound(expressions, lower, call.getFrameUnit(), order, usesMicros));
         if (upper != null) {

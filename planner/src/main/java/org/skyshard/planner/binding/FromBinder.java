@@ -19,7 +19,6 @@ import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.SqlTableRef;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
@@ -63,7 +62,7 @@ final class FromBinder {
 
     /** {@code lateralFields} are the fields of the preceding tables, which only a LATERAL subquery sees. */
     private BoundQuery bindTableList(SqlNode node, List<Field> lateralFields) {
-        // Calcite gives commas and joins the same precedence, but a join binds more tightly.
+        // Iterates over the left operands, because a generated query can have hundreds of tables.
         Deque<SqlJoin> joins = new ArrayDeque<>();
         SqlNode first = node;
         while (first instanceof SqlJoin join) {
@@ -111,13 +110,12 @@ final class FromBinder {
             BoundQuery commonTable = name.isSimple() ? parent.findCommonTable(name.getSimple()) : null;
             return commonTable == null ? queries.getTables().bindTable(name) : qualify(commonTable.copyColumns(), name);
         }
-        if (node instanceof SqlTableRef sampled) {
+        if (node instanceof SqlCall sampled && node.getKind() == SqlKind.TABLESAMPLE) {
             SqlIdentifier name = sampled.operand(0);
             if (name.isSimple() && parent.findCommonTable(name.getSimple()) != null) {
                 throw SqlErrors.create(name, "TABLESAMPLE needs a table, but " + name + " is a WITH query");
             }
-            SqlCall hint = (SqlCall) sampled.<SqlNodeList>operand(1).getFirst();
-            return ExpressionBinder.reportAt(hint, () -> SampleBinder.bindSample(queries, name, hint));
+            return ExpressionBinder.reportAt(sampled, () -> SampleBinder.bindSample(queries, sampled));
         }
         if (node.getKind() == SqlKind.AS) {
             List<SqlNode> operands = ((SqlCall) node).getOperandList();

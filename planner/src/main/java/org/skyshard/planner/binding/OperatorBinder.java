@@ -18,7 +18,6 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlBetweenOperator;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlLikeOperator;
-import org.apache.calcite.sql.fun.SqlLiteralChainOperator;
 import org.apache.calcite.sql.fun.SqlQuantifyOperator;
 import org.apache.calcite.sql.fun.SqlTrimFunction;
 import org.jspecify.annotations.Nullable;
@@ -107,9 +106,7 @@ final class OperatorBinder {
             }
             case ITEM -> ArrayFunctions.selectElement(expressions.bindAll(call.getOperandList()));
             case TRIM -> bindTrim(call);
-            case LITERAL_CHAIN ->
-                Literals.bindLiteral(
-                        expressions.getQueries().getText(), SqlLiteralChainOperator.concatenateOperands(call));
+
             case ROW -> throw new InvalidCallException("a row of values is valid only in a comparison or IN");
             default -> bindByName(call);
         };
@@ -159,8 +156,7 @@ final class OperatorBinder {
                                 Scalars.cast(operands.get(0), ValueType.VARCHAR),
                                 Scalars.cast(operands.get(1), ValueType.VARCHAR));
             }
-            // TokenAdapter gives | the token of ^.
-            case "^" -> ScalarFunctions.bindCall("BIT_OR", expressions.bindAll(call.getOperandList()));
+            case "|" -> ScalarFunctions.bindCall("BIT_OR", expressions.bindAll(call.getOperandList()));
             default -> throw new InvalidCallException(name + " is not supported here");
         };
     }

@@ -14,7 +14,6 @@ import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
-import org.apache.calcite.sql.parser.SqlParserPos;
 import org.skyshard.common.schema.Coordinate;
 import org.skyshard.planner.api.PlanningContext;
 import org.skyshard.planner.logical.ChunkMaps;
@@ -147,10 +146,6 @@ public final class QueryBinder {
                 + randomCallIndexes.computeIfAbsent(call, _ -> randomCallIndexes.size());
     }
 
-    boolean isGroupsKeyword(SqlParserPos position) {
-        return statement.groupsFrames().contains(position);
-    }
-
     private BoundQuery bindQuery(SqlNode node, SelectBinder.Suffix suffix, Scope scope) {
         boolean hasSuffix =
                 !suffix.order().isEmpty() || suffix.limit() != Relation.Sort.NO_LIMIT || suffix.offset() > 0;
@@ -158,7 +153,7 @@ public final class QueryBinder {
         BoundQuery query;
         if (node instanceof SqlWith with) {
             query = bindQuery(with.body, suffix, bindCommonTables(with, scope));
-        } else if (node instanceof SqlSelect select && !(hasSuffix && ParsedStatement.isParenthesizedTop(select))) {
+        } else if (node instanceof SqlSelect select) {
             query = SelectBinder.bindSelect(this, select, suffix, scope);
         } else if (hasSuffix) {
             query = SelectBinder.bindSuffix(this, node, bindQuery(node, scope), suffix, scope);

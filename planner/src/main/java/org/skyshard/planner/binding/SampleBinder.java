@@ -1,8 +1,9 @@
 package org.skyshard.planner.binding;
 
+import java.util.List;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.skyshard.common.schema.TableKind;
 import org.skyshard.plan.Function;
@@ -27,9 +28,10 @@ final class SampleBinder {
 
     private SampleBinder() {}
 
-    /** @param hint has the percentage and the optional seed as its options */
-    static BoundQuery bindSample(QueryBinder queries, SqlIdentifier tableName, SqlCall hint) {
-        SqlNodeList options = hint.operand(1);
+    /** @param call has the table's name, the percentage and the optional seed as its operands */
+    static BoundQuery bindSample(QueryBinder queries, SqlCall call) {
+        SqlIdentifier tableName = call.operand(0);
+        List<SqlNode> options = call.getOperandList().subList(1, call.operandCount());
         double percentage = queries.getText()
                 .getNumber((SqlNumericLiteral) options.getFirst())
                 .doubleValue();
@@ -37,7 +39,7 @@ final class SampleBinder {
             throw new InvalidCallException("the percentage of TABLESAMPLE must be in [0, 100], not " + percentage);
         }
         long seed = options.size() == 1
-                ? queries.getRandomSeed(hint)
+                ? queries.getRandomSeed(call)
                 : Literals.requireInteger(
                         "the seed of REPEATABLE",
                         Literals.bindLiteral(queries.getText(), (SqlNumericLiteral) options.get(1)));

@@ -21,7 +21,7 @@ import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.scalar.Types;
-import org.skyshard.planner.syntax.ArraySyntax;
+import org.skyshard.planner.syntax.ParsedStatement;
 import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.Intervals;
 import org.skyshard.planner.typing.TimestampFunctions;
@@ -42,7 +42,7 @@ final class ScalarFunctions {
         defineCoordinate("ECLIPTIC_LONGITUDE", SkyFrame.ECLIPTIC, 0);
         defineCoordinate("ECLIPTIC_LATITUDE", SkyFrame.ECLIPTIC, 1);
         define(
-                ArraySyntax.CONSTRUCTOR_NAME,
+                ParsedStatement.ARRAY_CONSTRUCTOR_NAME,
                 0,
                 Integer.MAX_VALUE,
                 (_, elements) -> ArrayFunctions.constructArray(elements));

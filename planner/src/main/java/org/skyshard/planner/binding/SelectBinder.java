@@ -23,7 +23,6 @@ import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
 import org.skyshard.planner.syntax.OrderItem;
-import org.skyshard.planner.syntax.ParsedStatement;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.Literals;
@@ -56,8 +55,7 @@ final class SelectBinder {
                 ? new BoundQuery(Relations.SINGLE_ROW, List.of())
                 : new FromBinder(queries, parent, select.getWhere() != null).bindFrom(fromNode);
         long limit = Math.min(
-                suffix.limit(),
-                Literals.bindRowCount(queries.getText(), ParsedStatement.getTop(select), Relation.Sort.NO_LIMIT));
+                suffix.limit(), Literals.bindRowCount(queries.getText(), select.getFetch(), Relation.Sort.NO_LIMIT));
         return new SelectBinder(queries, from, parent)
                 .bindClauses(select, new Suffix(suffix.order(), limit, suffix.offset(), suffix.atRoot()));
     }

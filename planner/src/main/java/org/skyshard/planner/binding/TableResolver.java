@@ -199,7 +199,7 @@ final class TableResolver {
         } else if (from instanceof SqlJoin join) {
             collectUnqualifiedTables(join.getLeft(), visible, names);
             collectUnqualifiedTables(join.getRight(), visible, names);
-        } else if (from != null && (from.getKind() == SqlKind.AS || from.getKind() == SqlKind.TABLE_REF)) {
+        } else if (from != null && (from.getKind() == SqlKind.AS || from.getKind() == SqlKind.TABLESAMPLE)) {
             collectUnqualifiedTables(((SqlCall) from).operand(0), visible, names);
         }
     }

@@ -18,8 +18,8 @@ import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Simplifier;
 import org.skyshard.planner.scalar.Types;
-import org.skyshard.planner.syntax.ArraySyntax;
 import org.skyshard.planner.syntax.OrderItem;
+import org.skyshard.planner.syntax.ParsedStatement;
 import org.skyshard.planner.typing.ValueOrigin;
 
 /** Finds the operands whose values a call selects or averages, and whose unit and coordinate system it therefore has. */
@@ -49,7 +49,7 @@ final class ValueOperands {
                                 .expression());
             default ->
                 switch (ExpressionBinder.getFunctionName(call)) {
-                    case "COALESCE", "IFNULL", "GREATEST", "LEAST", ArraySyntax.CONSTRUCTOR_NAME -> operands;
+                    case "COALESCE", "IFNULL", "GREATEST", "LEAST", ParsedStatement.ARRAY_CONSTRUCTOR_NAME -> operands;
                     case "IF" -> operands.subList(1, 3);
                     case "REGR_AVGX" -> operands.subList(1, 2);
                     case "LAG", "LEAD" ->
@@ -96,7 +96,7 @@ final class ValueOperands {
     }
 
     static boolean isArrayConstructor(SqlNode node) {
-        return ExpressionBinder.getFunctionName(node).equals(ArraySyntax.CONSTRUCTOR_NAME);
+        return ExpressionBinder.getFunctionName(node).equals(ParsedStatement.ARRAY_CONSTRUCTOR_NAME);
     }
 
     /** Returns the attributes of the element that {@code call} selects from a subquery's or a result's constructed array; null for any other call. */

@@ -1,33 +1,36 @@
 package org.skyshard.planner.syntax;
 
-import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.EOF;
-import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.EXPLAIN;
-import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.LPAREN;
-import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.SELECT;
-import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.VALUES;
-import static org.apache.calcite.sql.parser.impl.SqlParserImplConstants.WITH;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
 import java.util.Objects;
-import org.apache.calcite.avatica.util.Casing;
-import org.apache.calcite.runtime.CalciteContextException;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.parser.impl.ParseException;
-import org.apache.calcite.sql.parser.impl.SqlParserImpl;
-import org.apache.calcite.sql.parser.impl.SqlParserImplTokenManager;
-import org.apache.calcite.sql.parser.impl.Token;
-import org.apache.calcite.sql.validate.SqlConformanceEnum;
-import org.skyshard.planner.api.PlannedQuery;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.antlr.v4.runtime.BailErrorStrategy;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.ListTokenSource;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.misc.ParseCancellationException;
+import org.skyshard.planner.grammar.SqlLexer;
+import org.skyshard.planner.grammar.SqlParser;
+import org.skyshard.planner.grammar.SqlParser.ExpressionContext;
+import org.skyshard.planner.grammar.SqlParser.QueryContext;
+import org.skyshard.planner.grammar.SqlParser.SampleContext;
 
-/**
- * Parses ADQL with Calcite's lexer and parser, with a {@link TokenAdapter} between them, and caches the syntax trees by
- * template.  Thread-safe.
- */
+/** Parses a statement with the grammar {@code Sql.g4} into Calcite's syntax nodes, and caches the trees by template. Thread-safe. */
 public final class AdqlParser {
     /** The total length of the cached keys. A tree takes about 30 bytes for each character. */
     private static final int CACHE_CHARACTERS = 1 << 20;
+
+    /** Only a chain of prefix operators recurses this deeply within the limit on nesting. */
+    private static final int MAXIMUM_RECURSION_DEPTH = 1_500;
+
+    private static final Set<String> RESERVED_WORDS =
+            SqlParser._ATN.nextTokens(SqlParser._ATN.ruleToStartState[SqlParser.RULE_reservedWord]).toList().stream()
+                    .map(SqlParser.VOCABULARY::getSymbolicName)
+                    .collect(Collectors.toUnmodifiableSet());
 
     private final Cache<String, ParsedStatement> statements = Caffeine.newBuilder()
             .maximumWeight(CACHE_CHARACTERS)
@@ -36,7 +39,7 @@ public final class AdqlParser {
             .build();
 
     public static boolean isReservedWord(String upperCaseWord) {
-        return Keywords.isReserved(upperCaseWord);
+        return RESERVED_WORDS.contains(upperCaseWord);
     }
 
     /** Returns a tree that callers must not modify, and whose numbers they read through {@link QueryText#getNumber}. */
@@ -44,72 +47,102 @@ public final class AdqlParser {
         String key = text.createTemplateKey();
         ParsedStatement statement = statements.getIfPresent(key);
         if (statement == null) {
-            statement = parseTemplate(text);
+            statement = parseStatement(text);
             statements.put(key, statement);
         }
         return statement;
     }
 
-    private static ParsedStatement parseTemplate(QueryText text) {
-        List<Token> tokens = text.createTemplate();
-        PlannedQuery.Mode mode = PlannedQuery.Mode.EXECUTE;
-        if (tokens.getFirst().kind == EXPLAIN) {
-            tokens.removeFirst();
-            mode = PlannedQuery.Mode.EXPLAIN;
-            if (tokens.getFirst().image.equalsIgnoreCase("ANALYZE")) {
-                tokens.removeFirst();
-                mode = PlannedQuery.Mode.EXPLAIN_ANALYZE;
+    /** As {@link #parse}, without the cache. */
+    public static ParsedStatement parseStatement(QueryText text) {
+        checkLimits(text.getTokens());
+        SqlParser parser = new SqlParser(new CommonTokenStream(new ListTokenSource(text.getTokens()))) {
+            @Override
+            public void enterRecursionRule(ParserRuleContext context, int state, int ruleIndex, int precedence) {
+                QueryLimits.EXPRESSION_DEPTH.check(
+                        _precedenceStack.size() > MAXIMUM_RECURSION_DEPTH ? _precedenceStack.size() : 0);
+                super.enterRecursionRule(context, state, ruleIndex, precedence);
             }
+
+            @Override
+            public void unrollRecursionContexts(ParserRuleContext parent) {
+                TrimToSizeListener.INSTANCE.exitEveryRule(getContext());
+                super.unrollRecursionContexts(parent);
+            }
+        };
+        parser.setInterpreter(new BoundedPrediction(parser));
+        parser.removeErrorListeners();
+        parser.setErrorHandler(new BailErrorStrategy());
+        try {
+            return StatementBuilder.buildStatement(parser.singleStatement().statement());
+        } catch (ParseCancellationException e) {
+            throw createSyntaxError(text, (RecognitionException) Objects.requireNonNull(e.getCause()));
         }
-        Token first = tokens.getFirst();
-        if (first.kind != SELECT && first.kind != WITH && first.kind != VALUES && first.kind != LPAREN) {
-            throw SqlErrors.create(
-                    first.beginColumn,
-                    first.kind == EOF
+    }
+
+    /** Checks the limits that bound the depth of the parser's recursion and of the tree. */
+    private static void checkLimits(List<Token> tokens) {
+        int depth = 0;
+        int operatorCount = 0;
+        int previousType = Token.EOF;
+        for (Token token : tokens) {
+            boolean isName =
+                    Tokenizer.isWord(token) && (previousType == SqlLexer.PERIOD || previousType == SqlLexer.AS);
+            switch (isName ? SqlLexer.IDENTIFIER : token.getType()) {
+                case SqlLexer.LEFT_PARENTHESIS, SqlLexer.LEFT_BRACKET, SqlLexer.CASE ->
+                    QueryLimits.NESTING.check(++depth);
+                case SqlLexer.RIGHT_PARENTHESIS, SqlLexer.RIGHT_BRACKET, SqlLexer.END -> depth--;
+                case SqlLexer.AND,
+                        SqlLexer.OR,
+                        SqlLexer.PLUS,
+                        SqlLexer.MINUS,
+                        SqlLexer.STAR,
+                        SqlLexer.SLASH,
+                        SqlLexer.CONCATENATION,
+                        SqlLexer.NOT,
+                        SqlLexer.LIKE,
+                        SqlLexer.ILIKE,
+                        SqlLexer.BETWEEN,
+                        SqlLexer.UNION,
+                        SqlLexer.INTERSECT,
+                        SqlLexer.EXCEPT -> {
+                    boolean isSignInList = previousType == SqlLexer.COMMA
+                            || previousType == SqlLexer.LEFT_PARENTHESIS
+                            || previousType == SqlLexer.LEFT_BRACKET;
+                    QueryLimits.OPERATORS.check(isSignInList ? operatorCount : ++operatorCount);
+                }
+                default -> {}
+            }
+            previousType = token.getType();
+        }
+    }
+
+    private static SqlErrors.TokenException createSyntaxError(QueryText text, RecognitionException error) {
+        Token token = error.getOffendingToken();
+        int tokenNumber = Nodes.getTokenNumber(token);
+        ForeignSyntax.checkUnexpected(token, text.getToken(tokenNumber + 1));
+        Token previous = text.getToken(tokenNumber - 1);
+        if (tokenNumber == 1
+                || (tokenNumber <= 3
+                        && text.getToken(1).getType() == SqlLexer.EXPLAIN
+                        && (previous.getType() == SqlLexer.EXPLAIN || previous.getType() == SqlLexer.ANALYZE))) {
+            return SqlErrors.create(
+                    token,
+                    token.getType() == Token.EOF
                             ? "the query is empty"
                             : "syntax error: a query starts with SELECT, WITH, VALUES or EXPLAIN, not "
-                                    + text.getToken(first.beginColumn).image);
+                                    + token.getText());
         }
-        TokenAdapter adapter = new TokenAdapter(tokens);
-        return new ParsedStatement(parseTokens(adapter.adaptTokens(), text), mode, adapter.getGroupsFrames());
-    }
-
-    private static SqlNode parseTokens(List<Token> tokens, QueryText text) {
-        TokenSource source = new TokenSource(tokens);
-        SqlParserImpl parser = new SqlParserImpl(source);
-        parser.setQuotedCasing(Casing.UNCHANGED);
-        parser.setUnquotedCasing(Casing.UNCHANGED);
-        parser.setIdentifierMaxLength(Integer.MAX_VALUE);
-        parser.setConformance(SqlConformanceEnum.LENIENT);
-        try {
-            return parser.SqlStmtEof();
-        } catch (CalciteContextException e) {
-            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-            throw SqlErrors.create(e.getPosColumn(), "syntax error: " + cause.getMessage());
-        } catch (ParseException | RuntimeException | AssertionError _) {
-            // Calcite also reports malformed operator sequences, such as BETWEEN without AND, by unchecked throwables.
-            int tokenNumber = source.getLastToken().beginColumn;
-            throw SqlErrors.create(tokenNumber, SqlErrors.describeUnexpected(text.getToken(tokenNumber)));
+        for (var context = error.getCtx(); context != null; context = context.parent) {
+            if (context instanceof SampleContext sample) {
+                return TableBuilder.createSampleError(sample);
+            } else if (context instanceof QueryContext || context instanceof ExpressionContext) {
+                return SqlErrors.createUnexpected(token);
+            }
         }
-    }
-
-    /** Supplies prepared tokens. The last one that the parser requested is where a syntax error was detected. */
-    private static final class TokenSource extends SqlParserImplTokenManager {
-        private final List<Token> tokens;
-        private int index = -1;
-
-        TokenSource(List<Token> tokens) {
-            super(null);
-            this.tokens = tokens;
-        }
-
-        @Override
-        public Token getNextToken() {
-            return ++index < tokens.size() ? tokens.get(index) : new Token();
-        }
-
-        Token getLastToken() {
-            return tokens.get(Math.min(index, tokens.size() - 1));
-        }
+        int statementType = text.getToken(1).getType();
+        return statementType == SqlLexer.CREATE || statementType == SqlLexer.DROP
+                ? StatementBuilder.createUsageError(token)
+                : SqlErrors.createUnexpected(token);
     }
 }
