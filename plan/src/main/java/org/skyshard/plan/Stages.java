@@ -119,7 +119,7 @@ public final class Stages {
                 .flatMap(node -> Stream.concat(
                         node.getAggregate().getCallsList().stream(),
                         node.getWindow().getCallsList().stream().map(WindowCall::getAggregate)))
-                .anyMatch(call -> isPeriodogram(call.getFunction()));
+                .anyMatch(call -> isPeriodogram(call.getFunction()) || call.hasFitModel());
     }
 
     public static boolean isPeriodogram(AggregateFunction function) {

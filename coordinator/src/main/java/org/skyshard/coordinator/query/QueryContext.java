@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.skyshard.cluster.membership.FormatLevel;
 import org.skyshard.cluster.membership.Membership;
 import org.skyshard.cluster.membership.NodeInfo;
 import org.skyshard.cluster.release.PinnedRelease;
@@ -147,6 +148,11 @@ record QueryContext(
     public double estimateDisplacedCopies(String table) {
         return ChunkPruner.getInstance(sources.getManifests().getManifest(table))
                 .estimateDisplacedChunks(table);
+    }
+
+    @Override
+    public void checkUpgraded(String operation) {
+        FormatLevel.checkNodes(membership, FormatLevel.VERSION_0_6_0, operation);
     }
 
     @Override

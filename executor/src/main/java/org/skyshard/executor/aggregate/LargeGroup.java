@@ -40,6 +40,7 @@ import org.skyshard.executor.sort.RowComparator;
 import org.skyshard.executor.spill.SpillFile;
 import org.skyshard.plan.AggregateCall;
 import org.skyshard.plan.AggregateFunction;
+import org.skyshard.plan.PlanTypes;
 import org.skyshard.plan.SortKey;
 
 /**
@@ -133,12 +134,13 @@ final class LargeGroup extends ResultBatch {
             }
             return;
         }
-        double[] values = function.evaluateSample(
-                new Sample(sortedValues.getRowCount(), () -> new SampleCursor(sortedValues.openReader())),
-                context::checkCancelled);
+        double[] values = function.createEvaluator()
+                .evaluateSample(
+                        new Sample(sortedValues.getRowCount(), () -> new SampleCursor(sortedValues.openReader())),
+                        context::checkCancelled);
         for (AggregateCall call : definition.getCalls()) {
-            ColumnBuilder result = ColumnBuilder.create(DataType.DOUBLE);
-            result.appendDouble(values[SampleFunction.getResultIndex(call.getFunction())]);
+            ColumnBuilder result = ColumnBuilder.create(PlanTypes.toDataType(call.getResultType()));
+            function.appendResult(call.getFunction(), values, result);
             results.put(call, result.build());
         }
     }

@@ -46,6 +46,9 @@ public interface PlanningContext {
         return 0;
     }
 
+    /** Throws CONFLICT while a node of version 0.5.0 runs. {@code operation} completes the phrase "cannot ...". */
+    default void checkUpgraded(String operation) {}
+
     /** Returns the heap size of the smallest worker. */
     default long getWorkerMemoryBytes() {
         return Long.MAX_VALUE;

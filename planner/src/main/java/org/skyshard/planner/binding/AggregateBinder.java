@@ -11,6 +11,7 @@ import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLambda;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
+import org.skyshard.planner.function.FitBinder;
 import org.skyshard.planner.function.StatisticBinder;
 import org.skyshard.planner.logical.Aggregation;
 import org.skyshard.planner.scalar.Call;
@@ -120,6 +122,9 @@ final class AggregateBinder {
         if (order != null) {
             throw new InvalidCallException(name + " does not take WITHIN GROUP");
         }
+        if (kind == AggregateFunction.LEAST_SQUARES) {
+            return bindFit(operands, distinct).withFilter(filter);
+        }
         if (StatisticBinder.PARAMETERS.containsKey(kind)) {
             return StatisticBinder.bindCall(name, kind, expressions.bindAll(operands), distinct, filter);
         }
@@ -154,6 +159,21 @@ final class AggregateBinder {
         };
         ValueType type = getResultType(kind, arguments.getFirst().type());
         return new Aggregation(kind, type, arguments, distinct && !ignoresDuplicates, filter, 0, false);
+    }
+
+    private Aggregation bindFit(List<SqlNode> operands, boolean distinct) {
+        if (distinct || operands.size() != 4 || !(operands.get(2) instanceof SqlLambda model)) {
+            throw new InvalidCallException(
+                    "expected " + FitBinder.NAME + "(value, error, p -> expression, ARRAY[initial, ...])");
+        }
+        expressions.getQueries().getContext().checkUpgraded("use " + FitBinder.NAME);
+        Column parameters = new Column(ValueType.DOUBLE_ARRAY);
+        return FitBinder.bindCall(
+                expressions.bind(operands.get(0)),
+                expressions.bind(operands.get(1)),
+                parameters,
+                expressions.bindLambda(model, parameters),
+                expressions.bind(operands.get(3)));
     }
 
     private Aggregation bindPercentile(
@@ -236,6 +256,7 @@ final class AggregateBinder {
         }
         StatisticBinder.PARAMETERS.keySet().forEach(function -> functions.put(function.name(), function));
         functions.put("INVERSE_VARIANCE_AVG", AggregateFunction.WEIGHTED_AVG);
+        functions.put(FitBinder.NAME, AggregateFunction.LEAST_SQUARES);
         functions.put("MODE", AggregateFunction.MODE);
         functions.put("ANY_VALUE", AggregateFunction.MIN);
         functions.put(ArrayAggregates.NAME, AggregateFunction.ARRAY_AGG);

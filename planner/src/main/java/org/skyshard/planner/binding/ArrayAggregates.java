@@ -7,6 +7,7 @@ import java.util.Map;
 import org.apache.calcite.sql.SqlNode;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.ArrayOrder;
+import org.skyshard.plan.FitModel;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.SortKey;
 import org.skyshard.plan.ValueType;
@@ -56,7 +57,8 @@ final class ArrayAggregates {
                 Constant.TRUE,
                 0,
                 distinct && !order.isEmpty() && arrayOrder.getKeys(0).getDescending(),
-                arrayOrder.setElementArgument(arguments.indexOf(value)).build());
+                arrayOrder.setElementArgument(arguments.indexOf(value)).build(),
+                FitModel.getDefaultInstance());
     }
 
     /**
@@ -115,7 +117,8 @@ final class ArrayAggregates {
                         false,
                         call.arrayOrder().toBuilder()
                                 .setElementArgument(arguments.indexOf(getElement(call)))
-                                .build())));
+                                .build(),
+                        call.fitModel())));
     }
 
     private static Scalar bindArgument(ExpressionBinder expressions, SqlNode node) {

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLambda;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNumericLiteral;
@@ -42,6 +43,11 @@ final class ExpressionBinder {
     private final KeyReferences keyReferences = new KeyReferences(this);
     private final Set<SqlNode> activeAliases = Collections.newSetFromMap(new IdentityHashMap<>(2));
     private int depth;
+
+    /** The parameter of the lambda that is being bound. The expression of an alias that its body names does not see it. */
+    private @Nullable Field lambdaParameter;
+
+    private int lambdaAliasCount;
 
     ExpressionBinder(QueryBinder queries, Scope scope) {
         this.queries = queries;
@@ -86,6 +92,7 @@ final class ExpressionBinder {
         Scalar value = reportAt(node, () -> switch (node) {
             case SqlIdentifier identifier -> bindIdentifier(identifier);
             case SqlLiteral literal -> Literals.bindLiteral(queries.getText(), literal);
+            case SqlLambda _ -> throw new InvalidCallException("a lambda is valid only as the model of LEAST_SQUARES");
             case SqlCall call -> bindCall(call);
             default -> throw new InvalidCallException("a list or parameter is not valid here");
         });
@@ -103,6 +110,15 @@ final class ExpressionBinder {
 
     Scalar bind(Clause clause, SqlNode node) {
         return scope.bindInClause(clause, () -> bind(node));
+    }
+
+    /** Returns the body of {@code lambda}, in which its parameter is {@code parameter} and hides a column of that name. */
+    Scalar bindLambda(SqlLambda lambda, Column parameter) {
+        lambdaParameter = Field.create(((SqlIdentifier) lambda.getParameters().getFirst()).getSimple(), parameter);
+        lambdaAliasCount = activeAliases.size();
+        Scalar body = bind(lambda.getExpression());
+        lambdaParameter = null;
+        return body;
     }
 
     List<Scalar> bindAll(List<SqlNode> nodes) {
@@ -200,6 +216,12 @@ final class ExpressionBinder {
     /** Returns the field of the innermost scope that has one for the identifier. */
     @Nullable
     Field findField(SqlIdentifier identifier) {
+        if (lambdaParameter != null
+                && activeAliases.size() == lambdaAliasCount
+                && identifier.isSimple()
+                && identifier.getSimple().equalsIgnoreCase(lambdaParameter.getName())) {
+            return lambdaParameter;
+        }
         for (Scope owner = scope; owner != null; owner = owner.parent) {
             Field field = owner.findField(identifier);
             if (field != null) {

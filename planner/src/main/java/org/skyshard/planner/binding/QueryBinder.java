@@ -78,6 +78,10 @@ public final class QueryBinder {
         return bindQuery(node, SelectBinder.Suffix.NONE, scope);
     }
 
+    PlanningContext getContext() {
+        return context;
+    }
+
     QueryText getText() {
         return text;
     }

@@ -174,9 +174,10 @@ final class WindowBinder {
     private Scalar bindFunction(SqlCall node, Specification specification, WindowCall.Builder template) {
         if (AggregateBinder.isAggregate(node)) {
             Aggregation aggregation = new AggregateBinder(expressions).bindAggregation(node);
-            if (aggregation.function() == AggregateFunction.ARRAY_AGG) {
+            if (aggregation.function() == AggregateFunction.ARRAY_AGG
+                    || aggregation.function() == AggregateFunction.LEAST_SQUARES) {
                 throw new InvalidCallException(
-                        ArrayAggregates.NAME + " is not a window function; use GROUP BY and a join");
+                        aggregation.function() + " is not a window function; use GROUP BY and a join");
             }
             return register(
                     specification, new WindowFunction(template.build(), List.of(), aggregation), aggregation.type());

@@ -78,6 +78,14 @@ final class RecordingContext implements PlanningContext {
     }
 
     @Override
+    public void checkUpgraded(String operation) {
+        recordCall(target -> {
+            target.checkUpgraded(operation);
+            return operation;
+        });
+    }
+
+    @Override
     public long getWorkerMemoryBytes() {
         return recordCall(PlanningContext::getWorkerMemoryBytes);
     }

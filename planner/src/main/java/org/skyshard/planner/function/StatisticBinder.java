@@ -33,6 +33,15 @@ public final class StatisticBinder {
 
     private StatisticBinder() {}
 
+    /** Returns a DOUBLE that is NULL, and so skips its row, unless {@code argument} is positive. */
+    static Scalar convertError(String name, Scalar argument) {
+        Scalar error = Coercions.toDouble(name, argument);
+        return Scalars.createCase(
+                Scalars.createPredicate(Function.GREATER, error, Constant.of(0.0)),
+                error,
+                Constant.createNull(ValueType.DOUBLE));
+    }
+
     public static Aggregation bindCall(
             String name, AggregateFunction function, List<Scalar> operands, boolean distinct, Scalar filter) {
         List<String> parameters = Objects.requireNonNull(PARAMETERS.get(function));
@@ -46,13 +55,7 @@ public final class StatisticBinder {
                 value.type() == ValueType.REAL && !call.retainsValues() ? value : Coercions.toDouble(name, value));
         int errorIndex = parameters.indexOf("error");
         if (errorIndex >= 0) {
-            Scalar error = Coercions.toDouble(name, arguments.get(errorIndex));
-            arguments.set(
-                    errorIndex,
-                    Scalars.createCase(
-                            Scalars.createPredicate(Function.GREATER, error, Constant.of(0.0)),
-                            error,
-                            Constant.createNull(ValueType.DOUBLE)));
+            arguments.set(errorIndex, convertError(name, arguments.get(errorIndex)));
         }
         if (call.isPeriodogram()) {
             double minimumPeriod = Constant.getNumber(Simplifier.simplify(arguments.get(3)));

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.plan.ArrayOrder;
+import org.skyshard.plan.FitModel;
 import org.skyshard.plan.Stages;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Constant;
@@ -25,7 +26,8 @@ public record Aggregation(
         Scalar filter,
         double fraction,
         boolean descending,
-        ArrayOrder arrayOrder) {
+        ArrayOrder arrayOrder,
+        FitModel fitModel) {
     public static final Aggregation COUNT_ROWS = of(AggregateFunction.COUNT, ValueType.BIGINT);
 
     public Aggregation(
@@ -36,7 +38,16 @@ public record Aggregation(
             Scalar filter,
             double fraction,
             boolean descending) {
-        this(function, type, arguments, distinct, filter, fraction, descending, ArrayOrder.getDefaultInstance());
+        this(
+                function,
+                type,
+                arguments,
+                distinct,
+                filter,
+                fraction,
+                descending,
+                ArrayOrder.getDefaultInstance(),
+                FitModel.getDefaultInstance());
     }
 
     public static Aggregation of(AggregateFunction function, ValueType type, Scalar... arguments) {
@@ -44,17 +55,19 @@ public record Aggregation(
     }
 
     public Aggregation withFilter(Scalar newFilter) {
-        return new Aggregation(function, type, arguments, distinct, newFilter, fraction, descending, arrayOrder);
+        return new Aggregation(
+                function, type, arguments, distinct, newFilter, fraction, descending, arrayOrder, fitModel);
     }
 
     public Aggregation withFunction(AggregateFunction newFunction, ValueType newType, List<Scalar> newArguments) {
-        return new Aggregation(newFunction, newType, newArguments, distinct, filter, fraction, descending, arrayOrder);
+        return new Aggregation(
+                newFunction, newType, newArguments, distinct, filter, fraction, descending, arrayOrder, fitModel);
     }
 
     public Aggregation mapScalars(UnaryOperator<Scalar> transform) {
         List<Scalar> mapped = arguments.stream().map(transform).toList();
         return new Aggregation(
-                function, type, mapped, distinct, transform.apply(filter), fraction, descending, arrayOrder);
+                function, type, mapped, distinct, transform.apply(filter), fraction, descending, arrayOrder, fitModel);
     }
 
     /** Returns the arguments and the filter. */
@@ -76,7 +89,7 @@ public record Aggregation(
     /** Returns true if the state is a list of the input values, even without DISTINCT. */
     public boolean retainsValues() {
         return switch (function) {
-            case ARRAY_AGG, MODE, MAD, STETSON_K, VON_NEUMANN_ETA -> true;
+            case ARRAY_AGG, MODE, MAD, STETSON_K, VON_NEUMANN_ETA, LEAST_SQUARES -> true;
             default -> isPercentile() || isPeriodogram();
         };
     }

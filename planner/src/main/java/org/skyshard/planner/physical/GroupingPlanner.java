@@ -341,6 +341,8 @@ final class GroupingPlanner {
                 .setDescending(call.descending());
         if (call.function() == AggregateFunction.ARRAY_AGG) {
             message.setArrayOrder(call.arrayOrder());
+        } else if (call.function() == AggregateFunction.LEAST_SQUARES) {
+            message.setFitModel(call.fitModel());
         }
         for (Scalar argument : call.arguments()) {
             message.addArgumentColumns(input.getIndex(argument, computed))

@@ -3,18 +3,20 @@ package org.skyshard.executor.aggregate.accumulator;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.skyshard.common.vector.BatchBuilder;
+import org.skyshard.common.vector.ColumnBuilder;
 import org.skyshard.common.vector.ColumnVector;
-import org.skyshard.common.vector.DoubleColumn;
 import org.skyshard.executor.aggregate.input.InputRows;
 import org.skyshard.executor.aggregate.rank.MedianDeviation;
 import org.skyshard.executor.aggregate.sample.Sample;
 import org.skyshard.executor.aggregate.sample.SampleFunction;
 import org.skyshard.executor.aggregate.sample.SampleSorter;
+import org.skyshard.executor.aggregate.sample.StatisticFunction;
 import org.skyshard.executor.aggregate.state.GroupedKeys;
 import org.skyshard.executor.aggregate.state.StateReader;
 import org.skyshard.executor.aggregate.state.StateWriter;
 import org.skyshard.executor.operator.ArrayLease;
 import org.skyshard.plan.AggregateCall;
+import org.skyshard.plan.PlanTypes;
 
 /**
  * The functions that need all rows of a group, whose arguments are DOUBLE. The state is the list of those rows: the bits
@@ -46,7 +48,9 @@ final class SampleAccumulator implements ValueRetainingAccumulator {
         discardResults();
         double[][] columns = new double[arguments.size()][];
         for (int column = 0; column < columns.length; column++) {
-            rows.excludeNulls(arguments.get(column), valid);
+            if (column < function.getRequiredColumnCount()) {
+                rows.excludeNulls(arguments.get(column), valid);
+            }
             columns[column] = rows.gatherDoubles(arguments.get(column), lease);
         }
         if (grouping.hasRuns()) {
@@ -116,14 +120,16 @@ final class SampleAccumulator implements ValueRetainingAccumulator {
         if (results.length < capacity) {
             results = new double[capacity][];
         }
-        double[] output = new double[count + ArrayLease.PADDING];
+        SampleFunction.Evaluator evaluator = function.createEvaluator();
+        ColumnBuilder output = ColumnBuilder.create(PlanTypes.toDataType(call.getResultType()));
+        output.reserve(count + ArrayLease.PADDING);
         for (int i = 0; i < count; i++) {
             if (results[groups[i]] == null) {
-                results[groups[i]] = evaluateGroup(groups[i], cancellationCheck);
+                results[groups[i]] = evaluateGroup(groups[i], evaluator, cancellationCheck);
             }
-            output[i] = results[groups[i]][SampleFunction.getResultIndex(call.getFunction())];
+            function.appendResult(call.getFunction(), results[groups[i]], output);
         }
-        return new DoubleColumn(output);
+        return output.getVector();
     }
 
     @Override
@@ -131,7 +137,7 @@ final class SampleAccumulator implements ValueRetainingAccumulator {
         return values.getRetainedBytes() + (long) BYTES_PER_GROUP * capacity;
     }
 
-    private double[] evaluateGroup(int group, Runnable cancellationCheck) {
+    private double[] evaluateGroup(int group, SampleFunction.Evaluator evaluator, Runnable cancellationCheck) {
         int[] offsets = values.getGroupOffsets(capacity);
         long[] keys = values.getKeys();
         double[][] columns = new double[function.getColumnCount()][];
@@ -144,13 +150,13 @@ final class SampleAccumulator implements ValueRetainingAccumulator {
                 }
                 columns[index] = column;
             }
-            if (function == SampleFunction.MAD && rowCount > MedianDeviation.MAXIMUM_SORTED_COUNT) {
+            if (function == StatisticFunction.MAD && rowCount > MedianDeviation.MAXIMUM_SORTED_COUNT) {
                 return new double[] {MedianDeviation.computeMad(columns[0], rowCount)};
             }
             if (function.needsSortedRows()) {
                 SampleSorter.sortRows(columns, rowCount);
             }
-            return function.evaluateSample(Sample.createFromColumns(columns, rowCount), cancellationCheck);
+            return evaluator.evaluateSample(Sample.createFromColumns(columns, rowCount), cancellationCheck);
         }
     }
 

@@ -290,7 +290,7 @@ public final class StateDefinition {
                 call.hasFilterColumn() ? call.getFilterColumn() : NO_FILTER,
                 call.getDistinct() && !ignoresDuplicates,
                 ArrayAccumulator.getSortKeys(call),
-                SampleFunction.findFunction(call.getFunction()));
+                SampleFunction.findFunction(call));
     }
 
     private static Kind chooseKind(AggregateCall call) {
@@ -307,7 +307,7 @@ public final class StateDefinition {
             case MIN -> OrderedKeys.isSupported(getValueType(call)) ? Kind.EXTREMA : Kind.BYTES_MINIMUM;
             case MAX -> OrderedKeys.isSupported(getValueType(call)) ? Kind.EXTREMA : Kind.BYTES_MAXIMUM;
             case SKEWNESS, KURTOSIS, WEIGHTED_AVG, REDUCED_CHI2 -> Kind.POWER_SUMS;
-            case MAD, STETSON_K, VON_NEUMANN_ETA, LOMB_SCARGLE_PERIOD, LOMB_SCARGLE_POWER -> Kind.SAMPLE;
+            case MAD, STETSON_K, VON_NEUMANN_ETA, LOMB_SCARGLE_PERIOD, LOMB_SCARGLE_POWER, LEAST_SQUARES -> Kind.SAMPLE;
             case PERCENTILE_CONT, PERCENTILE_DISC, MODE -> {
                 if (call.getArgumentColumnsCount() > 1) {
                     yield Kind.EXACT_HISTOGRAM;

@@ -2,7 +2,7 @@ package org.skyshard.executor.aggregate.sample;
 
 import java.util.function.Supplier;
 
-/** The rows of one group, in memory or in a spill file. All columns are DOUBLE, without NULL or -0.0. */
+/** The rows of one group, in memory or in a spill file. All columns are DOUBLE, without -0.0. Only those that are not required have NULLs. */
 public record Sample(long rowCount, Supplier<SampleCursor> cursorFactory) {
     public static Sample createFromColumns(double[][] columns, int rowCount) {
         return new Sample(rowCount, () -> new SampleCursor(columns, rowCount));

@@ -35,6 +35,20 @@ public final class SampleCursor implements AutoCloseable {
         }
     }
 
+    /** Copies the next {@code maximumCount} rows, or all that remain, to the first arrays of {@code target}. Returns their number. */
+    int copyRows(double[][] target, int maximumCount) {
+        int count = 0;
+        while (count < maximumCount && advanceRow()) {
+            int length = Math.min(maximumCount - count, rowCount - row);
+            for (int column = 0; column < columns.length; column++) {
+                System.arraycopy(columns[column], row, target[column], count, length);
+            }
+            count += length;
+            row += length - 1;
+        }
+        return count;
+    }
+
     double getValue(int column) {
         return columns[column][row];
     }

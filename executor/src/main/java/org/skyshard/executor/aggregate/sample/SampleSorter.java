@@ -69,8 +69,9 @@ public final class SampleSorter {
 
     private static int compareRows(double[][] columns, int left, int right) {
         for (double[] column : columns) {
-            if (column[left] != column[right]) {
-                return column[left] < column[right] ? -1 : 1;
+            int order = Double.compare(column[left], column[right]);
+            if (order != 0) {
+                return order;
             }
         }
         return 0;
