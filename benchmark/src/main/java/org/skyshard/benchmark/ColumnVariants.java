@@ -9,6 +9,8 @@ import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.skyshard.common.ErrorCode;
+import org.skyshard.common.SkyshardException;
 
 /**
  * The variants {@code NAME_v1}, {@code NAME_v2}, ... that a wide release has of its measurement columns.
@@ -24,11 +26,18 @@ record ColumnVariants(Map<String, Integer> counts) {
     private static final Pattern COMPONENT = Pattern.compile("^[ugrizy](?=_)|_(err|xx|yy|xy)$");
 
     static ColumnVariants fetchVariants(Coordinators coordinators, String release) {
-        String sql = "SELECT column_name FROM TAP_SCHEMA.columns WHERE table_name IN ('%1$s.object', '%1$s.detection')"
+        // TAP_SCHEMA delimits a name that is reserved or not a regular identifier.
+        String sql = ("SELECT column_name FROM TAP_SCHEMA.columns"
+                        + " WHERE REPLACE(table_name, '\"', '') IN ('%1$s.object', '%1$s.detection')")
                 .formatted(release);
-        return findVariants(coordinators.sendRequest(Duration.ZERO, client -> client.fetchRows(sql)).stream()
+        List<String> columnNames = coordinators.sendRequest(Duration.ZERO, client -> client.fetchRows(sql)).stream()
                 .map(row -> Objects.requireNonNull(row.getFirst()))
-                .toList());
+                .toList();
+        if (columnNames.isEmpty()) {
+            throw new SkyshardException(
+                    ErrorCode.INVALID_INPUT, "TAP_SCHEMA lists no column of object or detection in release " + release);
+        }
+        return findVariants(columnNames);
     }
 
     static ColumnVariants findVariants(List<String> columnNames) {
