@@ -33,6 +33,7 @@ public final class BenchmarkReport {
             double scanSeconds,
             double scansPerHour,
             Map<String, ScanClass> scanClasses,
+            TimeBreakdown timeBreakdown,
             Map<String, Double> aloneSecondsByTemplate,
             Map<String, Distribution> interactiveMillis,
             WorstWindow worstWindow,
@@ -72,6 +73,7 @@ public final class BenchmarkReport {
                 figures.seed));
         if (figures.scanCount > 0) {
             appendScans(text);
+            TimeBreakdownText.appendTables(text, figures.timeBreakdown);
         }
         if (!figures.interactiveMillis.isEmpty()) {
             appendInteractive(text);
@@ -133,13 +135,16 @@ public final class BenchmarkReport {
                 .forEach(message -> text.append("  ").append(message).append('\n'));
     }
 
-    private static void appendRow(StringBuilder text, String name, Object... cells) {
+    static String formatCell(Object cell) {
+        return cell instanceof Double number
+                ? (number.isNaN() ? "-" : String.format(Locale.ROOT, "%.2f", number))
+                : cell.toString();
+    }
+
+    static void appendRow(StringBuilder text, String name, Object... cells) {
         text.append(String.format(Locale.ROOT, "%-16s", name));
         for (Object cell : cells) {
-            Object shown = cell instanceof Double number
-                    ? (number.isNaN() ? "-" : String.format(Locale.ROOT, "%.2f", number))
-                    : cell;
-            text.append(String.format(Locale.ROOT, "%10s", shown));
+            text.append(String.format(Locale.ROOT, " %9s", formatCell(cell)));
         }
         text.append('\n');
     }

@@ -1,13 +1,20 @@
 package org.skyshard.benchmark;
 
-import java.util.stream.DoubleStream;
+import java.util.Collection;
+import java.util.function.ToDoubleFunction;
 
 /** Nearest-rank percentiles, which are NaN if there are no values. */
-record Distribution(int count, double p50, double p95, double p99, double p999, double maximum) {
-    static Distribution summarize(DoubleStream values) {
-        double[] sorted = values.sorted().toArray();
+record Distribution(int count, double minimum, double p50, double p95, double p99, double p999, double maximum) {
+    /** Ignores NaN, which stands for "not measured". */
+    static <T> Distribution summarize(Collection<T> items, ToDoubleFunction<T> measure) {
+        double[] sorted = items.stream()
+                .mapToDouble(measure)
+                .filter(value -> !Double.isNaN(value))
+                .sorted()
+                .toArray();
         return new Distribution(
                 sorted.length,
+                sorted.length == 0 ? Double.NaN : sorted[0],
                 getPercentile(sorted, 500),
                 getPercentile(sorted, 950),
                 getPercentile(sorted, 990),

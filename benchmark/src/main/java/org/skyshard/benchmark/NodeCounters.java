@@ -2,26 +2,56 @@ package org.skyshard.benchmark;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.type.TypeReference;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The cumulative counters of each node at one moment. */
-record NodeCounters(Map<String, Map<String, Long>> nodes) {
-    static NodeCounters fetchCounters(Coordinators coordinators) throws JsonProcessingException {
-        String json = coordinators.sendRequest(Duration.ofSeconds(30), client -> client.getText("/admin/counters"));
-        return new NodeCounters(RunFiles.MAPPER.readValue(json, new TypeReference<>() {}));
+/** The cumulative counters of each node at the moment {@code nanos}. */
+record NodeCounters(Map<String, Map<String, Long>> nodes, long nanos) {
+    static NodeCounters fetchCounters(Coordinators coordinators) {
+        return coordinators.sendRequest(Duration.ofSeconds(30), client -> {
+            long nanos = System.nanoTime();
+            return parseCounters(client.getText("/admin/counters"), nanos);
+        });
     }
 
-    /** Sums each counter's increase over the nodes. A restarted node counts from its restart, and a lost one not at all. */
+    List<String> listWorkerIds() {
+        return nodes.keySet().stream()
+                .filter(node -> getCounters(node).containsKey("scan_bytes_read"))
+                .sorted()
+                .toList();
+    }
+
+    Map<String, Long> getCounters(String node) {
+        return nodes.getOrDefault(node, Map.of());
+    }
+
+    /** Sums each counter's increase over the nodes. A lost node does not count. */
     Map<String, Long> subtract(NodeCounters earlier) {
         Map<String, Long> totals = new TreeMap<>();
-        nodes.forEach((node, counters) -> {
-            Map<String, Long> before = earlier.nodes.getOrDefault(node, Map.of());
-            boolean restarted = counters.getOrDefault("cpu_nanos", 0L) < before.getOrDefault("cpu_nanos", 0L);
-            counters.forEach((name, value) ->
-                    totals.merge(name, value - (restarted ? 0 : before.getOrDefault(name, 0L)), Long::sum));
-        });
+        for (String node : nodes.keySet()) {
+            subtractNode(node, earlier).forEach((name, increase) -> totals.merge(name, increase, Long::sum));
+        }
         return totals;
+    }
+
+    /** Returns the increase of each counter of one node. A restarted node counts from its restart. */
+    Map<String, Long> subtractNode(String node, NodeCounters earlier) {
+        Map<String, Long> before = earlier.getCounters(node);
+        Map<String, Long> increases = new TreeMap<>(getCounters(node));
+        if (increases.getOrDefault("cpu_nanos", 0L) >= before.getOrDefault("cpu_nanos", 0L)) {
+            increases.replaceAll((name, value) -> value - before.getOrDefault(name, 0L));
+        }
+        return increases;
+    }
+
+    private static NodeCounters parseCounters(String json, long nanos) {
+        try {
+            return new NodeCounters(RunFiles.MAPPER.readValue(json, new TypeReference<>() {}), nanos);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -26,7 +26,8 @@ record RunFiles(Path directory) {
             List<String> selectingClasses,
             String sql,
             double seconds,
-            long rowCount) {}
+            long rowCount,
+            ScanTimeline timeline) {}
 
     private record SavedAnswer(
             String template, String sql, List<Long> ids, List<Double> region, List<List<@Nullable String>> rows) {}
@@ -62,7 +63,8 @@ record RunFiles(Path directory) {
                                 each.scan().group().getSelectingClassNames(),
                                 each.scan().sql(),
                                 each.seconds(),
-                                each.rowCount()))
+                                each.rowCount(),
+                                each.timeline()))
                         .toList());
     }
 

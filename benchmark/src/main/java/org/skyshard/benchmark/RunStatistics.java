@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.averagingDouble;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toMap;
+import static org.skyshard.benchmark.Distribution.summarize;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -102,10 +103,5 @@ record RunStatistics(List<Completion> scans, List<Completion> soloScans, List<Ti
         if (!Double.isNaN(worst)) {
             guards.add(new Guard(name, worst, limit, worst <= limit));
         }
-    }
-
-    /** Ignores NaN, which stands for "not measured". */
-    private static <T> Distribution summarize(Collection<T> items, ToDoubleFunction<T> measure) {
-        return Distribution.summarize(items.stream().mapToDouble(measure).filter(value -> !Double.isNaN(value)));
     }
 }

@@ -1,5 +1,6 @@
 package org.skyshard.benchmark;
 
+import com.fasterxml.jackson.core.type.TypeReference;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +37,7 @@ record ScanRunner(Coordinators coordinators, Problems problems) {
     private static final Semaphore PART_CONNECTIONS = new Semaphore(PART_CONNECTION_COUNT, true);
 
     /** {@code seconds} runs from submission to the last byte of the result, and is infinite for a failed scan. */
-    record Completion(Scan scan, double seconds, long rowCount, long endNanos) {
+    record Completion(Scan scan, double seconds, long rowCount, long endNanos, ScanTimeline timeline) {
         boolean hasSucceeded() {
             return Double.isFinite(seconds);
         }
@@ -79,11 +80,24 @@ record ScanRunner(Coordinators coordinators, Problems problems) {
                     ? downloadParts(jobId, resultPath)
                     : downloadFile(client -> client.openResult(jobId), resultPath);
             long endNanos = System.nanoTime();
+            ScanTimeline timeline = fetchTimeline(jobId);
             deleteJob(jobId);
-            return new Completion(scan, (endNanos - startNanos) / 1e9, rowCount, endNanos);
+            return new Completion(scan, (endNanos - startNanos) / 1e9, rowCount, endNanos, timeline);
         } catch (RuntimeException e) {
             problems.recordFailure(e, scan.sql());
-            return new Completion(scan, Double.POSITIVE_INFINITY, 0, System.nanoTime());
+            return new Completion(scan, Double.POSITIVE_INFINITY, 0, System.nanoTime(), ScanTimeline.UNKNOWN);
+        }
+    }
+
+    private ScanTimeline fetchTimeline(String jobId) {
+        try {
+            String json = coordinators.sendRequest(
+                    Duration.ZERO, client -> client.getText("/tap/async/" + jobId + "/progress"));
+            return ScanTimeline.readCounters(RunFiles.MAPPER.treeToValue(
+                    RunFiles.MAPPER.readTree(json).required("counters"), new TypeReference<>() {}));
+        } catch (SkyshardException | IOException _) {
+            // The scan has already succeeded.
+            return ScanTimeline.UNKNOWN;
         }
     }
 

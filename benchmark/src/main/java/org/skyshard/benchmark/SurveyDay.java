@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.benchmark.BenchmarkOptions.SoloRuns;
 import org.skyshard.benchmark.ScanRunner.Completion;
@@ -28,7 +29,11 @@ public final class SurveyDay {
 
     /** {@code scans} has the {@code listLength} scans of the list, and then the regional ones. */
     private record Phase(
-            List<Completion> scans, int listLength, double scanSeconds, InteractiveLoad.Outcome interactive) {}
+            List<Completion> scans,
+            int listLength,
+            double scanSeconds,
+            InteractiveLoad.Outcome interactive,
+            NodeCounters ninetyPercentCounters) {}
 
     private final BenchmarkOptions options;
     private final Coordinators coordinators;
@@ -94,6 +99,11 @@ public final class SurveyDay {
                 measured.scanSeconds,
                 scored ? measured.listLength * 3600 / measured.scanSeconds : 0,
                 statistics.summarizeScans(),
+                TimeBreakdown.computeBreakdown(
+                        measured.scans,
+                        measured.listLength,
+                        detections.rowCount,
+                        new TimeBreakdown.Samples(before, measured.ninetyPercentCounters, after)),
                 statistics.getAloneSecondsByTemplate(),
                 statistics.summarizeInteractive(),
                 statistics.findWorstWindow(),
@@ -148,9 +158,10 @@ public final class SurveyDay {
                 ? new RegionalScans(new ScanRunner(coordinators, problems), variants, scanCount, seed, results)
                 : null;
         List<Completion> completions = new ArrayList<>();
+        CounterSampler sampler = new CounterSampler(coordinators, scans.size());
         InteractiveLoad.Outcome outcome;
         try {
-            completions.addAll(runScans(name, scans, options.concurrency(), results));
+            completions.addAll(runScans(name, scans, options.concurrency(), results, sampler));
             Thread.sleep(minimumDuration.minusNanos(System.nanoTime() - startNanos));
         } finally {
             outcome = load == null ? new InteractiveLoad.Outcome(List.of(), List.of()) : load.stop();
@@ -161,7 +172,7 @@ public final class SurveyDay {
                 .mapToLong(each -> each.endNanos() - startNanos)
                 .max()
                 .orElse(0);
-        return new Phase(completions, scans.size(), scanNanos / 1e9, outcome);
+        return new Phase(completions, scans.size(), scanNanos / 1e9, outcome, sampler.awaitSample());
     }
 
     /** Results are bit-identical however scans share passes, so a difference from the run alone is a wrong answer. */
@@ -175,7 +186,8 @@ public final class SurveyDay {
                 scans.add(completion.scan());
             }
         }
-        List<Completion> completions = runScans("running scans alone", scans, 1, files.getTemporaryDirectory());
+        List<Completion> completions =
+                runScans("running scans alone", scans, 1, files.getTemporaryDirectory(), _ -> {});
         progress.accept("comparing answers");
         completions.parallelStream()
                 .filter(Completion::hasSucceeded)
@@ -190,14 +202,16 @@ public final class SurveyDay {
         return completions;
     }
 
-    private List<Completion> runScans(String phase, List<Scan> scans, int concurrency, Path results)
+    private List<Completion> runScans(
+            String phase, List<Scan> scans, int concurrency, Path results, IntConsumer endListener)
             throws IOException, InterruptedException {
         return new ScanRunner(coordinators, problems)
                 .runScans(
                         scans,
                         concurrency,
                         results,
-                        count -> progress.accept(phase + ": " + count + " of " + scans.size() + " scans"));
+                        endListener.andThen(
+                                count -> progress.accept(phase + ": " + count + " of " + scans.size() + " scans")));
     }
 
     private TableSize countRows(String table) {

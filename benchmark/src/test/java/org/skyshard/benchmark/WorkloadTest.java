@@ -136,8 +136,10 @@ class WorkloadTest {
         Scan first = new Scan(0, "histogram", QueryGroup.OBJECT, "");
         Scan second = new Scan(1, "histogram", QueryGroup.OBJECT, "");
         RunStatistics statistics = new RunStatistics(
-                List.of(new Completion(first, 10, 1, 0), new Completion(second, 100, 1, 0)),
-                List.of(new Completion(first, 2, 1, 0)),
+                List.of(
+                        new Completion(first, 10, 1, 0, ScanTimeline.UNKNOWN),
+                        new Completion(second, 100, 1, 0, ScanTimeline.UNKNOWN)),
+                List.of(new Completion(first, 2, 1, 0, ScanTimeline.UNKNOWN)),
                 timings);
         assertThat(statistics.findWorstWindow().startSecond()).isEqualTo(21);
         assertThat(statistics.evaluateGuards().stream().map(Guard::value))
@@ -148,8 +150,8 @@ class WorkloadTest {
 
     @Test
     void countersOfARestartedNodeCountFromItsRestart() {
-        NodeCounters before = new NodeCounters(Map.of("a", Map.of("cpu_nanos", 10L), "b", Map.of("cpu_nanos", 50L)));
-        NodeCounters after = new NodeCounters(Map.of("a", Map.of("cpu_nanos", 30L), "b", Map.of("cpu_nanos", 4L)));
+        NodeCounters before = new NodeCounters(Map.of("a", Map.of("cpu_nanos", 10L), "b", Map.of("cpu_nanos", 50L)), 0);
+        NodeCounters after = new NodeCounters(Map.of("a", Map.of("cpu_nanos", 30L), "b", Map.of("cpu_nanos", 4L)), 1);
         assertThat(after.subtract(before)).isEqualTo(Map.of("cpu_nanos", 24L));
     }
 }

@@ -366,6 +366,7 @@ public class ClusterRuntime implements AutoCloseable {
                         .sum());
         counters.registerGauge(
                 "platform_threads", () -> ManagementFactory.getThreadMXBean().getThreadCount());
+        counters.registerGauge("processor_count", Runtime.getRuntime()::availableProcessors);
         counters.registerGauge("disk_available_bytes", files::getAvailableBytes);
         counters.registerGauge("disks_failed", disks::countFailedDirectories);
         IoScheduler.registerGauges(counters::registerGauge);

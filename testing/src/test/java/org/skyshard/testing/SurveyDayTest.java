@@ -38,11 +38,33 @@ class SurveyDayTest {
             assertThat(report.get("scans_per_hour").asDouble()).isPositive();
             assertThat(report.get("compared_scan_count").asInt()).isEqualTo(176);
             assertThat(report.get("counters").get("cpu_nanos").asLong()).isPositive();
+            JsonNode breakdown = report.get("time_breakdown");
+            assertThat(breakdown.at("/scan_classes/detection/tail/count").asInt())
+                    .isPositive();
+            assertThat(breakdown.get("workers"))
+                    .hasSize(2)
+                    .anyMatch(worker -> worker.get("last_scan_count").asInt() > 0);
+            assertThat(runCommand("query --url " + url, "EXPLAIN ANALYZE SELECT MAX(psf_flux + mjd) FROM detection"))
+                    .containsPattern("Slowest workers: worker-\\d at [\\d.]+ s, worker-\\d at");
         }
         assertThat(verifyAnswers(run)).endsWith(": 0 wrong\nstatus 0");
         Path first = run.resolve("results/0.parquet");
         Files.write(first, Files.readAllBytes(run.resolve("results/1.parquet")));
         assertThat(verifyAnswers(run)).endsWith(": 1 wrong\nstatus 1");
+    }
+
+    @Test
+    void drawsColumnVariantsOfAReleaseWithAReservedName() throws Exception {
+        Path run = directory.resolve("run");
+        try (ProcessCluster cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 1, 1, 1, Map.of())) {
+            String url = cluster.getUrl(0);
+            runCommand("release generate full --wide --objects 200 --replication 1 --publish --url " + url);
+            runCommand(
+                    "benchmark --scans 20 --rate 0 --warmup 0 --alone none --seed 1 --url " + url,
+                    "--output",
+                    run.toString());
+        }
+        assertThat(Files.readString(run.resolve("scans.jsonl"))).containsPattern("_v\\d");
     }
 
     private static String runCommand(String words, String... moreArguments) throws IOException {

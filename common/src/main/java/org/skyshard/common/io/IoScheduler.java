@@ -29,6 +29,7 @@ public final class IoScheduler {
 
     private final RequestQueue reads = new RequestQueue();
     private final RequestQueue writes = new RequestQueue();
+    private final BusyTimer readTimer = new BusyTimer();
     private final AtomicLongArray byteCounts = new AtomicLongArray(IoClass.values().length);
     private final AtomicLongArray operationCounts = new AtomicLongArray(IoClass.values().length);
     private volatile long contendedUntilNanos = System.nanoTime();
@@ -51,6 +52,9 @@ public final class IoScheduler {
         registry.accept(
                 "disk_paced_bytes_per_second",
                 () -> sumSchedulers(scheduler -> scheduler.reads.getPacedBytesPerSecond()));
+        registry.accept(
+                "disk_read_busy_nanos",
+                () -> sumSchedulers(scheduler -> scheduler.readTimer.getBusyNanos(System.nanoTime())));
         registry.accept("disk_stalls", () -> sumSchedulers(scheduler -> scheduler.reads.getStallCount()));
     }
 
@@ -83,7 +87,12 @@ public final class IoScheduler {
             recordLookup(byteCount);
             return operation.execute();
         }
-        return executeQueued(reads, ioClass, byteCount, operation);
+        readTimer.recordStart(System.nanoTime());
+        try {
+            return executeQueued(reads, ioClass, byteCount, operation);
+        } finally {
+            readTimer.recordEnd(System.nanoTime());
+        }
     }
 
     long executeWrite(IoClass ioClass, long byteCount, Operation operation) throws IOException {

@@ -1,12 +1,15 @@
 package org.skyshard.coordinator.query;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.skyshard.common.DataType;
+import org.skyshard.common.client.ScanTail;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.vector.Batches;
 import org.skyshard.coordinator.protocol.ExecutionSnapshot;
@@ -39,7 +42,14 @@ final class Explanation {
         List<String> lines = describeStages(
                 id -> List.of(describePartials(snapshot.getStages(id).getPartialsList())));
         lines.add(String.format(Locale.ROOT, "Elapsed: %.3f s", (System.nanoTime() - startNanos) / 1e9));
-        snapshot.getCountersMap().forEach((name, value) -> lines.add(name + ": " + value));
+        Map<String, Long> slowestWorkers = ScanTail.readSlowestWorkers(snapshot.getCountersMap());
+        if (!slowestWorkers.isEmpty()) {
+            lines.add(slowestWorkers.entrySet().stream()
+                    .map(worker -> String.format(Locale.ROOT, "%s at %.3f s", worker.getKey(), worker.getValue() / 1e3))
+                    .collect(Collectors.joining(", ", "Slowest workers: ", "")));
+        }
+        Maps.filterKeys(snapshot.getCountersMap(), name -> !name.startsWith(ScanTail.WORKER_COUNTER_PREFIX))
+                .forEach((name, value) -> lines.add(name + ": " + value));
         return createOutput(lines);
     }
 

@@ -1,12 +1,15 @@
 package org.skyshard.coordinator.schedule;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.skyshard.common.client.ScanTail;
 import org.skyshard.coordinator.api.QueryCost;
 
 /** Counts the cost, the retries and other irregular events of one query. A counter that is zero is absent. */
 final class ExecutionCounters {
     private final Map<String, Long> values = new TreeMap<>();
+    private final Map<Integer, ChunkTimeline> timelinesByStage = new HashMap<>();
 
     void add(String name, long increment) {
         if (increment != 0) {
@@ -14,10 +17,18 @@ final class ExecutionCounters {
         }
     }
 
-    /** Records the time since the start of the execution at which a worker delivered its last chunk. */
-    void recordWorkerFinish(long millis) {
-        values.putIfAbsent("first_worker_millis", millis);
-        values.put("last_worker_millis", millis);
+    /** Records that a scan stage accepted a partial. A stage that completes replaces the {@link ScanTail} counters of earlier ones. */
+    void recordPartial(StageExecution stage, String workerId, long elapsedMillis) {
+        ChunkTimeline timeline = timelinesByStage.computeIfAbsent(stage.id, _ -> new ChunkTimeline());
+        timeline.recordPartial(
+                workerId,
+                stage.getLedger().getAcceptedCount(),
+                stage.getLedger().getPlannedCount(),
+                elapsedMillis);
+        if (stage.isComplete()) {
+            values.keySet().removeIf(name -> name.startsWith(ScanTail.WORKER_COUNTER_PREFIX));
+            values.putAll(timeline.createCounters());
+        }
     }
 
     Map<String, Long> getValues() {

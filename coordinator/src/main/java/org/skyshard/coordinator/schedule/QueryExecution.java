@@ -52,7 +52,6 @@ public final class QueryExecution {
     /** By the ID of the reading stage. */
     private final List<FailureRounds> readFailures = new ArrayList<>();
 
-    private final long startNanos;
     private long lossCount;
 
     /** Starts from the snapshot, which is the default instance for a new query. */
@@ -64,7 +63,7 @@ public final class QueryExecution {
         this.query = query;
         this.settings = settings;
         this.environment = environment;
-        this.startNanos = environment.getNanos();
+        long startNanos = environment.getNanos();
         this.context =
                 new SchedulerContext(query, settings, environment, counters, startNanos - snapshot.getElapsedNanos());
         this.dispatcher = new TaskDispatcher(context);
@@ -211,8 +210,8 @@ public final class QueryExecution {
             stage.exclusionsRetried = false;
             stage.failures.clearLosses();
             stage.failures.endIsolation(task.remainingUnits);
-            if (stage.isChunkStage() && task.remainingUnits.isEmpty() && !query.interactive()) {
-                counters.recordWorkerFinish(TimeUnit.NANOSECONDS.toMillis(task.eventNanos - startNanos));
+            if (stage.isChunkStage() && !query.interactive()) {
+                counters.recordPartial(stage, task.getNodeId(), TimeUnit.NANOSECONDS.toMillis(getElapsedNanos()));
             }
             if (stage.isComplete()) {
                 stage.cancelTasks();

@@ -121,6 +121,11 @@ final class RetainedJobs {
                 .setRowCount(5000)
                 .setUnitCount(200_000)
                 .putCounters("first_worker_millis", 50_000)
+                .putCounters("half_chunks_millis", 30_000)
+                .putCounters("ninety_percent_chunks_millis", 55_000)
+                .putCounters("finish_millis:worker-100", 60_000)
+                .putCounters("finish_millis:worker-101", 59_000)
+                .putCounters("finish_millis:worker-102", 58_000)
                 .putCounters("last_worker_millis", 60_000)
                 .setWriteId(random.nextLong())
                 .build();
