@@ -9,7 +9,7 @@ import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.tap.TapConfiguration;
 
-/** Accounts protect only the HTTP port. Without node credentials, any local process could bypass them on the RPC and metadata ports. */
+/** Accounts protect only the HTTP port. Without node credentials, any process of the nodes' account could bypass them on the RPC and metadata ports. */
 public final class AccountCheck {
     private AccountCheck() {}
 
@@ -27,7 +27,7 @@ public final class AccountCheck {
             throw new SkyshardException(
                     ErrorCode.INVALID_INPUT,
                     "http.configuration has accounts, which require --credentials DIRECTORY on every node, because the RPC and"
-                            + " metadata ports would be open to every account on this machine; create it with"
+                            + " metadata ports would be open to every process of this account; create it with"
                             + " 'skyshard credentials create', or stop all nodes of a local cluster and start it again");
         }
     }

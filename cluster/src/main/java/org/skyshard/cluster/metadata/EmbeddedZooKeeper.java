@@ -2,10 +2,11 @@ package org.skyshard.cluster.metadata;
 
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.DataInputStream;
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.common.IOUtils;
 import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.DatadirCleanupManager;
@@ -30,6 +32,9 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
+import org.apache.zookeeper.server.quorum.auth.QuorumAuthServer;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +43,9 @@ import org.skyshard.cluster.concurrent.Concurrency;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberState;
 import org.skyshard.cluster.proto.ShutdownRecord;
+import org.skyshard.cluster.security.LocalAccount;
 import org.skyshard.cluster.security.NodeCredentials;
+import org.skyshard.cluster.security.OwnAccountConnectionFactory;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.slf4j.Logger;
@@ -313,12 +320,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
 
         @Override
         public void setZKDatabase(ZKDatabase defaultDatabase) {
-            super.setZKDatabase(new ZKDatabase(log) {
-                @Override
-                public DataTree createDataTree() {
-                    return new ReplayableTree();
-                }
-
+            super.setZKDatabase(new ReplayCountingDatabase(log) {
                 @Override
                 public void addCommittedProposal(Request request) {
                     super.addCommittedProposal(request);
@@ -402,33 +404,62 @@ final class EmbeddedZooKeeper implements AutoCloseable {
 
         /**
          * ZooKeeper takes a new leader's snapshot before a quorum has its log. If another leader then truncated that log, the snapshot
-         * would bring the truncated transactions back.
+         * would bring the truncated transactions back. Once a quorum has the log, the followers wait only {@code syncLimit}, which a large
+         * snapshot exceeds. So only a member without followers takes one.
          */
         @Override
         protected Leader makeLeader(FileTxnSnapLog logFactory) throws IOException, X509Exception {
             return new Leader(this, new LeaderZooKeeperServer(logFactory, this, getZkDb()) {
                 @Override
                 public @Nullable File takeSnapshot() throws IOException {
-                    return getZabState() == ZabState.DISCOVERY ? null : super.takeSnapshot();
+                    return getZabState() == ZabState.DISCOVERY && getQuorumSize() > 1 ? null : super.takeSnapshot();
                 }
-
+            }) {
                 @Override
-                public synchronized void startup() {
-                    try {
-                        var _ = takeSnapshot();
-                    } catch (IOException failure) {
-                        throw new UncheckedIOException(failure);
-                    }
-                    super.startup();
+                public QuorumAuthServer getQuorumAuthServer() {
+                    return new QuorumAuthServer() {
+                        @Override
+                        public void authenticate(Socket socket, DataInputStream input) throws SaslException {
+                            if (!acceptsConnection(socket)) {
+                                throw new SaslException("the peer is not a trusted local account");
+                            }
+                        }
+
+                        @Override
+                        public void shutdown() {}
+                    };
                 }
-            });
+            };
         }
 
         @Override
         public QuorumCnxManager createCnxnManager() {
-            QuorumCnxManager connections = super.createCnxnManager();
+            QuorumCnxManager connections =
+                    new QuorumCnxManager(
+                            this,
+                            getMyId(),
+                            getView(),
+                            new NullQuorumAuthServer(),
+                            new NullQuorumAuthLearner(),
+                            getTickTime() * getSyncLimit(),
+                            getQuorumListenOnAllIPs(),
+                            quorumCnxnThreadsSize,
+                            false) {
+                        @Override
+                        public void receiveConnection(Socket socket) {
+                            if (acceptsConnection(socket)) {
+                                super.receiveConnection(socket);
+                            } else {
+                                IOUtils.closeStream(socket);
+                            }
+                        }
+                    };
             electionConnections = connections;
             return connections;
+        }
+
+        private boolean acceptsConnection(Socket socket) {
+            return isSslQuorum() || LocalAccount.hasTrustedPeer(socket);
         }
 
         /** The configured limit is long enough to transfer a snapshot, which follows the discovery. */
@@ -525,7 +556,9 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         properties.setProperty(portKey + "Address", member.bindHost());
         properties.setProperty(
                 "serverCnxnFactory",
-                "org.apache.zookeeper.server." + (credentials == null ? "NIO" : "Netty") + "ServerCnxnFactory");
+                credentials == null
+                        ? OwnAccountConnectionFactory.class.getName()
+                        : "org.apache.zookeeper.server.NettyServerCnxnFactory");
         if (credentials != null) {
             properties.setProperty("sslQuorum", "true");
             properties.putAll(credentials.createZooKeeperProperties("ssl."));

@@ -72,7 +72,7 @@ public final class RpcServer implements AutoCloseable {
                                     ? InsecureServerCredentials.create()
                                     : credentials.createServerCredentials())
                     .directExecutor()
-                    .channelFactory(() -> new SharedPortChannel(socketServer))
+                    .channelFactory(() -> new SharedPortChannel(socketServer, credentials != null))
                     .bossEventLoopGroup(EVENT_LOOPS)
                     .workerEventLoopGroup(EVENT_LOOPS)
                     .callExecutor(new CallExecutorSupplier())

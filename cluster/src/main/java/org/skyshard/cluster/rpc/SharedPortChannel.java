@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.skyshard.cluster.security.LocalAccount;
 
 /** A listening socket that passes each connection, by its first byte, to gRPC or to the server of {@link FrameSocket}s. */
 final class SharedPortChannel extends NioServerSocketChannel {
@@ -31,9 +32,11 @@ final class SharedPortChannel extends NioServerSocketChannel {
             (handshake, _) -> Thread.ofVirtual().name("rpc-accept").start(handshake));
 
     private final SocketCallServer socketServer;
+    private final boolean hasCredentials;
 
-    SharedPortChannel(SocketCallServer socketServer) {
+    SharedPortChannel(SocketCallServer socketServer, boolean hasCredentials) {
         this.socketServer = socketServer;
+        this.hasCredentials = hasCredentials;
     }
 
     @Override
@@ -47,6 +50,10 @@ final class SharedPortChannel extends NioServerSocketChannel {
 
     private void dispatchConnection(SocketChannel connection) {
         Socket socket = connection.socket();
+        if (!hasCredentials && !LocalAccount.hasTrustedPeer(socket)) {
+            FrameSocket.closeSocket(socket);
+            return;
+        }
         try {
             socket.setSoTimeout(FrameSocket.HANDSHAKE_TIMEOUT_MILLIS);
             int firstByte = socket.getInputStream().read();

@@ -1,6 +1,6 @@
 package org.skyshard.tap.http;
 
-/** Who may call a route. A server without configured credentials treats every caller as an operator. */
+/** Who may call a route. Without configured credentials, only the local account of the server is an operator. */
 public enum Access {
     PUBLIC,
     USER,

@@ -12,6 +12,7 @@ import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.PreEncodedHttpField;
+import org.eclipse.jetty.server.ConnectionMetaData;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -19,10 +20,12 @@ import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.URIUtil;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.PollingScheduler;
+import org.skyshard.cluster.security.LocalAccount;
 import org.skyshard.common.ErrorCode;
 import org.skyshard.common.SkyshardException;
 import org.skyshard.common.client.TapHeaders;
 import org.skyshard.tap.security.Authenticator;
+import org.skyshard.tap.security.User;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class Router extends Handler.Abstract {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
     private static final int MAXIMUM_LOOKUP_BODY_BYTES = 16 << 10;
+    private static final String LOCAL_USER_ATTRIBUTE = User.class.getName();
 
     private static final HttpFields COMMON_HEADERS = HttpFields.from(
             new PreEncodedHttpField(HttpHeader.SERVER, "Skyshard"),
@@ -102,7 +106,7 @@ public final class Router extends Handler.Abstract {
                     PollingScheduler.moveToDefaultScheduler();
                 }
                 call.setPathParameters(pathParameters);
-                checkAccess(call, route.access());
+                checkAccess(call, request.getConnectionMetaData(), route.access());
                 route.handler().handleCall(call);
                 return;
             } else if (pathParameters != null) {
@@ -133,19 +137,38 @@ public final class Router extends Handler.Abstract {
         return parameters;
     }
 
-    private void checkAccess(HttpCall call, Access access) {
+    private void checkAccess(HttpCall call, ConnectionMetaData connection, Access access) throws IOException {
         if (access == Access.PUBLIC && !call.requiresCredentials()) {
             return;
         }
         BrowserGuard.checkRequest(call, authenticator.hasCredentials());
-        call.setUser(authenticator.authenticateUser(
-                call.getClientAddress(), call.getHeader("Authorization"), call.requiresCredentials()));
+        call.setUser(
+                authenticator.hasCredentials()
+                        ? authenticator.authenticateUser(
+                                call.getClientAddress(), call.getHeader("Authorization"), call.requiresCredentials())
+                        : getLocalUser(connection));
         if (access == Access.OPERATOR && !call.getUser().operator()) {
             throw new SkyshardException(
                     call.getUser().isAnonymous() ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN,
-                    "user " + call.getUser().name() + " lacks the operator role, which " + call.getPath()
-                            + " requires");
+                    "user " + call.getUser().name() + " lacks the operator role, which " + call.getPath() + " requires"
+                            + (authenticator.hasCredentials()
+                                    ? ""
+                                    : "; without configured accounts, only the account that runs the coordinator has it"));
         }
+    }
+
+    private static User getLocalUser(ConnectionMetaData connection) throws IOException {
+        if (connection.getAttribute(LOCAL_USER_ATTRIBUTE) instanceof User user) {
+            return user;
+        }
+        User user = LocalAccount.findPeer(connection.getLocalSocketAddress(), connection.getRemoteSocketAddress())
+                .map(User::fromLocalAccount)
+                .orElseThrow(
+                        () -> new SkyshardException(
+                                ErrorCode.FORBIDDEN,
+                                "the connection belongs to no local account: set users or oidc in the HTTP configuration file"));
+        connection.setAttribute(LOCAL_USER_ATTRIBUTE, user);
+        return user;
     }
 
     /** Sends an error response if that is still possible; otherwise returns the cause to abort the connection with. */

@@ -46,7 +46,7 @@ public final class Authenticator implements AutoCloseable {
         this.allowAnonymous = allowAnonymous;
     }
 
-    /** Returns false if nobody can authenticate, in which case every caller is an anonymous operator. */
+    /** Returns false if nobody can authenticate, in which case a caller is identified by its local account. */
     public boolean hasCredentials() {
         return !accountsByName.isEmpty() || jwtVerifier != null;
     }
@@ -74,9 +74,10 @@ public final class Authenticator implements AutoCloseable {
         return List.of("Basic realm=\"Skyshard\", charset=\"UTF-8\"", "Bearer realm=\"Skyshard\"");
     }
 
+    /** Requires {@link #hasCredentials}. */
     public User authenticateUser(String clientAddress, @Nullable String header, boolean requiresCredentials) {
-        if (!hasCredentials() || (header == null && allowAnonymous && !requiresCredentials)) {
-            return new User(User.ANONYMOUS_NAME, !hasCredentials());
+        if (header == null && allowAnonymous && !requiresCredentials) {
+            return new User(User.ANONYMOUS_NAME, false);
         }
         if (header == null) {
             throw createError("authentication is required: send a bearer token, or a user name and password");

@@ -1,8 +1,20 @@
 package org.skyshard.tap.security;
 
+import org.skyshard.cluster.security.LocalAccount;
+
 /** The caller of a request. */
 public record User(String name, boolean operator) {
     public static final String ANONYMOUS_NAME = "anonymous";
+
+    /** No account's name has a colon, so no account inherits the jobs of such a user. */
+    private static final String LOCAL_NAME_PREFIX = "local:";
+
+    /** Returns the user of a server without credentials. */
+    public static User fromLocalAccount(LocalAccount account) {
+        return account.isTrusted()
+                ? new User(ANONYMOUS_NAME, true)
+                : new User(LOCAL_NAME_PREFIX + account.userId(), false);
+    }
 
     public boolean isAnonymous() {
         return name.equals(ANONYMOUS_NAME);

@@ -12,7 +12,7 @@ const secret = getElement("secret", HTMLInputElement);
 /** @param {User} user @returns {void} */
 export function showAccount(user) {
   getElement("show-running", HTMLButtonElement).hidden = !user.operator;
-  button.hidden = user.anonymous && user.operator;
+  button.hidden = (user.anonymous && user.operator) || user.name.startsWith("local:");
   const label = user.anonymous ? "Sign in" : `Sign out ${user.name}`;
   if (button.textContent !== label) button.textContent = label;
   button.onclick = () => {
