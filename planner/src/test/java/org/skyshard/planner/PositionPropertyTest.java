@@ -231,6 +231,44 @@ class PositionPropertyTest {
         }
     }
 
+    /** WRONG60. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "pmra, parallax",
+                "parallax, pmra",
+                "pmra - 0.01, size + 0.01",
+                "mag, size",
+                "color, parallax",
+                "parallax, size",
+                "2, parallax"
+            })
+    void convertsNoAxisOfADiagram(String axes) {
+        String query = "SELECT CONTAINS(POINT(%1$s), CIRCLE(2, 2, 0.1)) = 1 AND DISTANCE(%1$s, 2, 2) < 0.1 FROM $t"
+                .formatted(axes);
+        assertThat(executeQuery(createDiagramTable(), query)).containsExactly(List.of(true));
+    }
+
+    @Test
+    void rejectsASmallAngleBesideAColumnWithoutAUnit() {
+        assertThatThrownBy(() -> executeQuery(createDiagramTable(), "SELECT POINT(color, size) FROM $t"))
+                .hasMessageContaining("size is in arcseconds, and the other has no unit");
+        assertThat(executeQuery(
+                        createDiagramTable(), "SELECT COORD2(POINT(color, IN_UNIT(size, 'deg'))) < 0.001 FROM $t"))
+                .containsExactly(List.of(true));
+    }
+
+    private static InMemoryRelease.Table createDiagramTable() {
+        return createTable(
+                List.of(
+                        new ColumnSchema("pmra", DataType.DOUBLE, "mas/yr", "", ""),
+                        new ColumnSchema("parallax", DataType.DOUBLE, "mas", "", ""),
+                        new ColumnSchema("size", DataType.DOUBLE, "arcsec", "", ""),
+                        new ColumnSchema("mag", DataType.DOUBLE, "mag", "", ""),
+                        new ColumnSchema("color", DataType.DOUBLE)),
+                List.of(List.of(2.0, 2.0, 2.0, 2.0, 2.0)));
+    }
+
     @Test
     void rejectsAFactorFromAColumnThatIsNoConversion() {
         InMemoryRelease.Table table = createTable(

@@ -45,8 +45,12 @@ public enum AngleUnit {
 
     /** As {@link #parse}, but a quantity that is no angle is used unchanged, as in a polygon on a color-magnitude diagram. */
     static AngleUnit parseForGeometry(String unit) {
-        AngleUnit parsed = parse(unit);
-        return parsed == UNKNOWN && !OTHER_ANGLE.matcher(unit).matches() ? DEGREE : parsed;
+        return isOtherQuantity(unit) ? DEGREE : parse(unit);
+    }
+
+    /** Returns true for a unit that is specified and no angle, such as {@code mag} or {@code mas/yr}. */
+    public static boolean isOtherQuantity(String unit) {
+        return parse(unit) == UNKNOWN && !OTHER_ANGLE.matcher(unit).matches();
     }
 
     /** Returns false if {@code unit} is empty or a placeholder. */

@@ -197,9 +197,7 @@ final class AngleChecker {
             checkFacts(call, facts);
         }
         Scalar value = expressions.getScope().boundCalls.get(call);
-        if (value == null
-                || !Types.isInteger(value.type())
-                || expressions.getQueries().getNumericCasts().isProvisional(value)) {
+        if (value == null || !Types.isInteger(value.type())) {
             return facts.withConstant(Double.NaN);
         }
         double left = operands.isEmpty() ? Double.NaN : operands.getFirst().constant();

@@ -85,7 +85,6 @@ final class ExpressionBinder {
     Scalar bind(SqlNode node) {
         SelectList.Output key = keyReferences.findOutput(node);
         if (key != null) {
-            queries.getNumericCasts().recordReference(key.value());
             return key.value();
         }
         QueryLimits.EXPRESSION_DEPTH.check(++depth);
@@ -93,13 +92,10 @@ final class ExpressionBinder {
             case SqlIdentifier identifier -> bindIdentifier(identifier);
             case SqlLiteral literal -> Literals.bindLiteral(queries.getText(), literal);
             case SqlLambda _ -> throw new InvalidCallException("a lambda is valid only as the model of LEAST_SQUARES");
-            case SqlCall call -> bindCall(call);
+            case SqlCall call -> new DecimalBinder(this).correctValue(call, bindCall(call));
             default -> throw new InvalidCallException("a list or parameter is not valid here");
         });
         depth--;
-        if (node instanceof SqlIdentifier || node.isA(SqlKind.QUERY)) {
-            queries.getNumericCasts().recordReference(value);
-        }
         if (node instanceof SqlCall call) {
             scope.boundCalls.put(node, value);
             new AngleChecker(this).checkCall(call, value);

@@ -18,6 +18,7 @@ import org.skyshard.planner.typing.AngleFacts;
 import org.skyshard.planner.typing.AngleScale;
 import org.skyshard.planner.typing.ArrayDescriptions;
 import org.skyshard.planner.typing.CoordinateSystem;
+import org.skyshard.planner.typing.DecimalScale;
 import org.skyshard.planner.typing.ValueOrigin;
 
 /**
@@ -34,12 +35,20 @@ public record Field(
         Column column,
         @Nullable Geometry geometry,
         boolean qualifiedOnly,
-        AngleFacts angleFacts) {
+        AngleFacts angleFacts,
+        DecimalScale decimalScale) {
     private static final Pattern PARALLAX = Pattern.compile("(?i)parallax|plx|varpi|^(pi|para?x?)\\b");
     private static final Pattern UNCERTAINTY = Pattern.compile("(?i)err|sig|unc|std|^e_?p");
 
     static Field create(String name, Column column) {
-        return new Field(List.of(), new ColumnSchema(name, getDataType(column)), column, null, false, AngleFacts.NONE);
+        return new Field(
+                List.of(),
+                new ColumnSchema(name, getDataType(column)),
+                column,
+                null,
+                false,
+                AngleFacts.NONE,
+                DecimalScale.APPROXIMATE);
     }
 
     static DataType getDataType(Scalar value) {
@@ -60,7 +69,15 @@ public record Field(
     }
 
     Field withAngleFacts(AngleFacts newFacts) {
-        return new Field(qualifier, schema, column, geometry, qualifiedOnly, newFacts);
+        return new Field(qualifier, schema, column, geometry, qualifiedOnly, newFacts, decimalScale);
+    }
+
+    Field withDecimalScale(DecimalScale newScale) {
+        return new Field(qualifier, schema, column, geometry, qualifiedOnly, angleFacts, newScale);
+    }
+
+    DecimalScale getDecimalScale() {
+        return decimalScale.restrictTo(column.type());
     }
 
     /** Returns the origin of a reference to this field. */
@@ -122,7 +139,7 @@ public record Field(
     }
 
     private Field withSchema(ColumnSchema newSchema) {
-        return new Field(qualifier, newSchema, column, geometry, qualifiedOnly, angleFacts);
+        return new Field(qualifier, newSchema, column, geometry, qualifiedOnly, angleFacts, decimalScale);
     }
 
     public String getName() {
@@ -189,12 +206,12 @@ public record Field(
     }
 
     Field withQualifier(List<String> newQualifier) {
-        return new Field(newQualifier, schema, column, geometry, qualifiedOnly, angleFacts);
+        return new Field(newQualifier, schema, column, geometry, qualifiedOnly, angleFacts, decimalScale);
     }
 
     Field withColumn(Column newColumn, @Nullable Geometry newGeometry) {
         ColumnSchema retyped = schema.withType(getDataType(newColumn));
-        return new Field(qualifier, retyped, newColumn, newGeometry, qualifiedOnly, angleFacts);
+        return new Field(qualifier, retyped, newColumn, newGeometry, qualifiedOnly, angleFacts, decimalScale);
     }
 
     /** Returns true if a reference with these leading name parts can denote this field. */

@@ -10,6 +10,7 @@ import org.skyshard.common.schema.CoordinateNames;
 import org.skyshard.planner.scalar.Types;
 import org.skyshard.planner.typing.AngleFacts;
 import org.skyshard.planner.typing.Coordinates;
+import org.skyshard.planner.typing.DecimalScale;
 
 /** Derives the unit and the coordinate system of a column that is renamed, computed, or merged from several others. */
 public final class FieldAnnotations {
@@ -66,7 +67,10 @@ public final class FieldAnnotations {
                 .withCoordinate(coordinate)
                 .withAngleFacts(typed.stream()
                         .map(source -> source.angleFacts().withOrigin(source.getOrigin()))
-                        .reduce(AngleFacts.NONE, AngleFacts::mergeWith));
+                        .reduce(AngleFacts.NONE, AngleFacts::mergeWith))
+                .withDecimalScale(typed.stream()
+                        .map(Field::getDecimalScale)
+                        .reduce(DecimalScale.INTEGER, DecimalScale::mergeWith));
     }
 
     private static String findCommonText(List<Field> fields, Function<ColumnSchema, String> annotation) {

@@ -262,7 +262,8 @@ final class FromBinder {
                                     field.column(),
                                     field.geometry(),
                                     true,
-                                    field.angleFacts())
+                                    field.angleFacts(),
+                                    field.decimalScale())
                             : field);
         }
         Relation joined = createJoin(type, left.relation(), right.relation(), Scalars.conjoin(conditions), scope);

@@ -63,8 +63,7 @@ final class OperatorBinder {
             case PLUS -> bindSum(Function.ADD, call);
             case MINUS -> bindSum(Function.SUBTRACT, call);
             case TIMES -> bindArithmetic(Function.MULTIPLY, call);
-            case DIVIDE ->
-                expressions.getQueries().getNumericCasts().bindDivision(() -> bindArithmetic(Function.DIVIDE, call));
+            case DIVIDE -> bindArithmetic(Function.DIVIDE, call);
             case MOD -> bindArithmetic(Function.MOD, call);
             case MINUS_PREFIX -> bindArithmetic(Function.NEGATE, call);
             case PLUS_PREFIX -> Coercions.requireNumber("+", expressions.bind(call.operand(0)));
@@ -99,10 +98,7 @@ final class OperatorBinder {
                 yield geometry != null
                         ? expressions.formatGeometry(call, geometry)
                         : Literals.bindCast(
-                                expressions.getQueries().getText(),
-                                expressions.getQueries().getNumericCasts(),
-                                expressions.bind(call.operand(0)),
-                                call.operand(1));
+                                expressions.getQueries().getText(), expressions.bind(call.operand(0)), call.operand(1));
             }
             case ITEM -> ArrayFunctions.selectElement(expressions.bindAll(call.getOperandList()));
             case TRIM -> bindTrim(call);

@@ -3,6 +3,7 @@ package org.skyshard.planner.binding;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
@@ -35,6 +36,13 @@ final class PositionBinder {
     record Operand(Scalar value, @Nullable Field source) {
         String getName() {
             return source == null ? "" : source.getName();
+        }
+
+        /** Returns true for a parallax, and for a quantity that is no angle. */
+        boolean isDiagramAxis() {
+            return source != null
+                    && (AngleUnit.isOtherQuantity(source.schema().unit())
+                            || source.getOrigin().scale().hasParallax());
         }
     }
 
@@ -133,12 +141,18 @@ final class PositionBinder {
                 && origin.scale().isUnconvertedAngle()) {
             throw AngleChecker.createUnitError(node, origin.scale());
         }
+        if (origin.columns().isEmpty()) {
+            return new Operand(value, source);
+        }
+        Field field = Objects.requireNonNullElseGet(source, () -> Field.create("", new Column(value.type())))
+                .withOrigin(origin);
+        String unit =
+                isPosition || !field.schema().unit().isEmpty() ? "" : new UnitBinder(expressions).deriveUnit(node);
         return new Operand(
                 value,
-                origin.columns().isEmpty()
-                        ? source
-                        : Objects.requireNonNullElseGet(source, () -> Field.create("", new Column(value.type())))
-                                .withOrigin(origin));
+                AngleUnit.isOtherQuantity(unit)
+                        ? field.withAnnotations(unit, field.schema().ucd(), "")
+                        : field);
     }
 
     /** {@code declared} is the system that the call of {@code name} gives. */
@@ -153,7 +167,8 @@ final class PositionBinder {
             second = inferCoordinate(latitude.source(), longitude.source()).withUnit(second.unit());
         }
         List<Scalar> position = List.of(
-                convertToDegrees(name, longitude, first.unit()), convertToDegrees(name, latitude, second.unit()));
+                convertToDegrees(name, longitude, selectUnit(name, longitude, first, latitude, second)),
+                convertToDegrees(name, latitude, selectUnit(name, latitude, second, longitude, first)));
         if (!declared.isExplicit()) {
             boolean hasConstant = position.stream()
                     .anyMatch(value -> Scalars.getColumns(value).isEmpty());
@@ -177,6 +192,31 @@ final class PositionBinder {
                     + " or no system, and functions convert between the systems");
         }
         return new Geometry(GeometryType.POINT, new CoordinateSystem(frame, declared.origin()), position);
+    }
+
+    /** Returns the unit from which {@code operand} is converted. The axes of a diagram, such as a proper motion and a parallax, are not converted. */
+    private static AngleUnit selectUnit(
+            String name, Operand operand, Coordinate coordinate, Operand other, Coordinate otherCoordinate) {
+        AngleUnit unit = coordinate.unit();
+        if (coordinate.hasFrame() || unit == AngleUnit.DEGREE || unit == AngleUnit.UNKNOWN) {
+            return unit;
+        }
+        if (operand.isDiagramAxis() || (!otherCoordinate.hasFrame() && other.isDiagramAxis())) {
+            return AngleUnit.DEGREE;
+        }
+        Field otherField = other.source();
+        if (unit.getDegrees() < 1
+                && !otherCoordinate.hasFrame()
+                && otherCoordinate.unit() == AngleUnit.DEGREE
+                && otherField != null
+                && !AngleUnit.isSpecified(otherField.schema().unit())
+                && !otherField.getOrigin().scale().hasAngle()) {
+            throw new InvalidCallException(name + " cannot tell a position from a point of a diagram: "
+                    + (operand.getName().isEmpty() ? "one coordinate" : operand.getName()) + " is in "
+                    + unit.name().toLowerCase(Locale.ROOT) + "s, and the other has no unit; for a position, write"
+                    + " IN_UNIT(column, 'deg'), and for a diagram, compare the columns with numbers");
+        }
+        return unit;
     }
 
     /**

@@ -30,8 +30,8 @@ import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.AngleFacts;
 import org.skyshard.planner.typing.Coercions;
 import org.skyshard.planner.typing.Coordinates;
+import org.skyshard.planner.typing.DecimalScale;
 import org.skyshard.planner.typing.Literals;
-import org.skyshard.planner.typing.NumericCasts;
 
 /** Binds one statement: WITH, set operations and VALUES here, and SELECT through {@link SelectBinder}. */
 public final class QueryBinder {
@@ -41,7 +41,6 @@ public final class QueryBinder {
     private final TableResolver tables;
     private final IdentityHashMap<SqlCall, Integer> randomCallIndexes = new IdentityHashMap<>(2);
     private final SelectedColumns selectedColumns = new SelectedColumns();
-    private final NumericCasts numericCasts = new NumericCasts();
     private final FactorRanges factorRanges = new FactorRanges();
     private final List<Scope> selectScopes = new ArrayList<>();
     /** For each subquery of an expression, its own scopes and the enclosing ones. */
@@ -50,6 +49,7 @@ public final class QueryBinder {
     private int depth;
     private boolean hasIntegerDivision;
     private boolean hasDistance;
+    private boolean hasDecimalCast;
 
     public QueryBinder(QueryText text, ParsedStatement statement, PlanningContext context) {
         this.text = text;
@@ -59,11 +59,6 @@ public final class QueryBinder {
     }
 
     public BoundQuery bindStatement() {
-        BoundQuery query = bindRootQuery();
-        return numericCasts.switchToDoubleIfDivided() ? bindRootQuery() : query;
-    }
-
-    private BoundQuery bindRootQuery() {
         return bindQuery(
                 statement.query(),
                 new SelectBinder.Suffix(List.of(), Relation.Sort.NO_LIMIT, 0, true),
@@ -132,8 +127,12 @@ public final class QueryBinder {
         return factorRanges;
     }
 
-    NumericCasts getNumericCasts() {
-        return numericCasts;
+    void recordDecimalCast() {
+        hasDecimalCast = true;
+    }
+
+    boolean hasDecimalCast() {
+        return hasDecimalCast;
     }
 
     SelectedColumns getSelectedColumns() {
@@ -218,10 +217,14 @@ public final class QueryBinder {
             List<Scalar> column = new ArrayList<>();
             List<Coordinate> coordinates = new ArrayList<>();
             AngleFacts angleFacts = AngleFacts.NONE;
+            DecimalScale decimalScale = DecimalScale.INTEGER;
             for (SqlNode row : values.getOperandList()) {
                 SqlNode node = ((SqlCall) row).operand(index);
                 column.add(expressions.bind(Clause.VALUES, node));
                 angleFacts = angleFacts.mergeWith(new AngleChecker(expressions).deriveFieldFacts(node));
+                decimalScale = decimalScale.mergeWith(new DecimalBinder(expressions)
+                        .deriveFieldScale(node)
+                        .restrictTo(column.getLast().type()));
                 Field coordinate = new CoordinateBinder(expressions).deriveField(node, column.getLast());
                 if (coordinate != null) {
                     coordinates.add(coordinate.schema().getCoordinate());
@@ -232,7 +235,8 @@ public final class QueryBinder {
                             "column" + (index + 1),
                             new Column(valuesByColumn.getLast().getFirst().type()))
                     .withComputedCoordinate(Coordinates.mergeAlternatives(coordinates))
-                    .withAngleFacts(angleFacts));
+                    .withAngleFacts(angleFacts)
+                    .withDecimalScale(decimalScale));
         }
         List<Column> columns = fields.stream().map(Field::column).toList();
         List<List<Constant>> constantRows = new ArrayList<>();

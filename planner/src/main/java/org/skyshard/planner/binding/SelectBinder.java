@@ -194,7 +194,8 @@ final class SelectBinder {
                     column,
                     geometry == null ? null : geometry.mapComponents(assign),
                     false,
-                    field.angleFacts()));
+                    field.angleFacts(),
+                    field.decimalScale()));
         }
         List<Column> visibleColumns = List.copyOf(assignments.keySet());
         Map<Column, Ordering> orderings = new LinkedHashMap<>();

@@ -100,13 +100,15 @@ final class SelectList {
                         item.name(),
                         value,
                         expressions.findGeometry(node),
-                        renamed.withAngleFacts(new AngleChecker(expressions).deriveFieldFacts(node)));
+                        renamed.withAngleFacts(new AngleChecker(expressions).deriveFieldFacts(node))
+                                .withDecimalScale(new DecimalBinder(expressions).deriveFieldScale(node)));
             }
         }
         String unit = new UnitBinder(expressions).deriveUnit(node);
         Field derived = Objects.requireNonNullElseGet(
                         expressions.findSource(node, value), () -> Field.create("", new Column(value.type())))
-                .withAngleFacts(new AngleChecker(expressions).deriveFieldFacts(node));
+                .withAngleFacts(new AngleChecker(expressions).deriveFieldFacts(node))
+                .withDecimalScale(new DecimalBinder(expressions).deriveFieldScale(node));
         return unit.isEmpty()
                 ? new Output(item.name(), value, source == null ? expressions.findGeometry(node) : null, derived)
                 : new Output(

@@ -46,6 +46,7 @@ import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.syntax.SqlErrors;
 import org.skyshard.planner.typing.AngleFacts;
+import org.skyshard.planner.typing.DecimalScale;
 
 /** Resolves table names, and pins the one release, the external catalogs and the user tables that a statement reads. */
 final class TableResolver {
@@ -246,7 +247,8 @@ final class TableResolver {
                     column,
                     GeometryColumns.findGeometry(schema, column),
                     false,
-                    AngleFacts.NONE));
+                    AngleFacts.NONE,
+                    DecimalScale.APPROXIMATE));
         }
         addStoredPosition(table, fields);
         for (BoundsColumns bounds : BoundsColumns.findAll(table)) {

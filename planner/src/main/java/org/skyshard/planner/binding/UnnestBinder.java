@@ -39,7 +39,8 @@ final class UnnestBinder {
                             new UnitBinder(expressions).deriveUnit(operand),
                             source.schema().ucd(),
                             "")
-                    .withAngleFacts(new AngleChecker(expressions).deriveFieldFacts(operand)));
+                    .withAngleFacts(new AngleChecker(expressions).deriveFieldFacts(operand))
+                    .withDecimalScale(new DecimalBinder(expressions).deriveFieldScale(operand)));
         }
         Column position = new Column(ValueType.BIGINT);
         if (((SqlUnnestOperator) call.getOperator()).withOrdinality) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.scalar.Constant;
+import org.skyshard.planner.scalar.ExactDoubles;
 import org.skyshard.planner.scalar.ParameterTrace;
 import org.skyshard.planner.scalar.Scalar;
 import org.skyshard.planner.scalar.Scalars;
@@ -49,12 +50,11 @@ public final class Literals {
         };
     }
 
-    public static Scalar bindCast(QueryText text, NumericCasts numericCasts, Scalar value, SqlNode typeNode) {
+    public static Scalar bindCast(QueryText text, Scalar value, SqlNode typeNode) {
         if (typeNode instanceof SqlDataTypeSpec type
                 && type.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec array) {
             Scalar element = bindCast(
                     text,
-                    numericCasts,
                     Constant.createNull(Types.NULL),
                     new SqlDataTypeSpec(array.getElementTypeName(), type.getParserPosition()));
             if (!(element instanceof Constant) || Types.isArray(element.type())) {
@@ -65,20 +65,15 @@ public final class Literals {
         }
         String name =
                 typeNode instanceof SqlDataTypeSpec type ? type.getTypeName().toString() : "INTERVAL";
-        if (typeNode instanceof SqlDataTypeSpec type
-                && type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec basic
-                && basic.getScale() > 0
-                && text.getNumber(basic.getScale()).signum() > 0) {
+        int scale = getScale(text, typeNode);
+        if (scale > 0) {
             boolean canRound = value.type() == ValueType.BIGINT
                     || value.type() == ValueType.DECIMAL
                     || value.type() == ValueType.VARCHAR;
-            Scalar number = canRound
-                    ? NumericCasts.castToExactDouble(value)
-                    : Coercions.castExplicitly(value, ValueType.DOUBLE);
-            return Scalars.apply(
-                    Function.ROUND,
-                    number,
-                    Constant.of(text.getNumber(basic.getScale()).longValue()));
+            Scalar number = canRound ? castToExactDouble(value) : Coercions.castExplicitly(value, ValueType.DOUBLE);
+            return value.type() == ValueType.VARCHAR && !(value instanceof Constant)
+                    ? ExactDoubles.roundText(number, scale)
+                    : Scalars.apply(Function.ROUND, number, Constant.of((long) scale));
         }
         if (name.equalsIgnoreCase("DATE")) {
             return TimestampFunctions.truncateTimestamp(
@@ -94,8 +89,11 @@ public final class Literals {
             return TimestampFunctions.roundTimestamp(
                     Math.powExact(10L, omittedDigitCount), Coercions.castExplicitly(value, ValueType.TIMESTAMP));
         }
-        if (name.equalsIgnoreCase("NUMERIC")) {
-            return numericCasts.bindCast(value);
+        if (isNumericType(typeNode)) {
+            boolean isInteger = Types.isInteger(value.type())
+                    || (value instanceof Constant(var _, String digits)
+                            && digits.strip().matches("[-+]?\\d{1,38}"));
+            return isInteger ? Coercions.castExplicitly(value, ValueType.DECIMAL) : castToExactDouble(value);
         }
         ValueType type = switch (name.toUpperCase(Locale.ROOT)) {
             case "BOOLEAN", "BOOL" -> ValueType.BOOLEAN;
@@ -112,6 +110,31 @@ public final class Literals {
                         + " BIGINT, REAL, DOUBLE, DECIMAL, VARCHAR and TIMESTAMP");
         };
         return Coercions.castExplicitly(value, type);
+    }
+
+    /** Returns true for NUMERIC without a precision. */
+    public static boolean isNumericType(SqlNode typeNode) {
+        return typeNode instanceof SqlDataTypeSpec type
+                && type.getTypeName().toString().equalsIgnoreCase("NUMERIC");
+    }
+
+    /** Returns s of DECIMAL(p, s), and 0 for any other type. */
+    public static int getScale(QueryText text, SqlNode typeNode) {
+        return typeNode instanceof SqlDataTypeSpec type
+                        && type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec basic
+                        && basic.getScale() > 0
+                ? text.getNumber(basic.getScale())
+                        .min(BigDecimal.valueOf(Short.MAX_VALUE))
+                        .intValue()
+                : 0;
+    }
+
+    /** Returns a cast that fails for an integer or text of 2^53 or more whose digits it would change. */
+    private static Scalar castToExactDouble(Scalar value) {
+        Scalar number = Coercions.castExplicitly(value, ValueType.DOUBLE);
+        return Types.isFloatingPoint(value.type()) || Coercions.isNanLiteral(value)
+                ? number
+                : ExactDoubles.addCheck(value, number);
     }
 
     public static long requireInteger(String name, Scalar value) {
