@@ -12,6 +12,7 @@
   The second fix exempted a child whose column had the new ID's name. A further model-run test got wrong parents that way, so the exemption is gone (`refusesToRetainAChildWhoseColumnHasTheNameOfTheNewId`).
 - **Cost.** After a change of the ID, a manifest must repeat a `parent_id_column` that the base did declare. Values are not compared, so a new ID that is a copy of the former one needs that one in `exclude_columns`.
   A coordinator of version 0.4.0 asks for the key when it loads only the child of a newer base.
-- **Limit.** The default that version 0.4.0 stored counts as declared in an append, which therefore reads the former name after a rename. `refusesAnAppendByAFormerDefaultParentIdAfterARename` is expected to fail.
+- **Appends.** The default that version 0.4.0 stored counted as declared in an append, which read the former name after a rename. Such an append is now refused until its entry has a `parent_id_column`:
+  the former name, or the parent's present ID (`refusesAnAppendByAFormerDefaultParentIdAfterARename`).
 - **Test.** `AppendTest.linksAReplacedNestedChildByTheNewIdOfItsParent`, `refusesAnInheritedParentIdThatMayBeAFormerDefault`, `refusesToRetainAChildWhoseParentIdBecomesAnOrdinaryColumn`,
   `appendsToANestedChildByTheRenamedIdOfItsParent`, `inheritsADeclaredParentIdColumnWhileTheIdOfTheParentIsUnchanged` and `refusesTheFormerIdAsTheInheritedParentIdOfANestedFileEntry`.

@@ -14,6 +14,6 @@
 - **Symptom and cause.** If an entry of `files` had named the nested column, the base did not store it, and a column that lacked one of the child's fields was not recognized.
 - **Fix.** The stored definition lists those columns, and the nested columns of appends, in comment lines, which version 0.4.0 ignores. Without them, a nested column also counts if it has the child's name, as in a HATS export, and one of its fields.
   Matching any field alone was rejected: it would refuse `spectrum.flux` beside a child with `flux`.
-- **Limit.** A column of another name that lacks a field is still not recognized if the base has no record of it: version 0.4.0 read it through an entry of `files` or in an append,
-  or it was appended to a table without a stored definition (generated, or loaded before 0.4.0). Such a child has the same definition as one from flat files.
-- **Test.** `AppendTest.refusesToReplaceOnlyAParentWhoseNestedColumnLacksAField` and `refusesToReplaceOnlyAParentWithTheNestedColumnOfAnAppend`. `refusesToReplaceOnlyAParentWithAnUnrecordedNestedColumn` shows the limit, and is expected to fail.
+- **Second fix.** A column of another name that lacked a field was still missed if the base had no record of it, since such a child has the same definition as one from flat files. One shared field now suffices,
+  unless the base is not derived and records a nested column of the child. Listing a field in the parent's `columns` says that the column has other data.
+- **Test.** `AppendTest.refusesToReplaceOnlyAParentWhoseNestedColumnLacksAField` and `refusesToReplaceOnlyAParentWithTheNestedColumnOfAnAppend`. `refusesToReplaceOnlyAParentWithAnUnrecordedNestedColumn` covers the second fix.

@@ -17,7 +17,7 @@ import org.skyshard.storage.release.ReleaseManifest;
 /** The releases of the cluster, as a coordinator sees them. Thread-safe. */
 public interface ReleaseCatalog {
     /** Raised by each version that can load other rows from the same files, so that a reload is not taken for a repeated command. */
-    int LOADER_VERSION = 1;
+    int LOADER_VERSION = 2;
 
     /**
      * Pins a published release from the cache, without a metadata round trip. Naming a cached release works without a

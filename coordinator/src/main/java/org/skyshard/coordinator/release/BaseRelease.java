@@ -143,13 +143,19 @@ final class BaseRelease {
                 .filter(table -> table.parent().equals(parent.name()))
                 .toList()) {
             NestedChildren.findUnloadedColumn(
-                            manifest, manifest.getSchema().getTable(getBaseName(child.name())), parent)
+                            manifest,
+                            manifest.getSchema().getTable(getBaseName(child.name())),
+                            parent,
+                            loaded.columns().stream()
+                                    .map(column -> column.name().text())
+                                    .toList())
                     .ifPresent(column -> {
                         throw loaded.name()
                                 .createError("the files of table " + parent.name() + " have the nested column " + column
-                                        + " with rows of its child " + child.name()
+                                        + ", which may have rows of its child " + child.name()
                                         + "; replace that table too, with nested_column: " + column
-                                        + ", or keep its old rows with exclude_columns: [" + column + "]");
+                                        + ", or keep its old rows with exclude_columns: [" + column
+                                        + "]; if the column has other data, list one of its fields in 'columns'");
                     });
         }
         for (TableSchema child : streamRetainedTables()

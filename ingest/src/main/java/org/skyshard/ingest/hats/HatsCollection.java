@@ -105,7 +105,10 @@ record HatsCollection(Path directory, HatsSchema schema, ChunkMap chunks) {
     }
 
     private Path getDataPath(String catalogName, int chunk) {
-        return directory.resolve(
-                catalogName, "dataset", new HatsPartition(chunks.getOrder(chunk), chunks.getCell(chunk)) + ".parquet");
+        return directory.resolve(catalogName, "dataset", getPartition(chunk) + ".parquet");
+    }
+
+    HatsPartition getPartition(int chunk) {
+        return new HatsPartition(chunks.getOrder(chunk), chunks.getCell(chunk));
     }
 }

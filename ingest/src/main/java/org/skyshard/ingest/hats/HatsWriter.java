@@ -92,7 +92,7 @@ public final class HatsWriter {
             List<FlatFileWriter> edgeFiles = tables.stream()
                     .map(table -> closer.register(new FlatFileWriter(getEdgePath(table, chunk), table.columns())))
                     .toList();
-            writeNestedFile(collection.getPartitionPath(chunk), nester, rows -> {
+            writeNestedFile(collection.getPartitionPath(chunk), chunk, nester, rows -> {
                 checkStoredIndexes(rows.parents());
                 result.rowCounts.merge(
                         schema.parent().name(), (long) rows.parents().rowCount(), Long::sum);
@@ -134,7 +134,7 @@ public final class HatsWriter {
                     var _ = nester.addChildren(child, rows);
                 });
             }
-            writeNestedFile(collection.getMarginPath(chunk), nester, _ -> {});
+            writeNestedFile(collection.getMarginPath(chunk), chunk, nester, _ -> {});
             return parentCount;
         }
     }
@@ -167,12 +167,14 @@ public final class HatsWriter {
         }
     }
 
-    private void writeNestedFile(Path path, RowNester nester, Consumer<NestedRows> observer) throws IOException {
+    private void writeNestedFile(Path path, int chunk, RowNester nester, Consumer<NestedRows> observer)
+            throws IOException {
         try (OutputStream output = FlatFileWriter.createFile(path)) {
             NestedParquetWriter writer = new NestedParquetWriter(output, schema.toFileSchema());
             nester.emitRowGroups(rows -> {
                 observer.accept(rows);
-                List<ColumnVector> columns = new ArrayList<>(rows.parents().columns());
+                List<ColumnVector> columns =
+                        schema.replacePartitionColumns(rows.parents(), collection.getPartition(chunk));
                 if (schema.findStoredIndexColumn() < 0) {
                     columns.addFirst(rows.indexes());
                 }

@@ -130,10 +130,10 @@ record BaseDefinitions(ReleaseManifest base) {
     }
 
     /**
-     * Rejects a replaced nested {@code table} that inherits a {@code parent_id_column} which may have the values of a former ID of {@code parent}.
+     * Rejects a nested {@code table} that inherits a {@code parent_id_column} which may have the values of a former ID of {@code parent}.
      * Version 0.4.0 stored the default like a declared value. Call this before the table gets the parent's keys.
      */
-    void checkInheritedParentId(YamlMapping table, YamlMapping parent, boolean hasNestedFiles) {
+    void checkInheritedParentId(YamlMapping table, YamlMapping parent, boolean hasNestedFiles, boolean isAppended) {
         TableSchema child = findTable(table.getScalar("name").text()).orElse(null);
         String parentId = parent.findText("id_column");
         if (child == null || child.parent().isEmpty() || parentId == null || !table.isInherited("parent_id_column")) {
@@ -149,11 +149,34 @@ record BaseDefinitions(ReleaseManifest base) {
                 : baseParentId.equalsIgnoreCase(parentId);
         boolean mayBeFormerId = findNestedColumn(child) == null
                 ? hasNestedFiles && inheritedId.equalsIgnoreCase(baseParentId)
-                : !table.containsKey("files") || ColumnNames.find(baseParentNames, inheritedId) >= 0;
+                : isAppended || !table.containsKey("files") || ColumnNames.find(baseParentNames, inheritedId) >= 0;
         if (mayBeFormerId && !isParentIdUnchanged && !inheritedId.equalsIgnoreCase(parentId)) {
             throw table.createError("table " + getSimpleName(child) + " has the parent_id_column '" + inheritedId
                     + "' in the base, which may be a former default, but its parent has the id_column '" + parentId
-                    + "'; give the table its own parent_id_column");
+                    + "'; give the table its own parent_id_column"
+                    + (isAppended ? ", which is the one of the two that has the parents' IDs in the new files" : ""));
+        }
+    }
+
+    /**
+     * Selects the column of an appended nested {@code table}'s files that has the parents' IDs. That is the present {@code id_column} of
+     * {@code parent} if the table's {@code parent_id_column} is the default or names it, although the stored column has a former name.
+     */
+    void resolveAppendedParentId(YamlMapping table, YamlMapping parent, boolean hasNestedFiles) {
+        TableSchema child = findTable(table.getScalar("name").text()).orElse(null);
+        String parentId = parent.findText("id_column");
+        if (child == null || child.parent().isEmpty() || parentId == null || !hasNestedFiles) {
+            return;
+        }
+        if (table.isInherited("parent_id_column")) {
+            if (hasDefaultParentId(child)) {
+                TableInputs.inheritParentIdSource(table, parent);
+            } else if (listComments(child, PARENT_ID_PREFIX).isEmpty()) {
+                checkInheritedParentId(table, parent, true, true);
+            }
+        } else if (parentId.equalsIgnoreCase(table.findText("parent_id_column"))) {
+            TableInputs.inheritParentIdSource(table, parent);
+            table.replaceValue("parent_id_column", describeTable(child));
         }
     }
 
@@ -170,7 +193,7 @@ record BaseDefinitions(ReleaseManifest base) {
     }
 
     /** Returns whether {@code table} is a nested child whose {@code parent_id_column} follows the {@code id_column} of its parent. */
-    boolean hasDefaultParentId(TableSchema table) {
+    private boolean hasDefaultParentId(TableSchema table) {
         return findNestedColumn(table) != null && findStoredText(table, "parent_id_column") == null;
     }
 

@@ -59,7 +59,7 @@ final class FilePatterns {
                         + e.toString().lines().findFirst().orElse(""));
             }
         }
-        HatsCatalog.checkMargins(
+        HatsCatalog.checkRepeatedRows(
                 patterns.getFirst(),
                 files.values().stream().map(TableFile::path).toList());
         return List.copyOf(files.values());
@@ -96,7 +96,7 @@ final class FilePatterns {
         return findMatches(directory, "**", true);
     }
 
-    /** Skips names that start with a dot or an underscore, which hold metadata, unless the pattern asks for them. */
+    /** Skips names that start with a dot or an underscore, which hold metadata, unless the pattern asks for them, and the metadata of HATS catalogs. */
     private static FileSelection findMatches(Path directory, String glob, boolean isWholeDirectory) throws IOException {
         if (!Files.isDirectory(directory)) {
             return new FileSelection();
@@ -114,6 +114,7 @@ final class FilePatterns {
                 directory, isRecursive ? Integer.MAX_VALUE : glob.split("/").length, FileVisitOption.FOLLOW_LINKS)) {
             List<Path> matches = paths.filter(path -> !Files.isDirectory(path))
                     .filter(isSelected)
+                    .filter(path -> !HatsCatalog.isMetadataFile(path))
                     .sorted()
                     .toList();
             return FileSelection.selectFiles(directory, matches, isSelected, isWholeDirectory);

@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.ingest.reader.input.DeclaredRowCount;
 import org.skyshard.ingest.reader.input.TableFile;
@@ -30,6 +32,12 @@ final class HatsCatalog {
     private static final Pattern DATA_PATH =
             Pattern.compile("(.*)/Norder=(\\d{1,2})/(?:Dir=\\d+/)?Npix=(\\d{1,18})(\\D.*)?");
 
+    /** Matches the files of a catalog or collection that are no partitions. The thumbnail repeats a row of each. */
+    private static final Pattern METADATA_NAME = Pattern.compile(
+            "data_thumbnail\\.parquet|per_(partition|pixel)_statistics\\.parquet|partition(_join)?_info\\.csv"
+                    + "|((hats|collection)\\.)?properties|(catalog|provenance)_info\\.json|(point_map|skymap(\\.\\d+)?)\\.fits"
+                    + "|README\\.md|index\\.html");
+
     private final Path dataDirectory;
     private final Path catalogDirectory;
 
@@ -40,8 +48,23 @@ final class HatsCatalog {
 
     private HatsCatalog(Path dataDirectory, String suffix) {
         this.dataDirectory = dataDirectory;
-        this.catalogDirectory = dataDirectory.endsWith("dataset") ? dataDirectory.resolveSibling("") : dataDirectory;
+        this.catalogDirectory = getCatalogDirectory(dataDirectory);
         this.suffix = suffix;
+    }
+
+    private static Path getCatalogDirectory(Path dataDirectory) {
+        return dataDirectory.endsWith("dataset") ? dataDirectory.resolveSibling("") : dataDirectory;
+    }
+
+    static boolean isMetadataFile(Path path) {
+        if (!METADATA_NAME.matcher(path.getFileName().toString()).matches()) {
+            return false;
+        }
+        Path directory = path.resolveSibling("");
+        return Stream.concat(PROPERTIES_NAMES.stream(), Stream.of(PARTITION_LIST_NAME, "collection.properties"))
+                        .anyMatch(name ->
+                                Files.exists(getCatalogDirectory(directory).resolve(name)))
+                || IntStream.range(0, 30).anyMatch(order -> Files.exists(directory.resolve("Norder=" + order)));
     }
 
     /** Groups those of {@code paths} that are partitions by their catalog. */
@@ -62,9 +85,16 @@ final class HatsCatalog {
         return List.copyOf(catalogs.values());
     }
 
-    /** Rejects the files of a margin cache beside any other of a table's {@code paths}, whose rows they repeat. */
-    static void checkMargins(ManifestValue location, List<Path> paths) {
-        for (HatsCatalog catalog : findCatalogs(paths)) {
+    /** Rejects the files of a margin cache, and a thumbnail, beside any other of a table's {@code paths}, whose rows they repeat. */
+    static void checkRepeatedRows(ManifestValue location, List<Path> paths) {
+        List<HatsCatalog> catalogs = findCatalogs(paths);
+        for (Path path : catalogs.isEmpty() ? List.<Path>of() : paths) {
+            if (isMetadataFile(path)) {
+                throw location.createError("the files include " + path
+                        + ", which is a thumbnail or other metadata of a HATS catalog; name the catalog's directory");
+            }
+        }
+        for (HatsCatalog catalog : catalogs) {
             if (catalog.pathsByPartition.values().stream().mapToInt(List::size).sum() < paths.size()
                     && catalog.isMargin(location)) {
                 throw location.createError(

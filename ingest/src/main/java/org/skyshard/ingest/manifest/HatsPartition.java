@@ -4,8 +4,12 @@ package org.skyshard.ingest.manifest;
 public record HatsPartition(int order, long pixel) {
     private static final int PIXELS_PER_DIRECTORY = 10_000;
 
+    public long getDirectory() {
+        return pixel / PIXELS_PER_DIRECTORY * PIXELS_PER_DIRECTORY;
+    }
+
     @Override
     public String toString() {
-        return "Norder=" + order + "/Dir=" + pixel / PIXELS_PER_DIRECTORY * PIXELS_PER_DIRECTORY + "/Npix=" + pixel;
+        return "Norder=" + order + "/Dir=" + getDirectory() + "/Npix=" + pixel;
     }
 }

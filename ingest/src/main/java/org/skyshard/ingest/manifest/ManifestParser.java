@@ -343,14 +343,10 @@ public final class ManifestParser {
             LoadManifest.Mode mode = parseMode(table);
             if (mode == LoadManifest.Mode.REPLACE) {
                 parent = parentKeys;
-                definitions.checkInheritedParentId(table, parentKeys, inputs.hasNestedColumn(table));
-            } else if (mode == LoadManifest.Mode.APPEND
-                    && table.isInherited("parent_id_column")
-                    && definitions
-                            .findTable(table.getScalar("name").text())
-                            .filter(definitions::hasDefaultParentId)
-                            .isPresent()) {
-                TableInputs.inheritParentIdSource(table, parentKeys);
+                definitions.checkInheritedParentId(table, parentKeys, inputs.hasNestedColumn(table), false);
+            } else if (mode == LoadManifest.Mode.APPEND) {
+                definitions.resolveAppendedParentId(
+                        table, parentKeys, table.containsKey("nested_column") || inputs.hasNestedColumn(table));
             }
         }
         if (parent != null) {

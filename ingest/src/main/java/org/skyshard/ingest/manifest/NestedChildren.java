@@ -14,16 +14,26 @@ import org.skyshard.storage.release.ReleaseManifest;
 public final class NestedChildren {
     private NestedChildren() {}
 
-    /** Returns the nested column that has the rows of {@code child}, a table of {@code base}, if {@code parent} has it and the base's parent does not. */
-    public static Optional<String> findUnloadedColumn(ReleaseManifest base, TableSchema child, TableSchema parent) {
+    /**
+     * Returns a nested column that has or may have the rows of {@code child}, a table of {@code base}, if {@code parent} has it and the base's
+     * parent does not. One that the base does not record is exempt if {@code declaredNames}, the parent's {@code columns}, have it.
+     */
+    public static Optional<String> findUnloadedColumn(
+            ReleaseManifest base, TableSchema child, TableSchema parent, List<String> declaredNames) {
         BaseDefinitions definitions = new BaseDefinitions(base);
-        String declaredName = definitions.findNestedColumn(child);
+        List<String> recordedNames = Stream.concat(
+                        Stream.ofNullable(definitions.findNestedColumn(child)),
+                        definitions.listEntryNestedColumns(child).stream())
+                .toList();
+        // Version 0.4.0 recorded no nested_column that an entry of files gave, and none of an append.
+        boolean isRecordComplete = !recordedNames.isEmpty() && !base.getEntry().hasBase();
         TableSchema baseParent = base.getSchema().getTable(child.parent());
         return Stream.concat(
-                        definitions.listEntryNestedColumns(child).stream(),
-                        declaredName != null
-                                ? Stream.of(declaredName)
-                                : inferNestedColumns(child, base.getSchema().getSimpleName(child.name()), parent))
+                        recordedNames.stream(),
+                        inferNestedColumns(child, parent)
+                                .filter(name -> !isRecordComplete
+                                        && declaredNames.stream()
+                                                .noneMatch(declared -> ColumnSelection.matchesColumn(name, declared))))
                 .filter(name -> hasColumn(parent, name) && !hasColumn(baseParent, name))
                 .findFirst();
     }
@@ -38,11 +48,8 @@ public final class NestedChildren {
         return index >= 0 && index != parent.idColumn() ? Optional.of(formerId) : Optional.empty();
     }
 
-    /**
-     * Returns the nested columns that have all the child's fields, or some of them and the name {@code childName}, as in a HATS export.
-     * Version 0.4.0 stored no {@code nested_column} that an entry of {@code files} gave, and none of an append.
-     */
-    private static Stream<String> inferNestedColumns(TableSchema child, String childName, TableSchema parent) {
+    /** Returns the nested columns of {@code parent} that have a field with the name of a column of {@code child}. */
+    private static Stream<String> inferNestedColumns(TableSchema child, TableSchema parent) {
         List<String> parentNames = ColumnNames.getNames(parent.columns());
         List<String> fieldNames = BoundsColumns.getVisibleColumns(child).stream()
                 .filter(column -> !column.equals(child.columns().get(child.idColumn())))
@@ -53,12 +60,8 @@ public final class NestedChildren {
                 .filter(column -> column.type().isArray() && column.name().contains("."))
                 .map(column -> column.name().substring(0, column.name().lastIndexOf('.')))
                 .distinct()
-                .filter(name -> {
-                    long matchCount = fieldNames.stream()
-                            .filter(field -> ColumnNames.find(parentNames, name + "." + field) >= 0)
-                            .count();
-                    return matchCount > 0 && (matchCount == fieldNames.size() || name.equalsIgnoreCase(childName));
-                });
+                .filter(name ->
+                        fieldNames.stream().anyMatch(field -> ColumnNames.find(parentNames, name + "." + field) >= 0));
     }
 
     private static boolean hasColumn(TableSchema table, String name) {

@@ -148,6 +148,7 @@ public final class SchemaResolver {
         Map<String, TableSchema> appendedTables = new HashMap<>();
         for (int index = 0; index < layouts.size(); index++) {
             LoadManifest.Table table = manifest.tables().get(index);
+            checkExclusions(table.files().getFirst(), layouts.get(index));
             if (table.mode() == LoadManifest.Mode.APPEND) {
                 appendedTables.put(
                         table.name().text(),
@@ -194,6 +195,20 @@ public final class SchemaResolver {
                     return resolver.createSchema(parent.name());
                 })
                 .toList();
+    }
+
+    /** Rejects a name in {@code exclude_columns} that no file has. */
+    private static void checkExclusions(TableFile firstFile, List<FileLayout> layouts) {
+        for (String name : layouts.getFirst().absentExclusions()) {
+            if (layouts.stream().allMatch(layout -> layout.absentExclusions().contains(name))) {
+                firstFile
+                        .selection()
+                        .checkAbsentExclusion(
+                                firstFile,
+                                name,
+                                ColumnNames.getNames(layouts.getFirst().columns()));
+            }
+        }
     }
 
     /** Removes a derived column that some files lack, or whose name the generated ID has. */

@@ -64,6 +64,12 @@ final class UntypedStructs {
                 columns.add(field);
             }
         }
-        return new FileLayout(columns, untypedColumns, layout.typeErrors(), layout.splits(), layout.derivedColumn());
+        return new FileLayout(
+                columns,
+                untypedColumns,
+                layout.typeErrors(),
+                layout.splits(),
+                layout.derivedColumn(),
+                layout.absentExclusions());
     }
 }

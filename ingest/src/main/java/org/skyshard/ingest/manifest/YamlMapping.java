@@ -79,6 +79,12 @@ final class YamlMapping {
         }
     }
 
+    /** Replaces the value of {@code key} by that in {@code source}. */
+    void replaceValue(String key, YamlMapping source) {
+        values.remove(key);
+        inheritValue(key, source, key);
+    }
+
     boolean isList(String key) {
         return values.get(key) instanceof SequenceNode;
     }

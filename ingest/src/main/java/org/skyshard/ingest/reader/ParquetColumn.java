@@ -300,7 +300,7 @@ final class ParquetColumn {
             case LogicalType.IntType integer
             when !integer.isSigned() ->
                 leaf.type() == PhysicalType.INT32
-                        ? (Object) Integer.toUnsignedLong((int) value)
+                        ? (Object) toUnsigned((int) value, integer.bitWidth())
                         : new BigInteger(Long.toUnsignedString(value));
             case LogicalType.DecimalType decimal -> BigDecimal.valueOf(value, decimal.scale());
             case LogicalType.DateType _ -> LocalDate.ofEpochDay(value).atStartOfDay();
@@ -309,6 +309,11 @@ final class ParquetColumn {
             case LogicalType.TimeType time -> convertTime(Duration.of(value, getUnit(time.unit())));
             case null, default -> value;
         };
+    }
+
+    /** Some writers extend the highest bit of a narrow value as a sign. */
+    private static long toUnsigned(int value, int bitWidth) {
+        return value >> (bitWidth - 1) == -1 ? value & ((1L << bitWidth) - 1) : Integer.toUnsignedLong(value);
     }
 
     /** Fastparquet stores durations as TIME, so a value need not be within one day. */

@@ -53,6 +53,9 @@ import org.skyshard.ingest.reader.page.RepagedInputFile;
 
 /** Parquet from any writer, through the Hardwood library. A split is a run of row groups. */
 public final class ParquetFormat implements TableFormat {
+    /** Pandas stores the row labels under this name, unless they are a range, which depends on the rows of each file. */
+    private static final String UNNAMED_INDEX = "__index_level_0__";
+
     interface OpenFileConsumer {
         void acceptFile(InputFile input, ParquetFileReader reader) throws IOException;
     }
@@ -127,7 +130,10 @@ public final class ParquetFormat implements TableFormat {
                     untypedColumns,
                     Map.of(),
                     createSplits(reader.getFileMetaData().rowGroups()),
-                    index == null ? "" : index.name());
+                    index != null
+                            ? index.name()
+                            : names.indexOf(UNNAMED_INDEX) == names.size() - 1 ? UNNAMED_INDEX : "",
+                    List.of());
         }
     }
 

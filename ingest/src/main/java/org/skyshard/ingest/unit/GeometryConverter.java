@@ -37,7 +37,12 @@ final class GeometryConverter {
                 ? column.withGeometryType(GeometryType.REGION)
                 : column);
         return new FileLayout(
-                columns, layout.untypedColumns(), layout.typeErrors(), layout.splits(), layout.derivedColumn());
+                columns,
+                layout.untypedColumns(),
+                layout.typeErrors(),
+                layout.splits(),
+                layout.derivedColumn(),
+                layout.absentExclusions());
     }
 
     private static boolean hasOnlyStcText(TableFile file, FileSplit split, ColumnSchema column) {

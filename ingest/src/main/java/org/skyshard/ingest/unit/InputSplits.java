@@ -196,10 +196,10 @@ public final class InputSplits {
         UnitResult.Builder result = UnitResult.newBuilder();
         FileColumns previousColumns = FileColumns.getDefaultInstance();
         for (InputSplit file : unit.getSplitsList()) {
+            TableFile input =
+                    getFile(file).withSelection(getFile(file).selection().allowAbsentExclusions());
             FileLayout layout = readUnchanged(
-                    file,
-                    () -> GeometryConverter.inspectColumns(
-                            getFile(file), TableFiles.inspect(getFile(file), isAppended)));
+                    file, () -> GeometryConverter.inspectColumns(input, TableFiles.inspect(input, isAppended)));
             if (ColumnNames.find(ColumnNames.getNames(partitionColumns), layout.derivedColumn()) >= 0) {
                 layout = layout.withoutDerivedColumn();
             }
@@ -215,6 +215,7 @@ public final class InputSplits {
                             storedNames.size(), storedNames.size() + (isAppended ? addedColumns.size() : 0)))
                     .putAllTypeErrors(layout.typeErrors())
                     .setDerivedColumn(layout.derivedColumn())
+                    .addAllAbsentExclusions(layout.absentExclusions())
                     .build();
             FileInspection.Builder inspection = result.addFilesBuilder();
             if (!columns.equals(previousColumns)) {
@@ -235,7 +236,8 @@ public final class InputSplits {
                 Set.copyOf(columns.getUntypedColumnsList()),
                 columns.getTypeErrorsMap(),
                 List.of(),
-                columns.getDerivedColumn());
+                columns.getDerivedColumn(),
+                columns.getAbsentExclusionsList());
     }
 
     /** Joins consecutive splits until they have {@code splitBytes}, and omits empty ones. */

@@ -54,6 +54,29 @@ class FileSelectionTest {
         assertThat(loadRows("margin")).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"main/dataset/**", "main/**", "**", "**/*.{csv,parquet}"})
+    void skipsTheMetadataOfAHatsCatalog(String pattern) throws IOException {
+        writeHatsCatalog(".csv");
+        writeFile("main/dataset/data_thumbnail.parquet", "id\n4\n");
+        writeFile("main/skymap.2.fits", "id\n4\n");
+        assertThat(loadRows(pattern)).hasSize(2);
+        assertThat(loadRows("main/dataset/data_thumbnail.parquet")).hasSize(1);
+        assertThatThrownBy(() -> loadRows("main/dataset/*.parquet")).hasMessageContaining("no file matches");
+        assertThatThrownBy(() -> new FilePatterns(directory)
+                        .findFiles(List.of(
+                                new ManifestValue(pattern, ""),
+                                new ManifestValue("main/dataset/data_thumbnail.parquet", ""))))
+                .hasMessageContaining("is a thumbnail");
+    }
+
+    @Test
+    void loadsAHatsIndexTable() throws IOException {
+        writeFile("index/hats.properties", "dataproduct_type=index\n");
+        writeFile("index/dataset/index/part.0.csv", "id,Norder,Npix\n4,0,4\n");
+        assertThat(loadRows("index")).hasSize(1);
+    }
+
     @Test
     void loadsThePartitionsThatAPatternSelects() throws IOException {
         String partition = writeHatsCatalog(".csv");

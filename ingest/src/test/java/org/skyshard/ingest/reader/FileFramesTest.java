@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.primitives.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +30,13 @@ class FileFramesTest {
             RADESYS='ICRS' EPOCH=2016.0 | ra dec | ICRS
             EPOCH=1955.5 | ra dec | FK4(EPOCH=1955.5)
             EPOCH=2016.0 | ra dec | ICRS
+            EQUINOX=1.95D+03 | ra dec | FK4
+            EQUINOX='b1950' | ra dec | FK4
+            EQUINOX='FK4' | ra dec | FK4
+            EQUINOX=0.0 | ra dec | ICRS
+            RADESYS='FK5' EQUINOX=1975.0 RADE1='FK5' RADE2='FK5' | ra dec | FK5 J1975
+            RADESYS='FK5' EQUI1=1975.0 EQUI2=1975.0 | ra dec | FK5 J1975
+            EQUINOX=2000.0 RADE1='FK4' RADE2='FK4' | ra dec | FK4
             EPOCH=2459000.5 | ra dec | ICRS
             EPOCH=1325.3 | ra dec | ICRS
             EPOCH='2019-03-04' | ra dec | ICRS
@@ -42,6 +51,96 @@ class FileFramesTest {
             """)
     void readsFitsKeywords(String cards, String names, String expected) {
         assertThat(readFrame(createFits(formatExtension(cards, names)))).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            NAXIS=0 EQUINOX=1975.0 | INHERIT=T RADESYS='FK5' | FK5 J1975
+            NAXIS=0 RADESYS='FK5' | INHERIT=T EQUINOX=1975.0 | FK5 J1975
+            NAXIS=0 EQUINOX=1975.0 | INHERIT=T RADE1='FK5' RADE2='FK5' | FK5 J1975
+            NAXIS=1 NAXIS1=1 EQUINOX=1950.0 | INHERIT=T | FK4
+            NAXIS=1 NAXIS1=1 EQUINOX=1950.0 | OBJECT='M31' | ICRS
+            NAXIS=0 EQUINOX=1950.0 | INHERIT=F | ICRS
+            NAXIS=0 EQUINOX=1950.0 | OBJECT='M31' | FK4
+            NAXIS=0 EQUINOX=1950.0 | INHERIT=T EQUINOX=2000.0 | ICRS
+            NAXIS=0 EQUINOX=1950.0 | INHERIT=T RADESYS='ICRS' | ICRS
+            NAXIS=0 EQUINOX=1950.0 | RADESYS='FK5' | ICRS
+            NAXIS=0 EQUINOX=1975.0 | RADESYS='FK5' | FK5_OR_FK5_J1975
+            NAXIS=0 RADESYS='FK4' EQUINOX=1950.0 | INHERIT=T RADESYS='FK5' | FK5_OR_FK5_J1950
+            """)
+    void inheritsTheKeywordsOfThePrimaryHeader(String primaryCards, String cards, String expected) {
+        assertThat(readFrame(Bytes.concat(
+                        FitsFormatTest.formatHeader("SIMPLE=T BITPIX=8 " + primaryCards),
+                        new byte[primaryCards.contains("NAXIS1") ? 2880 : 0],
+                        formatExtension(cards, "ra dec"))))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            J 1975.0 | FK5 J1975
+            1975J | FK5 J1975
+            B 1900 | FK4 B1900
+            1.950E+03 | FK4
+            +1950. | FK4
+            B1950 (FK4) | FK4
+            FK5 1975 | FK5 J1975
+            equinox 1950.0 yr | FK4
+            J2000 (ICRS) | ICRS
+            -999 | ICRS
+            unknown | ICRS
+            of date | FK5(OF_DATE)
+            33282.0 | FK5(33282.0)
+            """)
+    void readsEachNotationOfAnEquinox(String text, String expected) {
+        assertThat(readVoTableFrame("<PARAM name='equinox' value='" + text + "'/>" + formatTable("")))
+                .isEqualTo(expected);
+    }
+
+    /** The markers are the links to ra and dec, those to a second position, and an equinox. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            | <GROUP>$equinox $other</GROUP> | | | ICRS
+            | <GROUP>$equinox $main</GROUP> | | | FK4 B1900
+            | <GROUP>$equinox <GROUP>$main</GROUP></GROUP> | | | FK4 B1900
+            | <GROUP ID='g'>$equinox</GROUP> | ref='g' | | FK4 B1900
+            | <GROUP>$equinox</GROUP> | | | FK4 B1900
+            | $equinox <GROUP><PARAMref ref='e'/>$other</GROUP> | | | ICRS
+            | <GROUP>$equinox <PARAM name='ra' value='1'/></GROUP> | | | ICRS
+            | <PARAM name='eq' ucd='time.equinox' value='1900'/> | | | FK4 B1900
+            | | | <GROUP>$equinox $other</GROUP> | ICRS
+            | <GROUP ref='old'>$main</GROUP> | | $old | FK4 B1900
+            $old | <GROUP ref='old'><GROUP>$main</GROUP></GROUP> | | | FK4 B1900
+            $old | <GROUP ref='old'><GROUP>$other</GROUP>$main</GROUP> | | | FK4 B1900
+            $old | <GROUP ref='old'>$other</GROUP> | | | ICRS
+            $old <COOSYS ID='new' system='ICRS'/> | <GROUP ref='old'>$main</GROUP> | ref='new' | | ICRS
+            <COOSYS ID='c' system='eq_FK4'/> | $equinox | ref='c' | | FK4 B1900
+            $old <PARAM name='center' ucd='pos.eq.ra' ref='old' value='1'/> | | | | ICRS
+            $old <COOSYS ID='g' system='galactic'>$other</COOSYS> | | | | FK4 B1900
+            $equinox <COOSYS ID='g' system='galactic'>$other</COOSYS> | | | | FK4 B1900
+            """)
+    void appliesAVoTableDeclarationToItsScope(
+            @Nullable String before,
+            @Nullable String inside,
+            @Nullable String attributes,
+            @Nullable String after,
+            String expected) {
+        String table = formatTable(Strings.nullToEmpty(attributes))
+                .replace("name='ra'", "ID='a' name='ra'")
+                .replace("name='dec'", "ID='d' name='dec'")
+                .replace(
+                        "<DATA>",
+                        "<FIELD ID='x' name='x' datatype='double'/><FIELD ID='y' name='y' datatype='double'/>"
+                                + Strings.nullToEmpty(inside) + "<DATA>")
+                .replace("</TR>", "<TD>3</TD><TD>4</TD></TR>");
+        assertThat(readVoTableFrame((Strings.nullToEmpty(before) + table + Strings.nullToEmpty(after))
+                        .replace("$old", FK4_SYSTEM)
+                        .replace(
+                                "$equinox",
+                                "<PARAM ID='e' name='Equinox' datatype='char' arraysize='*' value='B1900'/>")
+                        .replace("$main", "<FIELDref ref='a'/><FIELDref ref='d'/>")
+                        .replace("$other", "<FIELDref ref='x'/><FIELDref ref='y'/>")))
+                .isEqualTo(expected);
     }
 
     @Test

@@ -108,6 +108,17 @@ class TableFilesTest {
         assertThat(rows).containsExactly(List.of("803"));
     }
 
+    @Test
+    void readsSignExtendedUnsignedValues() throws IOException, SQLException {
+        Path path = writeParquet("FROM (VALUES (200::UTINYINT, 50000::USMALLINT), (7, 7))", "COMPRESSION uncompressed");
+        String data = Files.readString(path, StandardCharsets.ISO_8859_1);
+        String extended = data.replace("\u00c8\0\0\0\7", "\u00c8\u00ff\u00ff\u00ff\7")
+                .replace("P\u00c3\0\0\7", "P\u00c3\u00ff\u00ff\7");
+        assertThat(extended).isNotEqualTo(data);
+        assertThat(getRows(readTable(extended.getBytes(StandardCharsets.ISO_8859_1))))
+                .hasToString("[[200, 50000], [7, 7]]");
+    }
+
     private Path writeRangeIndex(String name, int stop) throws SQLException {
         return writeParquet("SELECT z FROM range(2) t(z)", """
                 KV_METADATA {pandas: '{"index_columns": [{"kind": "range", "name": %s, "start": 17, "stop": %d, "step": 786}]}'}""".formatted(name, stop));

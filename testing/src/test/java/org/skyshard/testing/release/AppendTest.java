@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.skyshard.cli.release.ReleaseClient;
 import org.skyshard.cli.release.ReleaseExporter;
 import org.skyshard.cluster.release.ReleaseStatus;
@@ -384,7 +383,6 @@ class AppendTest {
 
     /** The flat file gives the child the rows and the definition that version 0.4.0 stored for an entry of {@code files} with {@code nested_column: lc}. */
     @Test
-    @ExpectedToFail(value = "INPUT37", withExceptions = AssertionError.class)
     void refusesToReplaceOnlyAParentWithAnUnrecordedNestedColumn() throws IOException, SQLException {
         writeParquet("unnested.parquet", "SELECT 1::BIGINT id, 7 mjd, 1::BIGINT flux");
         loadNestedBase("unrecorded", ", exclude_columns: [lc]", "parent_id_column: id, files: unnested.parquet");
@@ -395,6 +393,11 @@ class AppendTest {
                                 + formatTable("object", "mode: replace, " + OBJECT, "lc_flux.parquet"),
                         null))
                 .hasMessageContaining("nested column lc");
+        loadManifest(
+                "release: unrecorded_declared\nbase: unrecorded\ntables: "
+                        + formatTable(
+                                "object", "mode: replace, columns: [{name: lc.flux}], " + OBJECT, "lc_flux.parquet"),
+                null);
     }
 
     @Test
@@ -489,7 +492,6 @@ class AppendTest {
 
     /** Version 0.4.0 stored its default like this declaration. */
     @Test
-    @ExpectedToFail(value = "INPUT36", withExceptions = AssertionError.class)
     void refusesAnAppendByAFormerDefaultParentIdAfterARename() throws IOException, SQLException {
         loadNestedBase("stored_default", "", "nested_column: lc, parent_id_column: id");
         replaceParent("stored_renamed", "stored_default", "renamed_id", "i renamed_id");
@@ -498,6 +500,28 @@ class AppendTest {
                 + formatTable("detection", "mode: append", "both_ids.parquet");
 
         assertThatThrownBy(() -> loadManifest(manifest, null)).hasMessageContaining("parent_id_column");
+        loadManifest(manifest.replace("mode: append", "mode: append, parent_id_column: renamed_id"), null);
+        assertThat(client.fetchRows("SELECT id FROM detection WHERE mjd = 8")).hasToString("[[1]]");
+        loadManifest(
+                manifest.replace("mode: append", "mode: append, parent_id_column: id")
+                        .replace("stored_appended", "stored_former"),
+                null);
+        assertThat(client.fetchRows("SELECT id FROM detection WHERE mjd = 8")).hasToString("[[2]]");
+    }
+
+    @Test
+    void excludesAColumnThatOnlySomeFilesHave() throws IOException, SQLException {
+        writeParquet("range_index.parquet", "SELECT 1 id");
+        writeParquet("stored_index.parquet", "SELECT 2 id, 7 __index_level_0__");
+        writeParquet("noted.parquet", "SELECT 3 id, 'a' note");
+        String template = "release: %s\ntables: [{name: t, kind: replicated, files: [%s], exclude_columns: [%s]}]";
+        String files = "range_index.parquet, stored_index.parquet, noted.parquet";
+
+        loadManifest(template.formatted("partial_note", files, "note"), null);
+        assertThat(client.fetchRows("SELECT * FROM t ORDER BY id")).hasToString("[[1], [2], [3]]");
+        loadManifest(template.formatted("partial_index", files, "note, __index_level_0__"), null);
+        assertThatThrownBy(() -> loadManifest(template.formatted("misspelled", files, "note, nte"), null))
+                .hasMessageContaining("has no column 'nte'");
     }
 
     @Test

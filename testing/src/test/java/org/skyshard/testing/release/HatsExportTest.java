@@ -263,6 +263,22 @@ class HatsExportTest {
         assertThat(runExport("mirrored", "mirrored").errorOutput()).contains("exclude_columns: [_healpix_29]");
     }
 
+    @Test
+    void givesThePartitionColumnsOfAnOlderCatalogTheValuesOfTheNewPaths() throws IOException, SQLException {
+        queryFiles(
+                "COPY (SELECT id, ra, dec, 20::UTINYINT Norder, 7::UBIGINT Dir, 77::BIGINT Npix FROM 'star.parquet') TO '"
+                        + directory.resolve("older.parquet") + "'");
+        loadRelease(directory.resolve("older.yaml"), """
+                catalog: older
+                tables: [{name: star, kind: partitioned, files: [older.parquet], id_column: id, ra_column: ra, dec_column: dec}]
+                """);
+
+        assertThat(runExport("older", "older").getSuccessfulOutput()).contains("star: 999 rows");
+        assertThat(queryFiles("""
+                SELECT BOOL_AND(ENDS_WITH(filename, FORMAT('Norder={}/Dir={}/Npix={}.parquet', Norder, Dir::BIGINT, Npix)))
+                FROM read_parquet('older/star/*/dataset/*/*/*.parquet', hive_partitioning = false)""")).containsExactly("true");
+    }
+
     private static void loadRelease(Path path, String manifest) throws IOException {
         new ReleaseClient(client)
                 .loadRelease(

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.sky.FrameName;
 import org.skyshard.ingest.reader.column.ColumnNames;
@@ -32,29 +31,28 @@ public final class FitsFrames {
     /** {@code header} ends at {@code dataOffset} in the decompressed file. */
     public static List<ColumnSchema> annotateColumns(
             TableFile file, FitsHeader header, int extensionIndex, long dataOffset, List<ColumnSchema> fileColumns) {
-        List<ColumnSchema> columns = new ArrayList<>(fileColumns);
-        Map<Integer, FrameName> columnFrames = new HashMap<>();
-        for (int number = 1; header.getValue("TFORM" + number) != null; number++) {
-            FrameName frame = KeywordFrames.createFrame(
-                    getText(header, "RADE" + number),
-                    getText(header, "EQUI" + number),
-                    KeywordFrames.formatDate(getText(header, "MJDOB" + number)));
-            String utype = getText(header, "TUTYP" + number);
-            int index = frame == null && utype.isEmpty()
-                    ? -1
-                    : ColumnNames.getNames(columns).indexOf(getText(header, "TTYPE" + number));
-            if (frame != null && index >= 0) {
-                columnFrames.put(index, frame);
-            } else if (index >= 0) {
-                columns.set(index, FrameDeclarations.applyUtype(columns.get(index), utype));
-            }
-        }
         try (InputStream stream = file.openStream()) {
             FitsHeader primary = FitsUtil.readHeader(stream);
-            FrameName tableFrame = findHeaderFrame(header);
-            // The keywords of a primary header that has an image describe only that image.
-            if (tableFrame == null && primary.getDataByteCount() == 0) {
-                tableFrame = findHeaderFrame(primary);
+            FrameKeywords tableKeywords = findTableKeywords(header, primary);
+            List<ColumnSchema> columns = new ArrayList<>(fileColumns);
+            Map<Integer, FrameName> columnFrames = new HashMap<>();
+            for (int number = 1; header.getValue("TFORM" + number) != null; number++) {
+                FrameKeywords keywords = FrameKeywords.parseKeywords(
+                        getText(header, "RADE" + number),
+                        getText(header, "EQUI" + number),
+                        KeywordFrames.formatDate(getText(header, "MJDOB" + number)));
+                FrameName frame = keywords.toFrame() == null
+                        ? null
+                        : keywords.inheritFrom(tableKeywords).toFrame();
+                String utype = getText(header, "TUTYP" + number);
+                int index = frame == null && utype.isEmpty()
+                        ? -1
+                        : ColumnNames.getNames(columns).indexOf(getText(header, "TTYPE" + number));
+                if (frame != null && index >= 0) {
+                    columnFrames.put(index, frame);
+                } else if (index >= 0) {
+                    columns.set(index, FrameDeclarations.applyUtype(columns.get(index), utype));
+                }
             }
             // STILTS's default format, FITS-plus, has a VOTable with a TABLE for each extension in place of an image.
             List<ColumnSchema> described = Boolean.TRUE.equals(primary.getBooleanValue("VOTMETA"))
@@ -63,7 +61,7 @@ public final class FitsFrames {
                             extensionIndex - 1,
                             columns)
                     : columns;
-            return new FrameDeclarations(columnFrames, tableFrame)
+            return new FrameDeclarations(columnFrames, tableKeywords.toFrame())
                     .annotateColumns(EcsvHeader.annotateSkyCoordinates(
                             file, readAstropyYaml(file, header, dataOffset), described));
         } catch (IOException e) {
@@ -71,8 +69,30 @@ public final class FitsFrames {
         }
     }
 
-    private static @Nullable FrameName findHeaderFrame(FitsHeader header) {
-        return KeywordFrames.findFrame(keyword -> getText(header, keyword), true);
+    /**
+     * With {@code INHERIT = T}, each keyword of the primary header is a default (FITS 4.0, appendix K). Without INHERIT, a primary header
+     * that has no image describes a table that states no frame. If a partial frame may or may not inherit, it cannot be converted.
+     */
+    private static FrameKeywords findTableKeywords(FitsHeader header, FitsHeader primary) throws IOException {
+        FrameKeywords own = KeywordFrames.readKeywords(keyword -> getText(header, keyword), true);
+        Boolean inherits = header.getBooleanValue("INHERIT");
+        if (inherits == null ? primary.getDataByteCount() > 0 : !inherits) {
+            return own;
+        }
+        FrameKeywords defaults = KeywordFrames.readKeywords(keyword -> getText(primary, keyword), true);
+        FrameKeywords merged = own.addDefaults(defaults);
+        FrameName ownFrame = own.toFrame();
+        FrameName mergedFrame = merged.toFrame();
+        boolean isContradicted = own.contradicts(defaults);
+        if (ownFrame == null || mergedFrame == null || (inherits != null && !isContradicted)) {
+            return merged;
+        }
+        boolean isUnaffected =
+                (ownFrame.system().equals(mergedFrame.system()) && ownFrame.equinox() == mergedFrame.equinox())
+                        || (ownFrame.isAlignedWithIcrs() && mergedFrame.isAlignedWithIcrs());
+        return isUnaffected || (inherits == null && isContradicted)
+                ? own
+                : new FrameKeywords(ownFrame + " or " + mergedFrame, "", "");
     }
 
     private static String getText(FitsHeader header, String keyword) {

@@ -9,7 +9,6 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.skyshard.common.schema.ColumnSchema;
 import org.skyshard.common.sky.FrameName;
 
@@ -60,7 +59,10 @@ public final class KeywordFrames {
 
     /** {@code keywords} has uppercase keys. */
     public static List<ColumnSchema> annotateColumns(Map<String, String> keywords, List<ColumnSchema> columns) {
-        return new FrameDeclarations(Map.of(), findFrame(key -> keywords.getOrDefault(key, ""), false))
+        return new FrameDeclarations(
+                        Map.of(),
+                        readKeywords(key -> keywords.getOrDefault(key, ""), false)
+                                .toFrame())
                 .annotateColumns(columns);
     }
 
@@ -68,7 +70,7 @@ public final class KeywordFrames {
      * @param getValue returns an empty string for an absent keyword
      * @param isFits only FITS defines EPOCH as the equinox. One that may or may not be the equinox gives a frame that cannot be converted.
      */
-    static @Nullable FrameName findFrame(UnaryOperator<String> getValue, boolean isFits) {
+    static FrameKeywords readKeywords(UnaryOperator<String> getValue, boolean isFits) {
         String system = Stream.concat(
                         Stream.of("RADESYS", "RADECSYS").map(getValue),
                         Stream.of("FRAME", "COORDSYS").map(getValue).filter(SYSTEM.asMatchPredicate()))
@@ -76,18 +78,20 @@ public final class KeywordFrames {
                 .findFirst()
                 .orElse("");
         String equinox = getValue.apply("EQUINOX");
-        String epoch = getValue.apply("EPOCH");
-        if (!YEAR.matcher(equinox).matches() && DECIMAL_YEAR.matcher(epoch).matches()) {
+        String epoch = FrameKeywords.normalizeYear(getValue.apply("EPOCH"));
+        if (FrameKeywords.normalizeYear(equinox).isEmpty()
+                && DECIMAL_YEAR.matcher(epoch).matches()) {
             boolean isStandard = STANDARD_EQUINOX.matcher(epoch).matches();
             if (isStandard && (isFits || !system.isEmpty())) {
                 equinox = epoch;
             } else if ((isFits || isStandard)
                     && (!system.isEmpty() || BESSELIAN_YEAR.matcher(epoch).matches())) {
-                return FrameName.create(system.isEmpty() ? getDefaultSystem(epoch) : system, "EPOCH=" + epoch, "");
+                return new FrameKeywords(
+                        system.isEmpty() ? FrameKeywords.getDefaultSystem(epoch) : system, "EPOCH=" + epoch, "");
             }
         }
         String observationTime = getValue.apply("OBSTIME");
-        return createFrame(
+        return FrameKeywords.parseKeywords(
                 system,
                 equinox,
                 YEAR.matcher(observationTime).matches() && !observationTime.contains("-")
@@ -95,21 +99,9 @@ public final class KeywordFrames {
                         : formatDate(getValue.apply("MJD-OBS")));
     }
 
-    /** Returns null without a {@code system} and an equinox. An equinox of 0 is a placeholder. */
-    static @Nullable FrameName createFrame(String system, String equinoxText, String observationYear) {
-        String equinox = YEAR.matcher(equinoxText).matches() ? equinoxText : "";
-        return system.isEmpty() && equinox.isEmpty()
-                ? null
-                : FrameName.create(system.isEmpty() ? getDefaultSystem(equinox) : system, equinox, observationYear);
-    }
-
     /** Returns an empty string unless {@code modifiedJulianDate} is a number. */
     static String formatDate(String modifiedJulianDate) {
         Double days = Doubles.tryParse(modifiedJulianDate);
         return days == null ? "" : FrameName.formatModifiedJulianDate(days);
-    }
-
-    private static String getDefaultSystem(String equinox) {
-        return equinox.startsWith("B") || equinox.compareTo("1984") < 0 ? "FK4" : "FK5";
     }
 }

@@ -1,18 +1,24 @@
 package org.skyshard.ingest.reader.frame;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
@@ -25,27 +31,38 @@ import org.xml.sax.SAXException;
 import org.xml.sax.helpers.AttributesImpl;
 import org.xml.sax.helpers.DefaultHandler;
 
-/** Collects the COOSYS elements of a VOTable (VOTable 1.5, section 3.4), and the references between them and its FIELDs. */
+/**
+ * Finds the frames of a VOTable's FIELDs in its COOSYS elements (VOTable 1.5, section 3.4) and PARAMs. A declaration applies to the FIELDs
+ * that a reference links to it or to its GROUP, and otherwise to the enclosing TABLE or RESOURCE.
+ */
 public final class VoTableFrames {
-    private final Map<String, FrameName> framesById = new HashMap<>();
-    private final Map<String, String> systemIdsByFieldId = new HashMap<>();
+    private static final Set<String> RETAINED_NAMES =
+            Set.of("RESOURCE", "TABLE", "GROUP", "COOSYS", "PARAM", "PARAMref", "FIELDref");
 
-    /** The document's root and the RESOURCEs that enclose the current element, innermost first. */
-    private final Deque<Scope> scopes = new ArrayDeque<>();
+    /** Matches the UCD or name of a PARAM that has a position of its own, such as the center of a search. */
+    private static final Pattern POSITION =
+            Pattern.compile("(?i)pos([.;_](?!frame|pm).*)?|(input:)?(ra|dec?|pos|g?lon|g?lat)([^a-z].*|j2000|b?1950)?");
 
+    /** Matches the UCD or name of a FIELD that shares the COOSYS of a position. */
+    private static final Pattern POSITION_ATTRIBUTE = Pattern.compile("(?i)(pos\\.(pm|parallax)|time|stat|pm|e_).*");
+
+    private final VoTableElement root = new VoTableElement("VOTABLE", new AttributesImpl(), null);
+    private final Map<String, VoTableElement> elementsById = new HashMap<>();
+
+    /** The retained elements by their attribute {@code ref}. */
+    private final ListMultimap<String, VoTableElement> referrers = ArrayListMultimap.create();
+
+    /** The values of the attribute {@code ref} of all FIELDs. */
+    private final Set<String> fieldTargets = new HashSet<>();
+
+    /** The GROUPs and COOSYS elements that contain a FIELDref, and the elements that contain a TABLE. */
+    private final Set<VoTableElement> containers = new HashSet<>();
+
+    private final Map<VoTableElement, FrameKeywords> keywordsByScope = new HashMap<>();
     private final List<TableContext> selectedTables = new ArrayList<>();
+    private VoTableElement current = root;
 
-    /** The values of the current TABLE's PARAMs by uppercase name, or null outside a TABLE. */
-    private @Nullable Map<String, String> keywords;
-
-    private static final class Scope {
-        final Set<FrameName> frames = new LinkedHashSet<>();
-        final Map<String, String> keywords = new HashMap<>();
-        boolean hasTable;
-    }
-
-    private record TableContext(
-            String location, List<Attributes> fields, List<Scope> scopes, Map<String, String> keywords) {}
+    private record TableContext(String location, List<Attributes> fields, VoTableElement element) {}
 
     /** Gives {@code columns} the frames of the TABLE at {@code tableIndex} in a document without data, if that has as many FIELDs. */
     static List<ColumnSchema> annotateFromDocument(InputStream document, int tableIndex, List<ColumnSchema> columns)
@@ -87,59 +104,33 @@ public final class VoTableFrames {
                 : frames.annotateTable(frames.selectedTables.getFirst(), columns);
     }
 
-    /** The ID of the latest COOSYS, or the reference of a later GROUP. */
-    private String enclosingSystemId = "";
-
     public void addElement(String name, Attributes attributes) {
-        if (scopes.isEmpty() || name.equals("RESOURCE")) {
-            scopes.push(new Scope());
-        }
-        switch (name) {
-            case "TABLE" -> {
-                keywords = new HashMap<>();
-                scopes.forEach(scope -> scope.hasTable = true);
+        if (name.equals("FIELD")) {
+            fieldTargets.add(getText(attributes, "ref"));
+        } else if (RETAINED_NAMES.contains(name)) {
+            current = new VoTableElement(name, attributes, current);
+            if (!current.getText("ID").isEmpty()) {
+                elementsById.put(current.getText("ID"), current);
             }
-            case "PARAM" ->
-                Objects.requireNonNullElse(keywords, scopes.getFirst().keywords)
-                        .put(
-                                getText(attributes, "name").toUpperCase(Locale.ROOT),
-                                getText(attributes, "value").strip());
-            case "COOSYS" -> {
-                enclosingSystemId = Objects.toString(attributes.getValue("ID"), "#" + framesById.size());
-                framesById.put(
-                        enclosingSystemId,
-                        FrameName.create(
-                                Objects.toString(attributes.getValue("system"), "eq_FK5"),
-                                getText(attributes, "equinox"),
-                                getText(attributes, "epoch")));
-                scopes.getFirst().frames.add(framesById.get(enclosingSystemId));
+            if (!current.getText("ref").isEmpty()) {
+                referrers.put(current.getText("ref"), current);
             }
-            case "GROUP" -> enclosingSystemId = getText(attributes, "ref");
-            case "FIELDref" -> {
-                if (framesById.containsKey(enclosingSystemId)) {
-                    systemIdsByFieldId.put(getText(attributes, "ref"), enclosingSystemId);
-                }
+            if (name.equals("TABLE") || name.equals("FIELDref")) {
+                // The ancestors of a container are containers already.
+                var _ = current.streamAncestors().allMatch(containers::add);
             }
-            default -> {}
         }
     }
 
-    /** A RESOURCE without a TABLE declares its frames for the enclosing one. */
     public void closeElement(String name) {
-        if (name.equals("TABLE")) {
-            keywords = null;
-        } else if (name.equals("RESOURCE") && scopes.size() > 1) {
-            Scope scope = scopes.pop();
-            if (!scope.hasTable) {
-                scopes.getFirst().frames.addAll(scope.frames);
-            }
+        if (RETAINED_NAMES.contains(name)) {
+            current = Objects.requireNonNullElse(current.parent, root);
         }
     }
 
     /** Adds the current TABLE to those that are read. Errors refer to it as {@code location}. */
     public void selectFields(String location, List<Attributes> fields) {
-        selectedTables.add(new TableContext(
-                location, fields, List.copyOf(scopes), Objects.requireNonNullElse(keywords, Map.of())));
+        selectedTables.add(new TableContext(location, fields, current));
     }
 
     /** Returns the first table's {@code columns} with their frames, which later tables must have too. Requires the whole document. */
@@ -157,33 +148,182 @@ public final class VoTableFrames {
     }
 
     private List<ColumnSchema> annotateTable(TableContext table, List<ColumnSchema> columns) {
+        FrameKeywords ownKeywords = findKeywords(table.element());
+        FrameKeywords allKeywords = table.element()
+                .streamAncestors()
+                .map(this::findKeywords)
+                .reduce(FrameKeywords.NONE, FrameKeywords::inheritFrom);
         Map<Integer, FrameName> columnFrames = new HashMap<>();
         List<ColumnSchema> annotated = new ArrayList<>(columns);
-        for (int index = 0; index < table.fields().size(); index++) {
+        boolean hasEquatorialPosition = false;
+        for (int index = 0; index < Math.min(table.fields().size(), columns.size()); index++) {
             Attributes field = table.fields().get(index);
-            FrameName frame =
-                    framesById.get(systemIdsByFieldId.getOrDefault(field.getValue("ID"), getText(field, "ref")));
-            if (frame != null) {
-                columnFrames.put(index, frame);
-            } else if (index < columns.size()) {
+            FrameName frame = findFieldFrame(table, field, allKeywords);
+            if (frame == null) {
                 annotated.set(index, FrameDeclarations.applyUtype(columns.get(index), getText(field, "utype")));
+            } else {
+                columnFrames.put(index, frame);
+                hasEquatorialPosition |= frame.isEquatorial()
+                        && !POSITION_ATTRIBUTE.matcher(getText(field, "ucd")).matches()
+                        && !POSITION_ATTRIBUTE.matcher(getText(field, "name")).matches();
             }
         }
-        FrameName tableFrame = columnFrames.isEmpty() ? findEnclosingFrame(table) : null;
-        Map<String, String> tableKeywords = new HashMap<>(table.keywords());
-        if (columnFrames.isEmpty() && tableFrame == null) {
-            table.scopes().forEach(scope -> scope.keywords.forEach(tableKeywords::putIfAbsent));
-        }
-        return KeywordFrames.annotateColumns(
-                tableKeywords, new FrameDeclarations(columnFrames, tableFrame).annotateColumns(annotated));
+        FrameName tableFrame = hasEquatorialPosition ? null : findEnclosingFrame(table, allKeywords, columnFrames);
+        FrameKeywords tableKeywords = hasEquatorialPosition || tableFrame != null ? ownKeywords : allKeywords;
+        List<ColumnSchema> declared = new FrameDeclarations(columnFrames, tableFrame).annotateColumns(annotated);
+        return new FrameDeclarations(Map.of(), tableKeywords.toFrame()).annotateColumns(declared);
     }
 
-    private static @Nullable FrameName findEnclosingFrame(TableContext table) {
-        return FrameDeclarations.combineFrames(table.scopes().stream()
-                .map(scope -> scope.frames)
-                .filter(declared -> !declared.isEmpty())
-                .findFirst()
-                .orElse(Set.of()));
+    /** Returns the frame of the first declaration that is linked to {@code field}, by its own reference or else by a FIELDref. */
+    private @Nullable FrameName findFieldFrame(TableContext table, Attributes field, FrameKeywords tableKeywords) {
+        String id = getText(field, "ID");
+        // Astropy identifies a FIELD without an ID by its name, which other tables can have too.
+        Stream<VoTableElement> links = id.isEmpty()
+                ? referrers.get(getText(field, "name")).stream()
+                        .filter(link -> link.streamAncestors().anyMatch(table.element()::equals))
+                : referrers.get(id).stream();
+        return Stream.concat(Stream.ofNullable(elementsById.get(getText(field, "ref"))), links)
+                .map(this::findLinkedKeywords)
+                .filter(keywords -> keywords.toFrame() != null)
+                .reduce(FrameKeywords::inheritFrom)
+                .map(keywords -> keywords.inheritFrom(tableKeywords).toFrame())
+                .orElse(null);
+    }
+
+    /** Returns what {@code link}, the GROUPs or the COOSYS around it, and their COOSYS elements declare. */
+    private FrameKeywords findLinkedKeywords(VoTableElement link) {
+        if (link.name.equals("PARAM")) {
+            return readParameters(Stream.of(link));
+        }
+        return link.streamAncestors()
+                .dropWhile(element -> element.name.equals("FIELDref"))
+                .takeWhile(element -> element.name.equals("GROUP") || element.name.equals("COOSYS"))
+                .flatMap(element -> Stream.concat(findSystem(element).stream(), Stream.of(element)))
+                .map(this::findKeywords)
+                .reduce(FrameKeywords.NONE, FrameKeywords::inheritFrom);
+    }
+
+    private Optional<VoTableElement> findSystem(VoTableElement referrer) {
+        return Optional.ofNullable(elementsById.get(referrer.getText("ref")))
+                .filter(element -> element.name.equals("COOSYS"));
+    }
+
+    /** Requires the whole document. */
+    private FrameKeywords findKeywords(VoTableElement scope) {
+        return keywordsByScope.computeIfAbsent(scope, _ -> switch (scope.name) {
+            case "COOSYS" ->
+                FrameKeywords.parseKeywords(
+                                scope.getText("system").isEmpty() ? "eq_FK5" : scope.getText("system"),
+                                scope.getText("equinox"),
+                                FrameKeywords.normalizeYear(scope.getText("epoch")))
+                        .inheritFrom(readParameters(
+                                Stream.concat(streamParameters(scope), referrers.get(scope.getText("ID")).stream())));
+            case "GROUP" -> readParameters(streamParameters(scope));
+            default ->
+                readParameters(listUnlinkedDescendants(scope).stream()
+                        .filter(element -> element.name.equals("PARAM") && !isLinked(element)));
+        });
+    }
+
+    private Stream<VoTableElement> streamParameters(VoTableElement group) {
+        return Stream.concat(
+                group.streamChildren("PARAM"),
+                group.streamChildren("PARAMref")
+                        .flatMap(link -> Stream.ofNullable(elementsById.get(link.getText("ref")))));
+    }
+
+    /** Returns the children of {@code scope}, and those of its GROUPs that describe neither FIELDs nor a position of their own. */
+    private List<VoTableElement> listUnlinkedDescendants(VoTableElement scope) {
+        List<VoTableElement> elements = new ArrayList<>(scope.children);
+        for (int index = 0; index < elements.size(); index++) {
+            VoTableElement element = elements.get(index);
+            if (element.name.equals("GROUP") && !describesValues(element)) {
+                elements.addAll(element.children);
+            }
+        }
+        return elements;
+    }
+
+    private boolean describesValues(VoTableElement group) {
+        return containers.contains(group)
+                || isFieldTarget(group)
+                || streamParameters(group).anyMatch(VoTableFrames::isPosition);
+    }
+
+    /** Returns whether a reference limits {@code parameter} to a COOSYS, a FIELD, or a GROUP that describes values. */
+    private boolean isLinked(VoTableElement parameter) {
+        return !parameter.getText("ref").isEmpty()
+                || isFieldTarget(parameter)
+                || referrers.get(parameter.getText("ID")).stream()
+                        .anyMatch(link -> link.name.equals("PARAMref") && describesValues(requireNonNull(link.parent)));
+    }
+
+    private boolean isFieldTarget(VoTableElement element) {
+        return !element.getText("ID").isEmpty() && fieldTargets.contains(element.getText("ID"));
+    }
+
+    private static boolean isPosition(VoTableElement element) {
+        return element.name.equals("PARAM")
+                && POSITION.matcher(element.getText(element.getText("ucd").isEmpty() ? "name" : "ucd"))
+                        .matches();
+    }
+
+    private static FrameKeywords readParameters(Stream<VoTableElement> elements) {
+        Map<String, String> values = new HashMap<>();
+        elements.filter(element -> element.name.equals("PARAM")).forEach(parameter -> {
+            boolean isEquinox = parameter.getText("ucd").matches("(?i)time[._]equinox.*");
+            values.put(
+                    isEquinox ? "EQUINOX" : parameter.getText("name").toUpperCase(Locale.ROOT),
+                    parameter.getText("value"));
+        });
+        return KeywordFrames.readKeywords(key -> values.getOrDefault(key, ""), false);
+    }
+
+    /** Returns the frame of the COOSYS elements in the innermost scope that has any for the FIELDs without a frame in {@code columnFrames}. */
+    private @Nullable FrameName findEnclosingFrame(
+            TableContext table, FrameKeywords tableKeywords, Map<Integer, FrameName> columnFrames) {
+        for (VoTableElement scope : table.element().streamAncestors().toList()) {
+            Set<FrameName> frames = new LinkedHashSet<>();
+            for (VoTableElement system : listSystems(scope)) {
+                FrameName frame = requireNonNull(
+                        findKeywords(system).inheritFrom(tableKeywords).toFrame());
+                boolean describesFields =
+                        isFieldTarget(system) || streamSystemGroups(system).anyMatch(containers::contains);
+                boolean applies = describesFields
+                        ? columnFrames.isEmpty() || (frame.isEquatorial() && columnFrames.containsValue(frame))
+                        : !describesParameters(system) && (columnFrames.isEmpty() || frame.isEquatorial());
+                if (applies) {
+                    frames.add(frame);
+                }
+            }
+            if (!frames.isEmpty()) {
+                return FrameDeclarations.combineFrames(frames);
+            }
+        }
+        return null;
+    }
+
+    /** A RESOURCE without a TABLE declares its frames for the enclosing one, unless it has a position of its own. */
+    private List<VoTableElement> listSystems(VoTableElement scope) {
+        List<VoTableElement> elements = listUnlinkedDescendants(scope);
+        for (int index = 0; index < elements.size(); index++) {
+            VoTableElement element = elements.get(index);
+            if (element.name.equals("RESOURCE") && !containers.contains(element) && !describesValues(element)) {
+                elements.addAll(element.children);
+            }
+        }
+        elements.removeIf(element -> !element.name.equals("COOSYS"));
+        return elements;
+    }
+
+    private Stream<VoTableElement> streamSystemGroups(VoTableElement system) {
+        return Stream.concat(Stream.of(system), referrers.get(system.getText("ID")).stream());
+    }
+
+    private boolean describesParameters(VoTableElement system) {
+        return streamSystemGroups(system)
+                .anyMatch(element ->
+                        isPosition(element) || streamParameters(element).anyMatch(VoTableFrames::isPosition));
     }
 
     private static String getText(Attributes attributes, String name) {

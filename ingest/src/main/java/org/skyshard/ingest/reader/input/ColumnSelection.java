@@ -41,14 +41,16 @@ public record ColumnSelection(
     public FileLayout excludeColumns(TableFile file, FileLayout layout) {
         List<String> names = layout.columns().stream().map(ColumnSchema::name).toList();
         Set<String> excludedNames = new HashSet<>();
+        List<String> absentExclusions = new ArrayList<>();
         for (String excluded : excludedColumns) {
             List<String> matches = names.contains(excluded)
                     ? List.of(excluded)
                     : names.stream()
                             .filter(name -> matchesColumn(excluded, name))
                             .toList();
-            if (matches.isEmpty() && !inheritsExclusions) {
-                throw file.createError("has no column '" + excluded + "'; its columns are " + String.join(", ", names));
+            if (matches.isEmpty()) {
+                checkAbsentExclusion(file, excluded, names);
+                absentExclusions.add(excluded);
             }
             excludedNames.addAll(matches);
         }
@@ -68,7 +70,20 @@ public record ColumnSelection(
             }
             columns.add(layout.columns().get(index));
         }
-        return new FileLayout(columns, untypedColumns, typeErrors, layout.splits(), layout.derivedColumn());
+        return new FileLayout(
+                columns, untypedColumns, typeErrors, layout.splits(), layout.derivedColumn(), absentExclusions);
+    }
+
+    /** Throws unless {@code inheritsExclusions}. {@code file} has the columns {@code names}, none of which is {@code excluded}. */
+    public void checkAbsentExclusion(TableFile file, String excluded, List<String> names) {
+        if (!inheritsExclusions) {
+            throw file.createError("has no column '" + excluded + "'; its columns are " + String.join(", ", names));
+        }
+    }
+
+    /** Returns the selection for one of a table's files, of which only some need an excluded column. */
+    public ColumnSelection allowAbsentExclusions() {
+        return new ColumnSelection(nestedColumn, parentIdColumn, storedParentIdColumn, excludedColumns, true);
     }
 
     /** This text is part of the fingerprint of a stored load, so it omits the components that version 0.4.0 lacks, unless they are set. */

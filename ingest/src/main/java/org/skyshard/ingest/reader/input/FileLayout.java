@@ -11,20 +11,22 @@ import org.skyshard.common.schema.ColumnSchema;
  * @param untypedColumns the indexes of the columns whose type the file does not determine, as they hold only NULLs
  * @param typeErrors by column index, the error message for a column that cannot be read without a declared type
  * @param splits in file order; together they hold every row once
- * @param derivedColumn the name of a column that is computed from the metadata and follows the stored ones, or empty
+ * @param derivedColumn the name of a column that is computed from the metadata and follows the stored ones, or empty. A table has it only if all files do.
+ * @param absentExclusions the names in {@code exclude_columns} that the file lacks
  */
 public record FileLayout(
         List<ColumnSchema> columns,
         Set<Integer> untypedColumns,
         Map<Integer, String> typeErrors,
         List<FileSplit> splits,
-        String derivedColumn) {
+        String derivedColumn,
+        List<String> absentExclusions) {
     public FileLayout(
             List<ColumnSchema> columns,
             Set<Integer> untypedColumns,
             Map<Integer, String> typeErrors,
             List<FileSplit> splits) {
-        this(columns, untypedColumns, typeErrors, splits, "");
+        this(columns, untypedColumns, typeErrors, splits, "", List.of());
     }
 
     /** For a format that declares its types. */
@@ -41,6 +43,8 @@ public record FileLayout(
                                 .toList(),
                         untypedColumns,
                         typeErrors,
-                        splits);
+                        splits,
+                        "",
+                        absentExclusions);
     }
 }
