@@ -61,7 +61,7 @@ class LocalAccountsTest {
                 ports.addAll(listListeningPorts(
                         cluster.getNode(nodeId).findProcess().orElseThrow().pid()));
             }
-            ports.remove((Integer) httpPort);
+            ports.removeIf(port -> port == httpPort);
             assertThat(ports).hasSizeGreaterThanOrEqualTo(6);
             for (int port : ports) {
                 // A server's timeout for silent peers would close both connections together.

@@ -40,6 +40,7 @@ import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.concurrent.BackgroundTask;
 import org.skyshard.cluster.concurrent.Concurrency;
+import org.skyshard.cluster.metadata.database.ReplayCountingDatabase;
 import org.skyshard.cluster.proto.MemberPhase;
 import org.skyshard.cluster.proto.MemberState;
 import org.skyshard.cluster.proto.ShutdownRecord;

@@ -23,6 +23,7 @@ import org.apache.zookeeper.server.util.SerializeUtils;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.cluster.metadata.TransactionLogFile.LogRecord;
+import org.skyshard.cluster.metadata.database.ReplayableTree;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -26,6 +26,7 @@ import org.apache.zookeeper.txn.DeleteTxn;
 import org.apache.zookeeper.txn.SetDataTxn;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.Test;
+import org.skyshard.cluster.metadata.database.ReplayableTree;
 
 class SnapshotReplayTest {
     static {

@@ -21,6 +21,7 @@ import org.skyshard.common.schema.Coordinate;
 import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.geometry.Geometry;
+import org.skyshard.planner.logical.DeferredValue;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Call;
 import org.skyshard.planner.scalar.Column;

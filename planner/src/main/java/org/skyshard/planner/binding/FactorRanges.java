@@ -11,6 +11,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.AggregateFunction;
 import org.skyshard.planner.logical.Aggregation;
+import org.skyshard.planner.logical.DeferredValue;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.ValueRange;
 import org.skyshard.planner.scalar.Column;

@@ -26,6 +26,7 @@ import org.skyshard.plan.ValueType;
 import org.skyshard.planner.function.DomainChecks;
 import org.skyshard.planner.function.NumberSeries;
 import org.skyshard.planner.geometry.Geometry;
+import org.skyshard.planner.logical.DeferredValue;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Failures;
 import org.skyshard.planner.logical.JoinCondition;

@@ -16,6 +16,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.geometry.Geometry;
+import org.skyshard.planner.logical.GroupingKey;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Constant;
 import org.skyshard.planner.scalar.Scalar;

@@ -25,6 +25,7 @@ import org.skyshard.plan.Function;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.function.ArrayFunctions;
 import org.skyshard.planner.geometry.Geometry;
+import org.skyshard.planner.logical.DeferredValue;
 import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.logical.Relations;
 import org.skyshard.planner.scalar.Call;

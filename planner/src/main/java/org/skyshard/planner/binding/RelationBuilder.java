@@ -12,6 +12,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.skyshard.plan.Function;
 import org.skyshard.planner.function.DomainChecks;
+import org.skyshard.planner.logical.DeferredValue;
 import org.skyshard.planner.logical.Failures;
 import org.skyshard.planner.logical.KeyedRelation;
 import org.skyshard.planner.logical.Relation;

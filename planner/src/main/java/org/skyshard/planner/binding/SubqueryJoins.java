@@ -13,6 +13,7 @@ import org.skyshard.plan.Function;
 import org.skyshard.plan.JoinType;
 import org.skyshard.plan.ValueType;
 import org.skyshard.planner.logical.Aggregation;
+import org.skyshard.planner.logical.DeferredValue;
 import org.skyshard.planner.logical.Determinism;
 import org.skyshard.planner.logical.Nullability;
 import org.skyshard.planner.logical.Relation;

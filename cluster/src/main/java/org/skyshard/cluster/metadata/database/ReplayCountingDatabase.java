@@ -1,4 +1,4 @@
-package org.skyshard.cluster.metadata;
+package org.skyshard.cluster.metadata.database;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.zookeeper.server.DataTree;
@@ -10,10 +10,10 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
  * Counts replayed transactions toward the next periodic snapshot. ZooKeeper counts only those that this process has appended, so the
  * log of a member that restarts often would grow without a limit.
  */
-class ReplayCountingDatabase extends ZKDatabase {
+public class ReplayCountingDatabase extends ZKDatabase {
     private final AtomicInteger appliedTransactionCount = new AtomicInteger();
 
-    ReplayCountingDatabase(FileTxnSnapLog log) {
+    public ReplayCountingDatabase(FileTxnSnapLog log) {
         super(log);
     }
 

@@ -1,4 +1,4 @@
-package org.skyshard.cluster.metadata;
+package org.skyshard.cluster.metadata.database;
 
 import java.util.List;
 import org.apache.zookeeper.KeeperException;
@@ -12,7 +12,7 @@ import org.apache.zookeeper.server.DataTree;
  * {@code /a} by an entry without children, and skips the creation of {@code /a/b}, which still exists. No listing or later snapshot
  * then includes it.
  */
-final class ReplayableTree extends DataTree {
+public final class ReplayableTree extends DataTree {
     /** Only a replay deletes an entry that has children. Later transactions have created them, and do so again. */
     @Override
     public void deleteNode(String path, long zxid) throws KeeperException.NoNodeException {

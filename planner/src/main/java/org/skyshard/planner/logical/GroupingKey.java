@@ -1,4 +1,4 @@
-package org.skyshard.planner.binding;
+package org.skyshard.planner.logical;
 
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
@@ -10,4 +10,4 @@ import org.skyshard.planner.scalar.Scalar;
  * @param value the expression over the FROM clause
  * @param column the output column of an aggregation with several grouping sets; NULL in the sets that omit the key
  */
-record GroupingKey(int ordinal, Scalar value, Column column) {}
+public record GroupingKey(int ordinal, Scalar value, Column column) {}

@@ -1,14 +1,13 @@
-package org.skyshard.planner.binding;
+package org.skyshard.planner.logical;
 
 import java.util.List;
 import java.util.Map;
 import org.skyshard.plan.Function;
-import org.skyshard.planner.logical.Relation;
 import org.skyshard.planner.scalar.Column;
 import org.skyshard.planner.scalar.Scalar;
 
 /** A value that can be computed only once the relation that its expression is evaluated on is known. */
-sealed interface DeferredValue {
+public sealed interface DeferredValue {
     /** A value that is computed from the rows of a subquery. */
     sealed interface Subquery extends DeferredValue {
         Relation relation();
