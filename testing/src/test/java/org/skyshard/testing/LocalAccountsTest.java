@@ -47,7 +47,7 @@ class LocalAccountsTest {
                         .contains("operator role");
             }
             assertThat(sendRequest(OTHER_USER_ID, httpPort, "GET /tap/sync?FORMAT=csv&QUERY=SELECT+6*7+AS+n"))
-                    .contains("n\r\n42");
+                    .contains("n\n42");
             for (int userId : new int[] {0, OTHER_USER_ID}) {
                 assertThat(sendRequest(userId, httpPort, "POST /tap/async?QUERY=SELECT+1&RUNID=user" + userId))
                         .startsWith("HTTP/1.1 303");

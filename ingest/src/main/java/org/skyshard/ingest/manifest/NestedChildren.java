@@ -31,7 +31,9 @@ public final class NestedChildren {
         return Stream.concat(
                         recordedNames.stream(),
                         inferNestedColumns(child, parent)
-                                .filter(name -> !isRecordComplete
+                                .filter(name -> (!isRecordComplete
+                                                || name.equalsIgnoreCase(
+                                                        base.getSchema().getSimpleName(child.name())))
                                         && declaredNames.stream()
                                                 .noneMatch(declared -> ColumnSelection.matchesColumn(name, declared))))
                 .filter(name -> hasColumn(parent, name) && !hasColumn(baseParent, name))
